@@ -1,5 +1,6 @@
 package larkspur.cli;
 
+import larkspur.load.history.FaultLog;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.lang.ProcessBuilder.Redirect;
@@ -127,13 +128,14 @@ final class ChaosCommand implements Callable<Integer> {
                 cables.connect(node, plan.peerPort(node));
             }
             cluster.up(out);
-            var fleet = new Fleet(cluster);
-            List<Instant> times = play(schedule, new Havoc(cluster, fleet, cables), dir, out);
+            var faultLog = new FaultLog();
+            var fleet = new Fleet(cluster, faultLog);
+            List<Instant> times = play(schedule, new Havoc(cluster, fleet, cables, faultLog), dir, out);
+            faultLog.save(dir.resolve("histories"));
             reportStalls(schedule, times, Stalls.of(History.all(dir.resolve("histories")), plan.shards()), fleet, out);
 
             out.println();
-            Process verify = Launcher.larkspur(
-                            "verify", "--dir=" + dir, "--retry-budget=" + ClusterSettings.DEFAULT_RETRY_BUDGET)
+            Process verify = Launcher.larkspur("verify", "--dir=" + dir)
                     .redirectOutput(Redirect.INHERIT)
                     .start();
             while (verify.isAlive()) {

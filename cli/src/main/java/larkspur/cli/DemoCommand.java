@@ -1,5 +1,7 @@
 package larkspur.cli;
 
+import larkspur.load.v1.Fault.Victim;
+import larkspur.load.history.FaultLog;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.lang.ProcessBuilder.Redirect;
@@ -62,12 +64,13 @@ final class DemoCommand implements Callable<Integer> {
         out.printf(
                 "A flash sale: %d orders a second for %d s, with declines, double clicks and sell-outs.%n%n",
                 ORDERS_A_SECOND, SALE_ENDS);
+        var faultLog = new FaultLog();
         Path loadLog = dir.resolve("load.log");
         Process load = Launcher.larkspur(
                         "load", "--dir=" + dir, "--rate=" + ORDERS_A_SECOND, "--duration=" + SALE_ENDS + "s")
                 .redirectOutput(loadLog.toFile())
                 .start();
-        boolean scriptEnded = play(cluster, plan.paymentUrl().resolve("/sim/faults"), load, out);
+        boolean scriptEnded = play(cluster, plan.paymentUrl().resolve("/sim/faults"), load, faultLog, out);
         String lastLine = Files.readString(loadLog).lines().reduce("", (_, later) -> later);
         if (load.exitValue() != 0 || !scriptEnded) {
             throw new Failure("the load failed: " + lastLine);
@@ -79,10 +82,10 @@ final class DemoCommand implements Callable<Integer> {
             out.printf("%nThis machine kept up with only %,d of the %,d orders offered.%n", accepted, offered);
         }
         awaitReturn(cluster);
+        faultLog.save(dir.resolve("histories"));
 
         out.printf("%nChecking every answer that shoppers got against the cluster and the providers' ledgers.%n");
-        Process verify = Launcher.larkspur(
-                        "verify", "--dir=" + dir, "--retry-budget=" + ClusterSettings.DEFAULT_RETRY_BUDGET)
+        Process verify = Launcher.larkspur("verify", "--dir=" + dir)
                 .redirectOutput(Redirect.INHERIT)
                 .start();
         if (verify.waitFor() != 0) {
@@ -96,7 +99,7 @@ final class DemoCommand implements Callable<Integer> {
     }
 
     /** Plays the faults and reports each second, until the load ends. Returns whether all were played. */
-    private static boolean play(LocalCluster cluster, URI paymentFaults, Process load, PrintWriter out)
+    private static boolean play(LocalCluster cluster, URI paymentFaults, Process load, FaultLog log, PrintWriter out)
             throws IOException, InterruptedException {
         Api api = cluster.api();
         Member victim = cluster.nodes().getLast();
@@ -121,13 +124,16 @@ final class DemoCommand implements Callable<Integer> {
             while (played < second) {
                 played++;
                 if (played == PAYMENT_FAILS) {
+                    log.begin(Victim.PROVIDERS, "the payment provider refuses every call");
                     Api.put(paymentFaults, "[{\"fault\": \"refuse\"}]");
                     out.println(
                             "   -- The payment provider goes down. Orders are still accepted, and wait as pending.");
                 } else if (played == PAYMENT_RETURNS) {
                     Api.put(paymentFaults, "[]");
+                    log.endAll();
                     out.println("   -- The provider is back. The backlog is let through gradually.");
                 } else if (played == NODE_DIES) {
+                    log.begin(Victim.NODES, victim.name() + " gets SIGKILL");
                     victim.process()
                             .orElseThrow(() -> new Failure(victim.name() + " has died by itself"))
                             .destroyForcibly();

@@ -1,5 +1,6 @@
 package larkspur.cli;
 
+import larkspur.load.v1.Fault.Victim;
 import java.util.Locale;
 import java.util.Set;
 
@@ -39,6 +40,10 @@ enum Fault {
     boolean losesDisk() {
         return Set.of(WIPE, ROLL_BACK, LOSE_WITNESS, CORRUPT_LOG, CORRUPT_ROWS, TRUNCATE, DESTROY)
                 .contains(this);
+    }
+
+    Victim victim() {
+        return Set.of(PAYMENT_DOWN, WAREHOUSE_DOWN, PROVIDERS_MISBEHAVE).contains(this) ? Victim.PROVIDERS : Victim.NODES;
     }
 
     boolean addsNode() {

@@ -1,5 +1,7 @@
 package larkspur.cli;
 
+import larkspur.load.v1.Fault.Victim;
+import larkspur.load.history.FaultLog;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
@@ -20,6 +22,7 @@ final class Fleet {
     private static final Duration LONGEST_EXIT = Duration.ofSeconds(30);
 
     private final LocalCluster cluster;
+    private final FaultLog log;
     private final Map<Integer, ProcessHandle> running = new TreeMap<>();
     private final Set<Integer> damaged = new HashSet<>();
     private final List<String> surprises = new ArrayList<>();
@@ -30,7 +33,8 @@ final class Fleet {
         boolean holds() throws IOException, InterruptedException;
     }
 
-    Fleet(LocalCluster cluster) {
+    Fleet(LocalCluster cluster, FaultLog log) {
+        this.log = log;
         this.cluster = cluster;
         cluster.plan().members().forEach(this::adopt);
     }
@@ -122,6 +126,7 @@ final class Fleet {
         for (var entry : Map.copyOf(running).entrySet()) {
             if (!entry.getValue().isAlive()) {
                 Member node = cluster.node(entry.getKey());
+                log.begin(Victim.NODES, node.name() + " exits by itself");
                 String lastWords = node.lastWords(0);
                 if (damaged.contains(entry.getKey())) {
                     halts.add(Instant.now());

@@ -1,5 +1,6 @@
 package larkspur.cli;
 
+import larkspur.load.history.FaultLog;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
@@ -13,7 +14,7 @@ import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 
 /** Deals blows. Each ends with every node ready again, so that only one disk is ever lost at a time. */
-record Havoc(LocalCluster cluster, Fleet fleet, Cables cables) {
+record Havoc(LocalCluster cluster, Fleet fleet, Cables cables, FaultLog log) {
     /** A reset ends every call on its connection, so it is kept rarer. */
     private static final String MISBEHAVIOUR = Stream.of(
                     "refuse", "hang", "lose_reply", "late", "saved_error", "garbage", "slow")
@@ -27,6 +28,7 @@ record Havoc(LocalCluster cluster, Fleet fleet, Cables cables) {
     private static final Duration WITHOUT_WITNESS = Duration.ofSeconds(8);
 
     void deal(Blow blow) throws IOException, InterruptedException {
+        log.begin(blow.fault().victim(), blow.describe());
         workOf(blow).run();
         awaitRest();
     }
@@ -50,6 +52,7 @@ record Havoc(LocalCluster cluster, Fleet fleet, Cables cables) {
                             .filter(node -> node.path("up").asBoolean())
                             .allMatch(node -> node.path("ready").asBoolean() && new NodeStatus(node).leads() > 0);
         });
+        log.endAll();
     }
 
     private Work workOf(Blow blow) {

@@ -55,10 +55,7 @@ public record Order(
         UNCHARGED,
         CHARGING,
         CHARGED,
-        FAILED,
-
-        /** Only nodes of release 0.3.0 and earlier say this, while they check an order with the providers after a restart. */
-        UNKNOWN
+        FAILED
     }
 
     /** Something that happened to the order. */

@@ -55,6 +55,7 @@ record Sale(
             }
             Rehearsal.run(schedule.orders() / options.part().of(), seed);
             connect();
+            recordBudget();
             start = start();
         } catch (LoadException e) {
             // Nothing was offered, so the checker must not take this for a load that was killed.
@@ -62,6 +63,7 @@ record Sale(
             throw e;
         }
         sell(visits, controls, start, listener);
+        recordBudget();
 
         Path folder = history.folder();
         Summary summary = new Results().read(folder.resolve(Measures.FILE)).summary(folder.resolve("series.csv"));
@@ -86,6 +88,10 @@ record Sale(
                         }))
                 .toList()
                 .forEach(CompletableFuture::join);
+    }
+
+    private void recordBudget() {
+        BudgetProbe.read(target, clock).ifPresent(history::add);
     }
 
     private long start() {

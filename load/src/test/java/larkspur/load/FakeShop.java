@@ -91,6 +91,12 @@ final class FakeShop implements AutoCloseable {
         if (path[1].equals("healthz")) {
             return json(200, Map.of());
         }
+        if (path[1].equals("metrics")) {
+            return HttpResponse.of(
+                    200,
+                    "text/plain",
+                    "larkspur_retry_budget_seconds 0.5\nlarkspur_settings_number 3.0\n".getBytes(UTF_8));
+        }
         boolean operators = path[2].equals("replays");
         if (!(operators ? "Bearer ops" : "Bearer shop").equals(request.headers().get("authorization"))) {
             return problem(401, "unauthorized");

@@ -96,6 +96,20 @@ class LoadTest {
     }
 
     @Test
+    void theRetryBudgetIsRecordedBeforeTheFirstOrderAndAfterTheLast() throws IOException {
+        run("plain", 200);
+
+        var readings = history().budgetReadings();
+        assertThat(readings).hasSize(2).allSatisfy(reading -> {
+            assertThat(reading.getBudgetMicros()).isEqualTo(500_000);
+            assertThat(reading.getSettingsNumber()).isEqualTo(3);
+        });
+        assertThat(exchanges())
+                .allSatisfy(exchange -> assertThat(exchange.getSentMicros())
+                        .isBetween(readings.getFirst().getAtMicros(), readings.getLast().getAtMicros()));
+    }
+
+    @Test
     void plainReadsOnlyAfterItsTimedPart() throws IOException {
         Summary summary = run("plain", 200);
 

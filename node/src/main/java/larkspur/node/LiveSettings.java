@@ -97,6 +97,10 @@ public final class LiveSettings {
         listener.run();
     }
 
+    long number() {
+        return row().getNumber();
+    }
+
     Tuning tuning() {
         return tuning;
     }

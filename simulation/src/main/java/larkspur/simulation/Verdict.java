@@ -1,5 +1,7 @@
 package larkspur.simulation;
 
+import larkspur.verify.checks.Budgets;
+import larkspur.verify.checks.Faults;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -131,15 +133,12 @@ final class Verdict {
                 .ifPresent(call -> failures.add("Order " + call.getOrder() + " was looked up with no call in doubt"));
     }
 
-    /** No node counts as having started during the run, so no order may ever read {@code charge: unknown}. */
+    /** Restores are judged here, where the time of each copy is known, so {@code verify} is told of none. */
     private Terms terms(Terms.@Nullable BacklogLimit floor) {
         return new Terms(
                 Duration.ZERO,
                 false,
-                world.plan.retryBudget(),
-                null,
-                floor,
-                0L,
+                new Budgets.Given(world.plan.retryBudget()), Faults.UNRECORDED, larkspur.verify.checks.Recoveries.NONE, floor,
                 replaysOfEverything,
                 world.providers.stock());
     }

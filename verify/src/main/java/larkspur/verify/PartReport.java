@@ -33,7 +33,7 @@ record PartReport(
         Set<Long> sales,
         List<String> notes,
         Tally tally) {
-    static final int FORMAT = 1;
+    static final int FORMAT = 2;
 
     private static final JsonMapper JSON = JsonMapper.builder()
             .changeDefaultVisibility(

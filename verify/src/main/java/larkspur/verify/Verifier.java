@@ -1,5 +1,8 @@
 package larkspur.verify;
 
+import java.util.Set;
+import java.util.LinkedHashSet;
+import larkspur.verify.checks.Budgets;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -14,7 +17,6 @@ import larkspur.load.v1.Event;
 import larkspur.verify.checks.Tally;
 import larkspur.verify.checks.Terms;
 import larkspur.verify.gather.Gatherer;
-import larkspur.verify.gather.NodeRuns;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
@@ -25,7 +27,7 @@ import tools.jackson.databind.json.JsonMapper;
  * @param patience how long orders, captures and undos may take to come to rest
  * @param clockError what is allowed between two times, beyond the measured offsets of their clocks
  * @param allowStuck whether an order may still be stuck at the end
- * @param retryBudget the cluster's in all the histories, or null to go by what the nodes have now
+ * @param retryBudget the cluster's in all the histories, or null to go by what the loads recorded
  */
 public record Verifier(
         Duration patience,
@@ -104,18 +106,17 @@ public record Verifier(
                                 && event.getBody().matches("\\s*\\{\\s*}\\s*"))
                         .map(event -> gatherer.sentMicros(history, event)))
                 .toList();
-        NodeRuns runs = gatherer.runs(cluster);
         return new Terms(
                 clockError,
                 allowStuck,
-                retryBudget,
-                runs.retryBudget(),
+                retryBudget == null ? gatherer.budgets() : new Budgets.Given(retryBudget),
+                gatherer.faults(),
+                gatherer.recoveries(),
                 limitApplies
                         ? new Terms.BacklogLimit(
                                 backlog.path("limit").asLong(),
                                 backlog.path("accepted").asLong(0))
                         : null,
-                gatherer.lastStartMicros(runs),
                 replays,
                 gatherer.stock());
     }
@@ -129,23 +130,32 @@ public record Verifier(
                 && customers.path("hot_share").asDouble(0) <= 0.01;
     }
 
-    private static List<String> notes(List<History> histories, Gatherer gatherer, Terms terms) {
-        List<String> notes = new ArrayList<>();
+    private static List<String> notes(List<History> histories, Gatherer gatherer, Terms terms) throws IOException {
+        Set<String> notes = new LinkedHashSet<>();
         notes.add("P8 to P11 and P21 are judged only in part, and P22 to P27 need other evidence: see docs/testing.md");
         for (History history : histories) {
             if (!history.finished()) {
                 notes.add("The load of " + history.folder().getFileName()
                         + " was cut short or still runs, so its last orders may count as in no history");
             }
+            if (history.faults().isEmpty()) {
+                notes.add("Not every load has a record of faults, as `chaos` and `demo` keep. Where there is none, `delayed`"
+                        + " was not judged, and a reason could be up to 13 s late");
+            }
+            if (terms.budgets().during(gatherer.offerMicros(history), gatherer.offerMicros(history) + 1).isEmpty()) {
+                notes.add("The retry budget changed or was not recorded in the load of " + history.folder().getFileName()
+                        + ", so P11 was not judged for its orders");
+            }
         }
-        if (terms.lastStartMicros() == null) {
-            notes.add("A node doesn't say when it started, so no `charge: unknown` was held against the restarts");
+        if (terms.recoveries().any()) {
+            notes.add("Shards have been recovered. An order that is newer than the backup could lose its basket, and be"
+                    + " lost_in_restore if no provider had heard of it");
         }
         notes.addAll(gatherer.clockNotes());
         long untraced = gatherer.untraced();
         if (untraced > 0) {
             notes.add("Ledger lines that name no customer, and so had no effect: " + untraced);
         }
-        return notes;
+        return List.copyOf(notes);
     }
 }

@@ -57,7 +57,7 @@ public final class VerifyCommand implements Callable<Integer> {
             names = "--retry-budget",
             paramLabel = "TIME",
             converter = DurationConverter.class,
-            description = "The cluster's retry budget. Default: the nodes' own, for orders since the last one started.")
+            description = "The cluster's retry budget. Default: what the loads recorded.")
     private @Nullable Duration retryBudget;
 
     @Option(

@@ -36,7 +36,7 @@ final class FakeCluster implements AutoCloseable {
     /** Of teapots. */
     volatile int stock = 1_000;
 
-    volatile double uptimeSeconds = 1;
+    volatile int timeline;
 
     final Set<String> methods = ConcurrentHashMap.newKeySet();
 
@@ -81,7 +81,10 @@ final class FakeCluster implements AutoCloseable {
                             + "\",\"state\":\"gone\"}]}");
         }
         if (request.path().equals("/metrics")) {
-            return json(200, "process_uptime_seconds " + uptimeSeconds + "\nlarkspur_retry_budget_seconds 900.0\n");
+            return json(200, "larkspur_settings_number 1.0\nlarkspur_retry_budget_seconds 900.0\n");
+        }
+        if (request.path().equals("/v1/recovery")) {
+            return json(200, "{\"shards\":[{\"shard\":0,\"timeline\":" + timeline + "}],\"unanswered_shards\":[]}");
         }
         if (request.path().equals("/v1/topology")) {
             return json(

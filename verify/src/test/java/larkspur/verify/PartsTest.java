@@ -113,7 +113,7 @@ class PartsTest {
         assertRefused(merge(1, 2), "has not finished");
         Files.writeString(saved(2), "{\"format\":7}");
         assertRefused(merge(1, 2), "is in format 7");
-        Files.writeString(saved(2), "{\"format\":1}");
+        Files.writeString(saved(2), "{\"format\":2}");
         assertRefused(merge(1, 2), "not a whole file");
     }
 

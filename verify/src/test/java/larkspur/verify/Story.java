@@ -1,5 +1,10 @@
 package larkspur.verify;
 
+import larkspur.load.v1.Fault;
+import larkspur.load.v1.FaultRecord;
+import larkspur.verify.checks.Budgets;
+import larkspur.verify.checks.Faults;
+import larkspur.verify.checks.Recoveries;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -57,10 +62,11 @@ final class Story {
     final List<StockSetting> stock = new ArrayList<>();
     final List<Long> replays = new ArrayList<>();
     Duration clockError = Duration.ofMillis(1);
-    Duration retryBudget = Duration.ofMinutes(1);
+    Budgets budgets = new Budgets.Given(Duration.ofMinutes(1));
+    Faults faults = Faults.UNRECORDED;
+    Recoveries recoveries = Recoveries.NONE;
     Terms.BacklogLimit limit;
     boolean allowStuck;
-    Long lastStartMicros;
 
     private String key = "k1";
     private String id = "o1";
@@ -227,8 +233,18 @@ final class Story {
         return this;
     }
 
-    Story lastNodeStarted(long at) {
-        lastStartMicros = at * 1_000;
+    /** These were all the faults. */
+    Story withFaults(Fault... all) {
+        faults = new Faults(List.of(FaultRecord.newBuilder()
+                .setUntilMicros(END * 1_000)
+                .addAllFaults(List.of(all))
+                .build()));
+        return this;
+    }
+
+    /** The shard has been recovered once. */
+    Story recovered() {
+        recoveries = new Recoveries(List.of(1));
         return this;
     }
 
@@ -253,7 +269,7 @@ final class Story {
 
     Judge judge(CustomerEvidence evidence) {
         Terms terms =
-                new Terms(clockError, allowStuck, retryBudget, null, limit, lastStartMicros, replays, List.of(stock));
+                new Terms(clockError, allowStuck, budgets, faults, recoveries, limit, replays, List.of(stock));
         Judge part = new Judge(terms);
         part.judge(evidence);
         Judge whole = new Judge(terms);

@@ -21,7 +21,7 @@ import larkspur.load.v1.SeenOrder;
 import org.junit.jupiter.api.DynamicTest;
 import org.junit.jupiter.api.TestFactory;
 
-/** Holds that expire, and charges that a restarted shard has yet to check. */
+/** Holds that expire, and charges that a node claims not to know. */
 class UncertainPaymentTest {
     @TestFactory
     Stream<DynamicTest> expiredHolds() {
@@ -80,43 +80,11 @@ class UncertainPaymentTest {
     }
 
     @TestFactory
-    Stream<DynamicTest> uncheckedCharges() {
+    Stream<DynamicTest> unknownCharges() {
         return Stream.of(
-                breaks(
-                        "unknown, then uncharged again",
-                        happy().read(110, authorized())
-                                .read(130, unchecked(authorized(), 3))
-                                .read(150, authorized().setVersion(4))),
-                breaks(
-                        "unknown after a restart",
-                        happy().read(130, unchecked(authorized(), 3)).lastNodeStarted(120)),
-                breaks(
-                        "unknown with no restart",
-                        happy().read(130, unchecked(authorized(), 3)).lastNodeStarted(-5_000),
-                        P15),
-                breaks("unknown claims nothing about a capture", happy().read(500, unchecked(confirmed(), 40))),
-                breaks(
-                        "stuck and unknown, then checked",
-                        accepted()
-                                .read(60_000, unchecked(stuck(), 9))
-                                .end(stuck().setHold("none"))
-                                .allowingStuck(),
-                        P12),
-                breaks(
-                        "stuck and never checked",
-                        accepted().end(unchecked(stuck(), 10)).allowingStuck(),
-                        P12),
-                breaks(
-                        "rejected and never checked",
-                        accepted()
-                                .got(100, "authorize", "declined")
-                                .end(rejected("payment_declined").setCharge("unknown")),
-                        P15,
-                        CONTRACT),
-                breaks(
-                        "charged, then unknown",
-                        happy().read(500, confirmed().setVersion(30)).read(600, unchecked(confirmed(), 40)),
-                        P6));
+                breaks("of a pending order", happy().read(130, unchecked(authorized(), 3)), CONTRACT),
+                breaks("of a confirmed order", happy().read(500, unchecked(confirmed(), 40)), CONTRACT),
+                breaks("of a stuck order", accepted().end(unchecked(stuck(), 10)).allowingStuck(), CONTRACT, P12));
     }
 
     /** It lives from 0.1 s to 8.1 s. */

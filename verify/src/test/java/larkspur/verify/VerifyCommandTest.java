@@ -1,5 +1,7 @@
 package larkspur.verify;
 
+import larkspur.load.history.FaultLog;
+import larkspur.load.history.Micros;
 import static larkspur.verify.Story.confirmed;
 import static larkspur.verify.Story.pending;
 import static larkspur.verify.Story.rejected;
@@ -112,28 +114,61 @@ class VerifyCommandTest {
     }
 
     @Test
-    void anUnknownChargePassesOnlyIfANodeHasStartedSinceTheOrderWasPlaced() throws IOException {
-        record(Story.happy()
-                .read(130, Story.authorized().setVersion(3).setHold("unknown").setCharge("unknown")));
+    void anUnknownChargeFails() throws IOException {
+        record(Story.happy().read(130, Story.authorized().setVersion(3).setCharge("unknown")));
         cluster.orders.add(confirmed().build());
 
-        assertThat(verify()).as("%s%s", out, err).isZero();
-        // A story's times count from 1970.
-        cluster.uptimeSeconds = System.currentTimeMillis() / 1e3 + 3_600;
         assertThat(verify()).isEqualTo(1);
-        assertThat(out.toString()).contains("no node has started since it was placed");
+        assertThat(out.toString()).endsWith("FAIL: CONTRACT\n");
     }
 
     @Test
-    void anOrderSinceTheLastStartIsHeldToTheNodesOwnRetryBudget() throws IOException {
+    void anOrderIsHeldToTheRetryBudgetThatItsLoadRecorded() throws IOException {
         record(Story.accepted().read(60_000, stuck()));
         cluster.orders.add(stuck().build());
-
         assertThat(verify("--allow-stuck")).as("%s%s", out, err).isZero();
-        cluster.uptimeSeconds = System.currentTimeMillis() / 1e3 + 3_600;
+        assertThat(out.toString()).contains("P11 was not judged for its orders");
+
+        try (HistoryWriter history = new HistoryWriter(dir.resolve("histories"), Run.getDefaultInstance())) {
+            history.add(RecordedFaultsTest.reading(0, 900, 1));
+        }
         assertThat(verify("--allow-stuck", "--retry-budget", "60s")).isZero();
         assertThat(verify("--allow-stuck")).isEqualTo(1);
         assertThat(out.toString()).contains("stuck before its retry budget had passed");
+    }
+
+    @Test
+    void aDelayIsJudgedOnlyByARecordOfFaults() throws IOException {
+        FaultLog log = new FaultLog();
+        Story story = Story.happy().read(50, pending().setVersion(2).setReason("delayed"));
+        long now = Micros.now() + 2_000;
+        story.history.replaceAll(exchange -> exchange.toBuilder()
+                .setSentMicros(now)
+                .setAnsweredMicros(now)
+                .setOrders(0, exchange.getOrders(0).toBuilder().setAcceptedMicros(now / 1_000 * 1_000))
+                .build());
+        story.calls.replaceAll(call -> call.toBuilder()
+                .setReceivedMicros(now)
+                .setExecutedMicros(now)
+                .build());
+        record(story);
+        cluster.orders.add(confirmed().setAcceptedMicros(now).build());
+        assertThat(verify()).as("%s%s", out, err).isZero();
+        assertThat(out.toString()).contains("`delayed` was not judged");
+
+        log.save(dir.resolve("histories"));
+        assertThat(verify()).isEqualTo(1);
+        assertThat(out.toString()).endsWith("FAIL: P10\n");
+    }
+
+    @Test
+    void anOrderThatNoProviderHeardOfMayBeLostOnlyIfItsShardWasRecovered() throws IOException {
+        record(Story.accepted());
+        assertThat(verify()).isEqualTo(1);
+
+        cluster.timeline = 1;
+        assertThat(verify()).as("%s%s", out, err).isZero();
+        assertThat(out.toString()).contains("1 lost_in_restore");
     }
 
     @Test

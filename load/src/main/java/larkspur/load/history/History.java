@@ -1,5 +1,10 @@
 package larkspur.load.history;
 
+import com.google.protobuf.MessageLite;
+import com.google.protobuf.Parser;
+import java.util.Optional;
+import larkspur.load.v1.BudgetReading;
+import larkspur.load.v1.FaultRecord;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -24,6 +29,8 @@ public record History(Path folder, Run run, List<Event> events) {
     static final String RUN_FILE = "run.bin";
     static final String EVENTS_FILE = "events.bin";
     static final String CLOCKS_FILE = "clocks.bin";
+    static final String BUDGETS_FILE = "budgets.bin";
+    static final String FAULTS_FILE = "faults.bin";
 
     public History {
         events = List.copyOf(events);
@@ -75,11 +82,17 @@ public record History(Path folder, Run run, List<Event> events) {
 
     /** In the order in which they were measured. Release 0.1.0 recorded none. */
     public List<ClockOffset> clockOffsets() throws IOException {
-        List<ClockOffset> offsets = new ArrayList<>();
-        if (Files.exists(folder.resolve(CLOCKS_FILE))) {
-            Blocks.read(folder.resolve(CLOCKS_FILE), ClockOffset.parser(), offsets::add);
-        }
-        return offsets;
+        return readIfThere(CLOCKS_FILE, ClockOffset.parser());
+    }
+
+    /** One from before the first order and one from the end, if a node answered then. */
+    public List<BudgetReading> budgetReadings() throws IOException {
+        return readIfThere(BUDGETS_FILE, BudgetReading.parser());
+    }
+
+    /** Empty unless a program that injected all the faults has kept a {@link FaultLog}. */
+    public Optional<FaultRecord> faults() throws IOException {
+        return readIfThere(FAULTS_FILE, FaultRecord.parser()).stream().findFirst();
     }
 
     /** Streams a partition's exchanges, roughly in the order in which they ended. Any thread may call it. */
@@ -90,6 +103,15 @@ public record History(Path folder, Run run, List<Event> events) {
     /** Likewise, but leaves each as its bytes, for a caller that only sorts them. */
     public void readEncoded(int partition, Consumer<byte[]> each) throws IOException {
         Blocks.forEach(partitionFile(folder, partition), records -> each.accept(records.readByteArray()));
+    }
+
+    /** Earlier releases wrote fewer files. */
+    private <T extends MessageLite> List<T> readIfThere(String file, Parser<T> parser) throws IOException {
+        List<T> records = new ArrayList<>();
+        if (Files.exists(folder.resolve(file))) {
+            Blocks.read(folder.resolve(file), parser, records::add);
+        }
+        return records;
     }
 
     static Path partitionFile(Path folder, int partition) {

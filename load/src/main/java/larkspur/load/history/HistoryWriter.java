@@ -1,5 +1,6 @@
 package larkspur.load.history;
 
+import larkspur.load.v1.BudgetReading;
 import com.google.protobuf.MessageLite;
 import java.io.Closeable;
 import java.io.IOException;
@@ -26,6 +27,7 @@ public final class HistoryWriter implements Closeable {
     private final Path folder;
     private final Blocks events;
     private final Blocks clocks;
+    private final Blocks budgets;
     private final List<Blocks> partitions = new ArrayList<>();
 
     /** Makes a new folder under {@code historyDir}, which its owner alone can read: it holds payment tokens. */
@@ -34,6 +36,7 @@ public final class HistoryWriter implements Closeable {
         folder = Files.createTempDirectory(Files.createDirectories(historyDir), FOLDER_TIME.format(started));
         events = new Blocks(folder.resolve(History.EVENTS_FILE));
         clocks = new Blocks(folder.resolve(History.CLOCKS_FILE));
+        budgets = new Blocks(folder.resolve(History.BUDGETS_FILE));
         for (int partition = 0; partition < History.PARTITIONS; partition++) {
             partitions.add(new Blocks(History.partitionFile(folder, partition)));
         }
@@ -59,6 +62,11 @@ public final class HistoryWriter implements Closeable {
         buffer(clocks, offset);
     }
 
+    /** Buffers the reading until the next flush. */
+    public void add(BudgetReading reading) {
+        buffer(budgets, reading);
+    }
+
     /** Writes the event at once, after every exchange so far. */
     public void add(Event event) throws IOException {
         flush();
@@ -69,6 +77,7 @@ public final class HistoryWriter implements Closeable {
     /** What has been flushed survives the death of the process. */
     public void flush() throws IOException {
         clocks.flush();
+        budgets.flush();
         for (Blocks partition : partitions) {
             partition.flush();
         }
@@ -80,6 +89,7 @@ public final class HistoryWriter implements Closeable {
             partition.close();
         }
         clocks.close();
+        budgets.close();
         events.close();
     }
 

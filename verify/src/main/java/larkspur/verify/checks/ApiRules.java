@@ -23,7 +23,7 @@ final class ApiRules {
     private static final Set<String> STATUSES =
             Set.of("pending", "stuck", "replaying", "confirmed", "rejected", "cancelled");
     private static final Set<String> HOLDS = Set.of("none", "unknown", "held");
-    private static final Set<String> CHARGES = Set.of("unknown", "uncharged", "charging", "charged", "failed");
+    private static final Set<String> CHARGES = Set.of("uncharged", "charging", "charged", "failed");
     private static final Set<String> WAITS =
             Set.of("", "payment_unavailable", "warehouse_unavailable", "processing_error", "delayed");
     private static final Set<String> REJECTIONS = Set.of("payment_declined", "out_of_stock", "undeliverable");
@@ -91,12 +91,8 @@ final class ApiRules {
         if (sighting.isFinal() != seen.getStep().equals("done")) {
             return "the step must be done if the order is final, and only then";
         }
-        if (sighting.knowsCharge()
-                && sighting.is("confirmed") == seen.getCharge().equals("uncharged")) {
+        if (sighting.is("confirmed") == seen.getCharge().equals("uncharged")) {
             return "an order must leave uncharged if it is confirmed, and only then";
-        }
-        if (!sighting.knowsCharge() && sighting.isCalledOff()) {
-            return "an order that was called off is uncharged";
         }
         if (sighting.is("confirmed") && seen.getTrackingNumber().isEmpty()) {
             return "it is confirmed without a tracking number";

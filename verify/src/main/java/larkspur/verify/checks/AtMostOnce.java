@@ -1,5 +1,6 @@
 package larkspur.verify.checks;
 
+import java.util.stream.Stream;
 import static larkspur.verify.checks.Promise.P13;
 import static larkspur.verify.checks.Promise.P3;
 import static larkspur.verify.checks.Promise.P4;
@@ -33,6 +34,7 @@ final class AtMostOnce {
             }
         }
         checkUnits(order, findings);
+        order.note("dismissed").ifPresent(note -> checkDismissal(order, note, findings));
     }
 
     /** The orders are all that came of one key. */
@@ -97,6 +99,15 @@ final class AtMostOnce {
                         .anyMatch(state -> state.order().getReplays() < replays
                                 && terms.before(
                                         effect.fromMicros(), state.last().sentMicros()));
+    }
+
+    /** The money has been settled by other means. Only payment gets such a note, so its ledger tells what came later. */
+    private static void checkDismissal(OrderEvidence order, Call note, Findings findings) {
+        Stream.concat(order.executed("authorize").stream(), order.executed("capture").stream())
+                .filter(call -> call.getSeq() > note.getSeq())
+                .findFirst()
+                .ifPresent(call -> findings.flag(
+                        P3, order, "it was dismissed by %s, and then got %s".formatted(Words.of(note), Words.of(call))));
     }
 
     private static void checkUnits(OrderEvidence order, Findings findings) {

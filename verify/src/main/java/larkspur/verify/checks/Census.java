@@ -25,11 +25,12 @@ public final class Census {
         return resolved;
     }
 
-    void count(OrderEvidence order) {
+    /** @param absent what to call it if the audit couldn't find it */
+    void count(OrderEvidence order, String absent) {
         Origin origin = order.origin();
         Sighting end = order.end();
         (origin == null ? byHand : recorded)
-                .merge(end == null ? "missing" : end.order().getStatus(), 1L, Long::sum);
+                .merge(end == null ? absent : end.order().getStatus(), 1L, Long::sum);
         if (origin != null && origin.kind() == Origin.Kind.RESOLVED) {
             resolved++;
         }

@@ -31,7 +31,7 @@ final class Forward {
                 if (!inTime && earlier.order().getVersion() >= later.order().getVersion()) {
                     continue;
                 }
-                String back = stepBack(earlier.first(), later.first());
+                String back = stepBack(earlier.first(), later.first(), terms.recoveries());
                 if (back != null) {
                     findings.flag(
                             inTime ? P6 : CONTRACT,
@@ -43,7 +43,7 @@ final class Forward {
         }
     }
 
-    private static @Nullable String stepBack(Sighting from, Sighting to) {
+    private static @Nullable String stepBack(Sighting from, Sighting to, Recoveries recoveries) {
         SeenOrder was = from.order();
         SeenOrder is = to.order();
         if (from.isFinal() && !to.is(was.getStatus())) {
@@ -51,6 +51,14 @@ final class Forward {
         }
         if (from.is("rejected") && !is.getReason().equals(was.getReason())) {
             return "the reason for its rejection changed";
+        }
+        if (!is.getCharge().equals(was.getCharge())
+                && (was.getCharge().equals("charged") || is.getCharge().equals("uncharged"))) {
+            return "its charge went back";
+        }
+        // The backup may lack what the order went through on its way, since no provider keeps that.
+        if (recoveries.timelineOf(from) < recoveries.timelineOf(to)) {
+            return null;
         }
         if (PROGRESS.compare(to, from) < 0) {
             return "(replays, step, attempt) went back";
@@ -60,11 +68,6 @@ final class Forward {
         }
         if (to.is("pending") && !from.is("pending")) {
             return "it became pending again";
-        }
-        if (from.knowsCharge()
-                && !is.getCharge().equals(was.getCharge())
-                && (was.getCharge().equals("charged") || is.getCharge().equals("uncharged"))) {
-            return "its charge went back";
         }
         if (is.getVersion() < was.getVersion()) {
             return "its version went back";

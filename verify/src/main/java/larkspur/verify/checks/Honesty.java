@@ -1,5 +1,6 @@
 package larkspur.verify.checks;
 
+import java.util.stream.Collectors;
 import static larkspur.verify.checks.Promise.P12;
 import static larkspur.verify.checks.Promise.P15;
 
@@ -46,25 +47,10 @@ final class Honesty {
                 findings.flag(P15, order, Words.of(state.first()) + ", but no ledger had " + unfounded + " by then");
             }
         }
-        checkUnknownCharge(order, terms, findings);
         Sighting end = order.end();
         if (end != null && isBehind(order, end)) {
             findings.flag(P15, order, "the ledgers are done with it, but it still shows " + Words.of(end.order()));
         }
-    }
-
-    /** Only a restart makes the pipeline unsure of a charge, and only for the orders that it had by then. */
-    private static void checkUnknownCharge(OrderEvidence order, Terms terms, Findings findings) {
-        if (!terms.isSinceLastStart(order)) {
-            return;
-        }
-        order.sightings().stream()
-                .filter(sighting -> !sighting.knowsCharge())
-                .findFirst()
-                .ifPresent(sighting -> findings.flag(
-                        sighting.is("stuck") ? P12 : P15,
-                        order,
-                        Words.of(sighting) + ", but no node has started since it was placed"));
     }
 
     /** What the sighting denies, although the ledger has it. */
@@ -108,6 +94,7 @@ final class Honesty {
     private static boolean isUnreplayedAt(OrderEvidence order, Sighting since, Call call, Terms terms) {
         return order.states().stream()
                 .anyMatch(state -> state.order().getReplays() == since.order().getReplays()
+                        && !terms.recoveries().separate(since, state.first())
                         && terms.before(call.getExecutedMicros(), state.last().sentMicros()));
     }
 
@@ -127,6 +114,9 @@ final class Honesty {
                 return "the result " + step.refusal;
             }
         }
+        if (sighting.is("cancelled") && lacksNote(order, sighting, terms)) {
+            return "a note of its cancellation";
+        }
         if (sighting.blamesExpiredHold()
                 && order.effects(Step.PAYMENT).stream().noneMatch(hold -> mayBeEnding(hold, sighting, terms))) {
             return "a hold near its end";
@@ -135,7 +125,7 @@ final class Honesty {
             return "its capture";
         }
         if (seen.getCharge().equals("failed")
-                && byThen.stream().noneMatch(call -> call.getOperation().equals("capture") && !call.getExecuted())) {
+                && byThen.stream().noneMatch(call -> call.getOperation().equals("capture") && !call.getExecuted() && !call.getResult().equals("fenced"))) {
             return "a capture that failed";
         }
         if (!seen.getTrackingNumber().isEmpty()
@@ -145,6 +135,18 @@ final class Honesty {
             return "the tracking number " + seen.getTrackingNumber();
         }
         return null;
+    }
+
+    /** Releases up to 0.3.0 left no notes, and named no caller in their calls. */
+    private static boolean lacksNote(OrderEvidence order, Sighting sighting, Terms terms) {
+        Set<Boolean> namesCaller = order.calls().stream()
+                .filter(call -> !call.getOperation().equals("lookup"))
+                .map(call -> !call.getCaller().isEmpty())
+                .collect(Collectors.toSet());
+        return namesCaller.equals(Set.of(true))
+                && order.note("cancelled")
+                        .filter(note -> !terms.before(sighting.answeredMicros(), note.getReceivedMicros()))
+                        .isEmpty();
     }
 
     /** The manual's margin is a tenth of the life that is left. Not even the least margin covers a hold's first quarter. */
@@ -163,6 +165,7 @@ final class Honesty {
                             && end.order().getHold().equals("held"));
         }
         return end.isCalledOff()
+                && !order.isDismissed()
                 && !end.isAtRest()
                 && order.liveAtEnd(Step.PAYMENT).isEmpty();
     }

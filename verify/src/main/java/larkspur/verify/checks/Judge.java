@@ -1,5 +1,6 @@
 package larkspur.verify.checks;
 
+import java.util.stream.Stream;
 import static larkspur.verify.checks.Promise.P21;
 
 import java.util.List;
@@ -37,20 +38,18 @@ public final class Judge {
         return new Judge(terms, new Tally(listener));
     }
 
-    public void judge(CustomerEvidence customer) {
+    public void judge(CustomerEvidence evidence) {
+        CustomerEvidence customer = terms.recoveries().present(evidence.customer()) == 0 ? evidence : mended(evidence);
         for (OrderEvidence order : customer.orders()) {
             Terms own = terms.of(order);
-            tally.census.count(order);
+            tally.census.count(order, "missing");
             Durability.check(order, findings);
+            OneOrder.check(order, findings);
+            checkAnswers(order);
             AtMostOnce.check(order, own, findings);
-            Forward.check(order, own, findings);
-            Waiting.check(order, own, findings);
             Replays.check(order, own, tally.unreached, findings);
             Settling.check(order, own, findings);
-            Honesty.check(order, own, findings);
-            OneOrder.check(order, findings);
             RightThings.check(order, own, findings);
-            ApiRules.check(order, findings);
             stock.check(order, own, findings);
         }
         Map<String, List<OrderEvidence>> ordersByKey = customer.ordersByKey();
@@ -85,5 +84,25 @@ public final class Judge {
 
     public Census census() {
         return tally.census;
+    }
+
+    /** What was said of an order that is left out still had to be true. */
+    private CustomerEvidence mended(CustomerEvidence customer) {
+        Restores restores = new Restores(terms.recoveries(), tally.backups);
+        List<OrderEvidence> leftOut = Stream.concat(restores.lost(customer).stream(), restores.displaced(customer).stream())
+                .toList();
+        for (OrderEvidence order : leftOut) {
+            tally.census.count(order, "lost_in_restore");
+            checkAnswers(order);
+        }
+        return restores.mend(customer, leftOut);
+    }
+
+    private void checkAnswers(OrderEvidence order) {
+        Terms own = terms.of(order);
+        Forward.check(order, own, findings);
+        Waiting.check(order, own, findings);
+        Honesty.check(order, own, findings);
+        ApiRules.check(order, findings);
     }
 }

@@ -65,7 +65,8 @@ final class Replays {
         Sighting since = order.states().stream()
                 .map(State::first)
                 .filter(first -> first.is("stuck")
-                        && first.order().getReplays() == end.order().getReplays())
+                        && first.order().getReplays() == end.order().getReplays()
+                        && !terms.recoveries().separate(first, end))
                 .min(Comparator.comparingLong(Sighting::answeredMicros))
                 .orElse(end);
         for (long replayMicros : terms.replayAllMicros()) {

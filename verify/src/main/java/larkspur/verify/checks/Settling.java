@@ -36,11 +36,11 @@ final class Settling {
     private static @Nullable String lacking(OrderEvidence order) {
         for (Step step : Step.values()) {
             int live = order.liveAtEnd(step).size();
-            if (live != 1) {
+            if (live != 1 && !(step == Step.PAYMENT && order.isDismissed())) {
                 return "has " + live + " live " + step.effect + "s";
             }
         }
-        return order.executed("capture").isEmpty() ? "was never captured" : null;
+        return order.executed("capture").isEmpty() && !order.isDismissed() ? "was never captured" : null;
     }
 
     private static @Nullable String leftOver(OrderEvidence order, Sighting end) {
@@ -50,7 +50,7 @@ final class Settling {
         boolean forGood = end.is("cancelled");
         for (Step step : Step.values()) {
             List<Effect> live = order.liveAtEnd(step);
-            if (!live.isEmpty()) {
+            if (!live.isEmpty() && !order.isDismissed()) {
                 return Words.of(live.getFirst().made()) + " was never undone";
             }
             forGood |= order.calls(step.operation).stream()

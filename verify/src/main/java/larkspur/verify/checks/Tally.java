@@ -14,6 +14,7 @@ public final class Tally {
     final Backlog backlog = new Backlog();
     final Sales sales = new Sales();
     final Unreached unreached = new Unreached();
+    final Backups backups = new Backups();
 
     public Tally() {
         this(_ -> {});
@@ -29,6 +30,7 @@ public final class Tally {
         backlog.add(other.backlog);
         sales.add(other.sales);
         unreached.add(other.unreached);
+        backups.add(other.backups);
     }
 
     /** What each customer's own evidence showed. */
@@ -43,6 +45,7 @@ public final class Tally {
         sales.conclude(all);
         backlog.conclude(limit, all);
         unreached.conclude(clockError, all);
+        backups.conclude(clockError, all);
         return all;
     }
 

@@ -4,7 +4,6 @@ import java.time.Duration;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
 import larkspur.verify.evidence.OrderEvidence;
-import larkspur.verify.evidence.Origin;
 import larkspur.verify.evidence.StockSetting;
 import org.jspecify.annotations.Nullable;
 
@@ -13,20 +12,17 @@ import org.jspecify.annotations.Nullable;
  *
  * @param clockError how far off the difference of any two times in the evidence may be
  * @param allowStuck whether an order may still be stuck at the end
- * @param retryBudget that of the whole run, or null if unknown
- * @param presentBudget the retry budget that all nodes have now, or null
  * @param backlogLimit null if unknown, and then P8 is not judged
- * @param lastStartMicros the latest time at which a node can have started, or null if a node doesn't say
  * @param replayAllMicros when each acknowledged replay of everything was sent
  * @param stock the stock ledger of each of the warehouse's regions
  */
 public record Terms(
         Duration clockError,
         boolean allowStuck,
-        @Nullable Duration retryBudget,
-        @Nullable Duration presentBudget,
+        Budgets budgets,
+        Faults faults,
+        Recoveries recoveries,
         @Nullable BacklogLimit backlogLimit,
-        @Nullable Long lastStartMicros,
         List<Long> replayAllMicros,
         List<List<StockSetting>> stock) {
 
@@ -38,26 +34,12 @@ public record Terms(
         return new Terms(
                 clockError.plus(order.ledgerErrorMicros(), ChronoUnit.MICROS),
                 allowStuck,
-                retryBudget,
-                presentBudget,
+                budgets,
+                faults,
+                recoveries,
                 backlogLimit,
-                lastStartMicros,
                 replayAllMicros,
                 stock);
-    }
-
-    /** Null if unknown, and then P11 is not judged. Only a node's start changes the budget. */
-    @Nullable
-    Duration budgetOf(OrderEvidence order) {
-        return retryBudget == null && isSinceLastStart(order) ? presentBudget : retryBudget;
-    }
-
-    /** Whether the order was certainly first sent after every node had started. */
-    boolean isSinceLastStart(OrderEvidence order) {
-        Origin origin = order.origin();
-        return lastStartMicros != null
-                && origin != null
-                && before(lastStartMicros, origin.intent().firstSentMicros());
     }
 
     /** Whether the first instant was certainly before the second, whichever clocks told them. */

@@ -15,8 +15,10 @@ final class Waiting {
     /** Status may be this far behind. */
     private static final Duration LAG = Duration.ofSeconds(3);
 
-    /** A step that has no majority can't report, and its order reads {@code delayed} after ten seconds. */
-    private static final Duration SILENCE = Duration.ofSeconds(10).plus(LAG);
+    /** An order reads {@code delayed} after this long without news, as from a step that has no majority. */
+    private static final Duration DELAY = Duration.ofSeconds(10);
+
+    private static final Duration SILENCE = DELAY.plus(LAG);
 
     /** A wait is shortened by up to 40%. */
     private static final double SHORTEST_JITTER = 0.6;
@@ -40,10 +42,14 @@ final class Waiting {
                 findings.flag(P10, order, "it is held up, but gives no reason: " + Words.of(state.last()));
             } else if (isAheadOfSchedule(order, state.first(), terms)) {
                 findings.flag(P10, order, "the back-off allows no such attempt yet: " + Words.of(state.first()));
+            } else if (isDelayedWithoutCause(order, state.first(), terms)) {
+                findings.flag(P10, order, "nothing that was done to the cluster explains its delay: " + Words.of(state.first()));
             }
-            Duration budget = terms.budgetOf(order);
-            if (budget != null && waitsForProvider(state)) {
-                checkBudget(order, state, budget, terms, findings);
+            // Recovery parks an order whose call it can't make again, whatever is left of the budget.
+            if (waitsForProvider(state) && !(state.first().is("stuck") && terms.recoveries().haveChanged(order, state.first()))) {
+                terms.budgets()
+                        .during(earliestMicros(order), state.first().sentMicros())
+                        .ifPresent(budget -> checkBudget(order, state, budget, terms, findings));
             }
         }
     }
@@ -51,6 +57,23 @@ final class Waiting {
     private static boolean isSilent(State state, Terms terms) {
         return terms.before(
                 state.first().answeredMicros() + micros(SILENCE), state.last().sentMicros());
+    }
+
+    /** A node's clock counts the delay, and only a record of the faults shows that nobody set it. */
+    private static boolean isDelayedWithoutCause(OrderEvidence order, Sighting sighting, Terms terms) {
+        if (!sighting.order().getReason().equals("delayed")) {
+            return false;
+        }
+        long from = earliestMicros(order);
+        long until = sighting.answeredMicros();
+        return (terms.faults().areRecorded(from, until) && terms.before(until, from + micros(DELAY)))
+                || (terms.faults().wasAllWell(from, until, micros(LONGEST_BACK_OFF))
+                        && order.calls().stream().noneMatch(call -> wasSlow(call, until)));
+    }
+
+    /** The simulators' delays have a long tail. */
+    private static boolean wasSlow(Call call, long untilMicros) {
+        return call.getReceivedMicros() < untilMicros && call.getAnsweredMicros() - call.getReceivedMicros() > micros(LAG);
     }
 
     private static boolean isAheadOfSchedule(OrderEvidence order, Sighting sighting, Terms terms) {
@@ -76,13 +99,14 @@ final class Waiting {
     }
 
     private static boolean isBlockedOnPayment(OrderEvidence order, Sighting sighting, Terms terms) {
-        if (!sighting.is("pending") || sighting.stepsDone() != 0) {
+        if (!sighting.is("pending") || sighting.stepsDone() != 0 || terms.recoveries().haveChanged(order, sighting)) {
             return false;
         }
         boolean refused = false;
         for (Call call : order.calls("authorize")) {
             if (call.getResult().equals("refused")) {
-                refused |= terms.before(call.getExecutedMicros() + micros(SILENCE), sighting.sentMicros());
+                boolean heard = terms.faults().wereNodesWell(call.getReceivedMicros(), sighting.answeredMicros());
+                refused |= terms.before(call.getExecutedMicros() + micros(heard ? LAG : SILENCE), sighting.sentMicros());
             } else if (!terms.before(sighting.answeredMicros(), call.getReceivedMicros())) {
                 return false;
             }
@@ -102,7 +126,6 @@ final class Waiting {
         }
         // The attempt counts the same time as the budget. One round is left for the last try.
         if (state.first().is("pending")
-                && state.first().knowsCharge()
                 && leastFailingMicros(state.order().getAttempt() - 1) > micros(budget.plus(LAG))) {
             findings.flag(P11, order, "its attempt lies beyond its retry budget: " + Words.of(state.first()));
             return;
@@ -113,9 +136,9 @@ final class Waiting {
             long overdueMicros = earlier.first().answeredMicros()
                     + micros(budget.plus(LONGEST_BACK_OFF).multipliedBy(2));
             if (waitsForProvider(earlier)
-                    && isSameSpell(earlier, state)
+                    && isSameSpell(earlier, state, terms)
                     && order.states().stream()
-                            .anyMatch(between -> isSameSpell(between, state)
+                            .anyMatch(between -> isSameSpell(between, state, terms)
                                     && terms.before(
                                             overdueMicros, between.last().sentMicros()))) {
                 findings.flag(
@@ -129,8 +152,8 @@ final class Waiting {
     }
 
     /** Whether both are in one step of one replay, with a further attempt between them. */
-    private static boolean isSameSpell(State earlier, State later) {
-        return earlier.order().getReplays() == later.order().getReplays()
+    private static boolean isSameSpell(State earlier, State later, Terms terms) {
+        return !terms.recoveries().separate(earlier.first(), later.first()) && earlier.order().getReplays() == later.order().getReplays()
                 && earlier.order().getStep().equals(later.order().getStep())
                 && earlier.order().getAttempt() < later.order().getAttempt();
     }

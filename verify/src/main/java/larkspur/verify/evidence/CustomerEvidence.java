@@ -1,5 +1,8 @@
 package larkspur.verify.evidence;
 
+import java.util.Set;
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -13,9 +16,10 @@ import larkspur.simulators.v1.Call;
  * All that is known of one customer. Keys and lists are a customer's own, so nearly every promise can be judged from this.
  *
  * @param exchanges the history's, then the audit's
+ * @param auditFrom where the audit's begin
  */
 public record CustomerEvidence(
-        String customer, List<Exchange> exchanges, List<Intent> intents, List<OrderEvidence> orders) {
+        String customer, List<Exchange> exchanges, int auditFrom, List<Intent> intents, List<OrderEvidence> orders) {
 
     /** For evidence whose times are all exact. */
     public static CustomerEvidence of(String customer, List<Exchange> history, List<Exchange> audit, List<Call> calls) {
@@ -80,7 +84,28 @@ public record CustomerEvidence(
                 ledgerErrorMicros.getOrDefault(id, 0L))));
         Map<String, Origin> origins = Origins.trace(intents.values(), orders);
         orders.replaceAll(order -> order.from(origins.get(order.id())));
-        return new CustomerEvidence(customer, exchanges, List.copyOf(intents.values()), orders);
+        return new CustomerEvidence(customer, exchanges, history.size(), List.copyOf(intents.values()), orders);
+    }
+
+    /** As if nothing had shown these orders, and the others had been shown with this change. */
+    public CustomerEvidence revised(Set<String> leftOut, UnaryOperator<SeenOrder> change) {
+        List<Exchange> revised = exchanges.stream()
+                .map(exchange -> exchange.toBuilder()
+                        .clearOrders()
+                        .addAllOrders(exchange.getOrdersList().stream()
+                                .filter(seen -> !leftOut.contains(seen.getId()))
+                                .map(change)
+                                .toList())
+                        .build())
+                .toList();
+        List<OrderEvidence> kept =
+                orders.stream().filter(order -> !leftOut.contains(order.id())).toList();
+        return of(
+                customer,
+                revised.subList(0, auditFrom),
+                revised.subList(auditFrom, revised.size()),
+                kept.stream().flatMap(order -> order.calls().stream()).toList(),
+                kept.stream().collect(Collectors.toMap(OrderEvidence::id, OrderEvidence::ledgerErrorMicros)));
     }
 
     /** The orders that came of each key. More than one is a broken promise. */

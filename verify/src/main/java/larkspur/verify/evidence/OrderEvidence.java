@@ -1,5 +1,6 @@
 package larkspur.verify.evidence;
 
+import java.util.Optional;
 import java.util.Comparator;
 import java.util.List;
 import larkspur.simulators.v1.Call;
@@ -61,6 +62,18 @@ public record OrderEvidence(
                 .toList();
     }
 
+    /** The first note of this decision that a provider stored: {@code cancelled} or {@code dismissed}. */
+    public Optional<Call> note(String decision) {
+        return calls.stream()
+                .filter(call -> call.getReason().equals(decision) && !call.getPosition().isEmpty())
+                .min(Comparator.comparingLong(Call::getReceivedMicros));
+    }
+
+    /** An operator has settled its capture or undo by other means, so the ledgers stay short of that. */
+    public boolean isDismissed() {
+        return note("dismissed").isPresent();
+    }
+
     public List<Effect> effects(Step step) {
         return effects.stream().filter(effect -> effect.step() == step).toList();
     }
@@ -103,6 +116,9 @@ public record OrderEvidence(
     public boolean isAtRest() {
         if (end == null || !end.isAtRest()) {
             return false;
+        }
+        if (isDismissed()) {
+            return true;
         }
         if (end.is("confirmed")) {
             return end.order().getCharge().equals("failed")

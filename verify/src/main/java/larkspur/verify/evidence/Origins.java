@@ -72,10 +72,11 @@ final class Origins {
     }
 
     private static boolean isSame(OrderEvidence order, Place request) {
-        if (order.sightings().isEmpty()) {
-            return hasCard(order, request);
-        }
-        return (hasCard(order, request) || order.calls("authorize").isEmpty()) && hasContents(order, request);
+        boolean showsNoBasket =
+                order.sightings().isEmpty() || order.sightings().getFirst().order().getBasketLost();
+        return hasCard(order, request)
+                ? showsNoBasket || hasContents(order, request)
+                : order.calls("authorize").isEmpty() && hasContents(order, request);
     }
 
     private static boolean hasContents(OrderEvidence order, Place request) {

@@ -34,12 +34,7 @@ public record Sighting(SeenOrder order, Exchange via) {
     public boolean isAtRest() {
         return is("confirmed")
                 ? order.getCharge().equals("charged") || order.getCharge().equals("failed")
-                : isFinal() && order.getHold().equals("none") && knowsCharge();
-    }
-
-    /** False from a restart of the whole shard until the order has been checked with the providers. */
-    public boolean knowsCharge() {
-        return !order.getCharge().equals("unknown");
+                : isFinal() && order.getHold().equals("none");
     }
 
     public boolean blamesExpiredHold() {

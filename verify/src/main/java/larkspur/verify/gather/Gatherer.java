@@ -1,5 +1,13 @@
 package larkspur.verify.gather;
 
+import java.util.Comparator;
+import java.util.concurrent.locks.LockSupport;
+import larkspur.load.BudgetProbe;
+import larkspur.load.v1.BudgetReading;
+import larkspur.load.v1.FaultRecord;
+import larkspur.verify.checks.Budgets;
+import larkspur.verify.checks.Faults;
+import larkspur.verify.checks.Recoveries;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.URI;
@@ -46,6 +54,7 @@ public final class Gatherer implements AutoCloseable {
     private static final long HEAP_BYTES_A_WORKER = 128 << 20;
     private static final int MOST_WORKERS = 16;
     private static final int MOST_SLICES = 8_192;
+    private static final int RECOVERY_TRIES = 20;
 
     private interface SliceTask {
         void run(int slice, Storefront storefront) throws IOException, InterruptedException;
@@ -80,30 +89,52 @@ public final class Gatherer implements AutoCloseable {
         this.probe = new ClockProbe(target, part, clock, offset -> timeline.add(Timeline.AUDIT, offset));
     }
 
-    /** The answer to {@code GET /v1/cluster}, from the first node that gives it. */
+    /** The answer to {@code GET /v1/cluster}. */
     public JsonNode cluster() throws IOException {
-        String last = "";
-        for (URI node : target.nodes()) {
-            try (InputStream body = Http.open(
-                    node.resolve("/v1/cluster"),
-                    target.trust(),
-                    Map.of("authorization", "Bearer " + target.operatorKey()))) {
-                return JsonMapper.shared().readTree(body);
-            } catch (IOException | JacksonException e) {
-                last = node + ": " + e.getMessage();
+        return ask("/v1/cluster");
+    }
+
+    /** A shard in mid-election is asked again. */
+    public Recoveries recoveries() throws IOException {
+        for (int tries = 0; tries < RECOVERY_TRIES; tries++) {
+            JsonNode report = ask("/v1/recovery");
+            if (report.path("unanswered_shards").isEmpty()) {
+                return new Recoveries(report.path("shards")
+                        .valueStream()
+                        .sorted(Comparator.comparingInt(shard -> shard.path("shard").asInt()))
+                        .map(shard -> shard.path("timeline").asInt())
+                        .toList());
             }
+            LockSupport.parkNanos(Patience.POLL.toNanos());
         }
-        throw new IOException("Can't reach the cluster with this operator key. " + last);
+        throw new IOException("Some shards don't answer. `larkspur status` shows why");
     }
 
-    public NodeRuns runs(JsonNode cluster) {
-        return NodeRuns.of(cluster.path("nodes"), target);
+    /** What the loads read, and what the nodes say now, which stands for the whole audit. */
+    public Budgets budgets() throws IOException {
+        List<BudgetReading> readings = new ArrayList<>();
+        for (History run : histories) {
+            run.budgetReadings().forEach(reading -> readings.add(timeline.moved(numberOf(run), reading)));
+        }
+        BudgetProbe.read(target, clock).ifPresent(reading -> readings.add(reading.toBuilder().setAtMicros(Long.MAX_VALUE).build()));
+        return new Budgets.Read(readings);
     }
 
-    /** The latest time at which one of the listed nodes can have started, or null unless each tells how long it has run. */
-    public @Nullable Long lastStartMicros(NodeRuns runs) {
-        Duration shortest = runs.shortestUptime();
-        return shortest == null ? null : timeline.latest(Timeline.AUDIT, clock.micros()) - shortest.toNanos() / 1_000;
+    public Faults faults() throws IOException {
+        List<FaultRecord> records = new ArrayList<>();
+        for (History run : histories) {
+            run.faults().ifPresent(record -> records.add(timeline.moved(numberOf(run), record)));
+        }
+        return new Faults(records);
+    }
+
+    /** When the load's first order was due, on the clock that all evidence is judged by. */
+    public long offerMicros(History run) {
+        return run.events().stream()
+                .filter(event -> event.getKind() == Event.Kind.OFFER_BEGAN)
+                .mapToLong(event -> sentMicros(run, event))
+                .findFirst()
+                .orElse(run.run().getStartedMicros());
     }
 
     /** By the warehouse's regions. */
@@ -186,6 +217,20 @@ public final class Gatherer implements AutoCloseable {
             }
         }
         Files.delete(scratch);
+    }
+
+    /** From the first node that answers. */
+    private JsonNode ask(String path) throws IOException {
+        String last = "";
+        for (URI node : target.nodes()) {
+            try (InputStream body = Http.open(
+                    node.resolve(path), target.trust(), Map.of("authorization", "Bearer " + target.operatorKey()))) {
+                return JsonMapper.shared().readTree(body);
+            } catch (IOException | JacksonException e) {
+                last = node + ": " + e.getMessage();
+            }
+        }
+        throw new IOException("Can't reach the cluster with this operator key. " + last);
     }
 
     private int numberOf(History run) {

@@ -27,7 +27,6 @@ final class Patience {
         long now = System.nanoTime();
         return now - deadlineNanos < 0
                 && (!sighting.is("stuck")
-                        || !sighting.knowsCharge()
                         || (!allowStuck && now - lastUnstuckNanos < QUIET.toNanos()));
     }
 

@@ -1,5 +1,7 @@
 package larkspur.verify.gather;
 
+import larkspur.load.v1.BudgetReading;
+import larkspur.load.v1.FaultRecord;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -90,6 +92,21 @@ public final class Timeline {
     /** The latest that a time of this run can have been. */
     long latest(int run, long micros) {
         return micros + runs.get(run).at(micros).most();
+    }
+
+    BudgetReading moved(int run, BudgetReading reading) {
+        return reading.toBuilder().setAtMicros(earliest(run, reading.getAtMicros())).build();
+    }
+
+    /** Each fault grows, and the time that the record covers shrinks. */
+    FaultRecord moved(int run, FaultRecord record) {
+        FaultRecord.Builder moved = record.toBuilder()
+                .setFromMicros(latest(run, record.getFromMicros()))
+                .setUntilMicros(earliest(run, record.getUntilMicros()));
+        moved.getFaultsBuilderList()
+                .forEach(fault -> fault.setBeganMicros(earliest(run, fault.getBeganMicros()))
+                        .setEndedMicros(latest(run, fault.getEndedMicros())));
+        return moved.build();
     }
 
     public CustomerEvidence evidence(String customer, List<Exchange> history, List<Exchange> audit, List<Call> calls) {

@@ -1,0 +1,153 @@
+package larkspur.verify;
+
+import static larkspur.verify.BrokenPromisesTest.breaks;
+import static larkspur.verify.BrokenPromisesTest.second;
+import static larkspur.verify.Story.accepted;
+import static larkspur.verify.Story.authorized;
+import static larkspur.verify.Story.confirmed;
+import static larkspur.verify.Story.happy;
+import static larkspur.verify.Story.pending;
+import static larkspur.verify.Story.rejected;
+import static larkspur.verify.Story.stuck;
+import static larkspur.verify.checks.Promise.P1;
+import static larkspur.verify.checks.Promise.P15;
+import static larkspur.verify.checks.Promise.P16;
+import static larkspur.verify.checks.Promise.P17;
+import static larkspur.verify.checks.Promise.P18;
+import static larkspur.verify.checks.Promise.P2;
+import static larkspur.verify.checks.Promise.P3;
+import static larkspur.verify.checks.Promise.P4;
+import static larkspur.verify.checks.Promise.P5;
+import static larkspur.verify.checks.Promise.P6;
+
+import java.util.stream.Stream;
+import larkspur.load.v1.SeenOrder;
+import org.junit.jupiter.api.DynamicTest;
+import org.junit.jupiter.api.TestFactory;
+
+/** What a restore may cost and what it may not, and the notes by which decisions outlast one. */
+class RestoresTest {
+    private static final String POSITION = "00000000-00000001-0123456789abcdef-00000001-0000000000000007";
+
+    @TestFactory
+    Stream<DynamicTest> lostOrders() {
+        return Stream.of(
+                breaks("no provider heard of it", accepted().got(100, "authorize", "refused").recovered()),
+                breaks("payment fenced its call", accepted().got(100, "authorize", "fenced").recovered()),
+                breaks("there was no recovery", accepted(), P1, P2),
+                breaks("it was placed since the recovery", new Story().accept(0, anew(pending())).recovered(), P1, P2),
+                breaks("it has a hold", accepted().did(100, "authorize").recovered(), P1, P2),
+                breaks(
+                        "payment stored its call",
+                        heard(accepted().got(100, "authorize", "declined"), "authorize").recovered(),
+                        P1,
+                        P2),
+                breaks("the backup had a later order", withALaterOrderWhole(accepted()), P2),
+                breaks("its key is placed again", placedAgain(accepted())));
+    }
+
+    @TestFactory
+    Stream<DynamicTest> ordersWithoutABasket() {
+        return Stream.of(
+                breaks("it comes back confirmed", cameBack(accepted()).recovered()),
+                breaks("its 202 was lost too", cameBack(new Story().timeout(0)).recovered()),
+                breaks("its key returns it", cameBack(accepted()).accept(9_000, bare(confirmed())).recovered()),
+                breaks("there was no recovery", cameBack(accepted()), P1),
+                breaks("the backup had a later order", withALaterOrderWhole(cameBack(accepted())), P2),
+                breaks("its key is charged again", placedAgain(cameBack(accepted())), P3, P4, P5, P17),
+                breaks("the same, with the first 202 lost", placedAgain(cameBack(new Story().timeout(0))), P3, P4, P5, P17, P18));
+    }
+
+    @TestFactory
+    Stream<DynamicTest> status() {
+        return Stream.of(
+                breaks("an order that was stuck since the backup is pending", wasStuck().recovered()),
+                breaks("its version jumps with no recovery", wasStuck(), P6),
+                breaks(
+                        "an earlier timeline is shown after a later one",
+                        happy().read(150, anew(authorized())).recovered(),
+                        P6),
+                breaks(
+                        "a confirmed order is open again",
+                        accepted()
+                                .served(100)
+                                .read(320, confirmed().setCharge("charging"))
+                                .read(350, anew(authorized()))
+                                .end(anew(confirmed()))
+                                .recovered(),
+                        P6));
+    }
+
+    @TestFactory
+    Stream<DynamicTest> notes() {
+        SeenOrder.Builder failed = confirmed().setCharge("failed").setHold("unknown");
+        return Stream.of(
+                breaks("cancelled after its note", noted(cancelledAt(70_000), 69_000, "cancelled")),
+                breaks("cancelled before its note", noted(cancelledAt(70_000), 71_000, "cancelled"), P15),
+                breaks("cancelled with no note", cancelledAt(70_000), P15),
+                breaks("a failed capture is dismissed", noted(shipped("no_hold"), 500, "dismissed").end(failed)),
+                breaks("it is not dismissed", shipped("no_hold").end(failed), P16),
+                breaks("a fenced capture is called failed", shipped("fenced").end(failed), P15, P16),
+                breaks(
+                        "a dismissed order is charged",
+                        noted(shipped("no_hold"), 500, "dismissed").did(600, "capture").end(confirmed()),
+                        P3));
+    }
+
+    /** As the next timeline shows it. */
+    private static SeenOrder.Builder anew(SeenOrder.Builder order) {
+        return order.setVersion(order.getVersion() + (1L << 42));
+    }
+
+    private static SeenOrder.Builder bare(SeenOrder.Builder order) {
+        return anew(order).setBasketLost(true).setContentsDigest(0);
+    }
+
+    private static Story heard(Story story, String operation) {
+        return story.doctor(operation, call -> call.setCaller("shard").setPosition(POSITION));
+    }
+
+    private static Story cameBack(Story story) {
+        return heard(story.served(100), "authorize").end(bare(confirmed()));
+    }
+
+    private static Story withALaterOrderWhole(Story story) {
+        return story.next("k2", "o2")
+                .asking(place -> place.setPaymentToken("two"))
+                .accept(1_000, pending().setId("o2").setAcceptedMicros(1_005_000))
+                .served(1_100)
+                .end(second())
+                .recovered();
+    }
+
+    private static Story placedAgain(Story story) {
+        story.next("k1", "o2").accept(1_000, anew(pending()).setId("o2").setAcceptedMicros(1_005_000));
+        return story.served(1_100).end(anew(second())).recovered();
+    }
+
+    private static Story wasStuck() {
+        return accepted()
+                .read(60_000, stuck())
+                .read(70_000, anew(pending()))
+                .served(71_000)
+                .end(anew(confirmed()));
+    }
+
+    private static Story cancelledAt(long at) {
+        SeenOrder.Builder cancelled = rejected("").setStatus("cancelled");
+        return accepted()
+                .got(100, "authorize", "refused")
+                .doctor("authorize", call -> call.setCaller("shard"))
+                .read(at, cancelled)
+                .end(cancelled);
+    }
+
+    private static Story shipped(String captureResult) {
+        return accepted().served(100).without("capture").got(400, "capture", captureResult);
+    }
+
+    private static Story noted(Story story, long at, String reason) {
+        return heard(story.got(at, "void", "nothing"), "void")
+                .doctor("void", call -> call.setOf("unused").setReason(reason));
+    }
+}
