@@ -40,10 +40,13 @@ WAREHOUSE_RULES = _rules(
 )
 
 
-async def play_restores(trial: Trial) -> None:
-    """The providers are down when the second recovery begins. The third time, the operator forgets `restore`."""
+async def play_restores(trial: Trial, marked: bool) -> None:
+    """Unless the folders are `marked` with `restore`, only the providers can tell the nodes that they are old.
+
+    With the mark it is played again, and the providers are then down when the recovery begins.
+    """
     await trial.providers.put("settings", {"key_lifetime_s": 1})
-    for providers_down_s, marked in ((0, True), (4, True), (0, False)):
+    for providers_down_s in (0, 4) if marked else (0,):
         await _restore(trial, providers_down_s, marked)
     for name, provider in (("payment", trial.providers.payment), ("warehouse", trial.providers.warehouse)):
         collapses = (await provider.get("stats"))["collapses"]

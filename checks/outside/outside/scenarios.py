@@ -225,11 +225,12 @@ LANES = (
             "zones", _zones, nodes=6, prepare=Cluster.divide_into_zones, repair_after_s=REPAIR_AFTER_S, budget_s=8
         ),
         Scenario("split", _split, nodes=6, prepare=_split_the_services, budget_s=8),
+        Scenario("rollback", partial(play_restores, marked=False), meddling=False, budget_s=BUDGET_S),
     ),
     (
         Scenario("twins", partial(play_twins, copied=True), nodes=4),
         Scenario("replaced", partial(play_twins, copied=False), nodes=4),
-        Scenario("restore", play_restores, meddling=False, budget_s=BUDGET_S),
+        Scenario("restore", partial(play_restores, marked=True), meddling=False, budget_s=BUDGET_S),
         Scenario("holds", play_holds, meddling=False, balances=False),
         Scenario("smoke", _smoke, rate=50, linger_s=5, promises=UNTIMED_PROMISES),
     ),

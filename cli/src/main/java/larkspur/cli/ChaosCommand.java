@@ -1,6 +1,5 @@
 package larkspur.cli;
 
-import larkspur.load.history.FaultLog;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.lang.ProcessBuilder.Redirect;
@@ -17,6 +16,7 @@ import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.Callable;
 import java.util.stream.IntStream;
+import larkspur.load.history.FaultLog;
 import larkspur.load.history.History;
 import larkspur.node.ClusterSettings;
 import org.jspecify.annotations.Nullable;

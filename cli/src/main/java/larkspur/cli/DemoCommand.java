@@ -1,7 +1,5 @@
 package larkspur.cli;
 
-import larkspur.load.v1.Fault.Victim;
-import larkspur.load.history.FaultLog;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.lang.ProcessBuilder.Redirect;
@@ -13,6 +11,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Callable;
+import larkspur.load.history.FaultLog;
+import larkspur.load.v1.Fault.Victim;
 import larkspur.node.ClusterSettings;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;

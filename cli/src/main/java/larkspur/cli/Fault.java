@@ -1,8 +1,8 @@
 package larkspur.cli;
 
-import larkspur.load.v1.Fault.Victim;
 import java.util.Locale;
 import java.util.Set;
+import larkspur.load.v1.Fault.Victim;
 
 /** What {@code chaos} can do to a cluster. In a description, A, B and C are three nodes and T is a time. */
 enum Fault {
@@ -43,7 +43,9 @@ enum Fault {
     }
 
     Victim victim() {
-        return Set.of(PAYMENT_DOWN, WAREHOUSE_DOWN, PROVIDERS_MISBEHAVE).contains(this) ? Victim.PROVIDERS : Victim.NODES;
+        return Set.of(PAYMENT_DOWN, WAREHOUSE_DOWN, PROVIDERS_MISBEHAVE).contains(this)
+                ? Victim.PROVIDERS
+                : Victim.NODES;
     }
 
     boolean addsNode() {

@@ -1,7 +1,5 @@
 package larkspur.cli;
 
-import larkspur.load.v1.Fault.Victim;
-import larkspur.load.history.FaultLog;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
@@ -11,6 +9,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import larkspur.load.history.FaultLog;
+import larkspur.load.v1.Fault.Victim;
 
 /**
  * The nodes' processes during {@code chaos}. Like a service manager, it restarts a node that exits unasked. It looks for

@@ -1,6 +1,5 @@
 package larkspur.cli;
 
-import larkspur.load.history.FaultLog;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
@@ -11,6 +10,7 @@ import java.util.Random;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import larkspur.load.history.FaultLog;
 import tools.jackson.databind.JsonNode;
 
 /** Deals blows. Each ends with every node ready again, so that only one disk is ever lost at a time. */

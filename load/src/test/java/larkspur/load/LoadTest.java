@@ -106,7 +106,9 @@ class LoadTest {
         });
         assertThat(exchanges())
                 .allSatisfy(exchange -> assertThat(exchange.getSentMicros())
-                        .isBetween(readings.getFirst().getAtMicros(), readings.getLast().getAtMicros()));
+                        .isBetween(
+                                readings.getFirst().getAtMicros(),
+                                readings.getLast().getAtMicros()));
     }
 
     @Test

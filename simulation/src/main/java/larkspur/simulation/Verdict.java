@@ -1,7 +1,5 @@
 package larkspur.simulation;
 
-import larkspur.verify.checks.Budgets;
-import larkspur.verify.checks.Faults;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -13,6 +11,8 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 import larkspur.load.v1.Exchange;
 import larkspur.simulators.v1.Call;
+import larkspur.verify.checks.Budgets;
+import larkspur.verify.checks.Faults;
 import larkspur.verify.checks.Finding;
 import larkspur.verify.checks.Promise;
 import larkspur.verify.checks.Terms;
@@ -138,7 +138,10 @@ final class Verdict {
         return new Terms(
                 Duration.ZERO,
                 false,
-                new Budgets.Given(world.plan.retryBudget()), Faults.UNRECORDED, larkspur.verify.checks.Recoveries.NONE, floor,
+                new Budgets.Given(world.plan.retryBudget()),
+                Faults.UNRECORDED,
+                larkspur.verify.checks.Recoveries.NONE,
+                floor,
                 replaysOfEverything,
                 world.providers.stock());
     }

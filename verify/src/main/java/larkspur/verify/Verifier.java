@@ -1,19 +1,18 @@
 package larkspur.verify;
 
-import java.util.Set;
-import java.util.LinkedHashSet;
-import larkspur.verify.checks.Budgets;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import larkspur.load.Part;
 import larkspur.load.Target;
 import larkspur.load.history.History;
 import larkspur.load.v1.Event;
+import larkspur.verify.checks.Budgets;
 import larkspur.verify.checks.Tally;
 import larkspur.verify.checks.Terms;
 import larkspur.verify.gather.Gatherer;
@@ -139,12 +138,15 @@ public record Verifier(
                         + " was cut short or still runs, so its last orders may count as in no history");
             }
             if (history.faults().isEmpty()) {
-                notes.add("Not every load has a record of faults, as `chaos` and `demo` keep. Where there is none, `delayed`"
-                        + " was not judged, and a reason could be up to 13 s late");
+                notes.add(
+                        "Not every load has a record of faults, as `chaos` and `demo` keep. Where there is none, `delayed`"
+                                + " was not judged, and a reason could be up to 13 s late");
             }
-            if (terms.budgets().during(gatherer.offerMicros(history), gatherer.offerMicros(history) + 1).isEmpty()) {
-                notes.add("The retry budget changed or was not recorded in the load of " + history.folder().getFileName()
-                        + ", so P11 was not judged for its orders");
+            if (terms.budgets()
+                    .during(gatherer.offerMicros(history), gatherer.offerMicros(history) + 1)
+                    .isEmpty()) {
+                notes.add("The retry budget changed or was not recorded in the load of "
+                        + history.folder().getFileName() + ", so P11 was not judged for its orders");
             }
         }
         if (terms.recoveries().any()) {

@@ -48,9 +48,16 @@ class RecordedFaultsTest {
                         "under a budget that was lowered only later",
                         stuckWith(reading(0, 60, 1), reading(50_000, 60, 1), reading(90_000, 10, 2)),
                         P11),
-                breaks("through one change of other settings", stuckWith(reading(0, 60, 1), reading(50_000, 60, 2)), P11),
-                breaks("under a budget that was lowered meanwhile", stuckWith(reading(0, 60, 1), reading(50_000, 10, 2))),
-                breaks("under one that may have been lowered and raised", stuckWith(reading(0, 60, 1), reading(50_000, 60, 3))),
+                breaks(
+                        "through one change of other settings",
+                        stuckWith(reading(0, 60, 1), reading(50_000, 60, 2)),
+                        P11),
+                breaks(
+                        "under a budget that was lowered meanwhile",
+                        stuckWith(reading(0, 60, 1), reading(50_000, 10, 2))),
+                breaks(
+                        "under one that may have been lowered and raised",
+                        stuckWith(reading(0, 60, 1), reading(50_000, 60, 3))),
                 breaks("with no reading from before it was placed", stuckWith(reading(50_000, 60, 1))));
     }
 

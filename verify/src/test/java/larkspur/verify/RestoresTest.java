@@ -32,14 +32,23 @@ class RestoresTest {
     @TestFactory
     Stream<DynamicTest> lostOrders() {
         return Stream.of(
-                breaks("no provider heard of it", accepted().got(100, "authorize", "refused").recovered()),
-                breaks("payment fenced its call", accepted().got(100, "authorize", "fenced").recovered()),
+                breaks(
+                        "no provider heard of it",
+                        accepted().got(100, "authorize", "refused").recovered()),
+                breaks(
+                        "payment fenced its call",
+                        accepted().got(100, "authorize", "fenced").recovered()),
                 breaks("there was no recovery", accepted(), P1, P2),
-                breaks("it was placed since the recovery", new Story().accept(0, anew(pending())).recovered(), P1, P2),
+                breaks(
+                        "it was placed since the recovery",
+                        new Story().accept(0, anew(pending())).recovered(),
+                        P1,
+                        P2),
                 breaks("it has a hold", accepted().did(100, "authorize").recovered(), P1, P2),
                 breaks(
                         "payment stored its call",
-                        heard(accepted().got(100, "authorize", "declined"), "authorize").recovered(),
+                        heard(accepted().got(100, "authorize", "declined"), "authorize")
+                                .recovered(),
                         P1,
                         P2),
                 breaks("the backup had a later order", withALaterOrderWhole(accepted()), P2),
@@ -51,17 +60,28 @@ class RestoresTest {
         return Stream.of(
                 breaks("it comes back confirmed", cameBack(accepted()).recovered()),
                 breaks("its 202 was lost too", cameBack(new Story().timeout(0)).recovered()),
-                breaks("its key returns it", cameBack(accepted()).accept(9_000, bare(confirmed())).recovered()),
+                breaks(
+                        "its key returns it",
+                        cameBack(accepted()).accept(9_000, bare(confirmed())).recovered()),
                 breaks("there was no recovery", cameBack(accepted()), P1),
                 breaks("the backup had a later order", withALaterOrderWhole(cameBack(accepted())), P2),
                 breaks("its key is charged again", placedAgain(cameBack(accepted())), P3, P4, P5, P17),
-                breaks("the same, with the first 202 lost", placedAgain(cameBack(new Story().timeout(0))), P3, P4, P5, P17, P18));
+                breaks(
+                        "the same, with the first 202 lost",
+                        placedAgain(cameBack(new Story().timeout(0))),
+                        P3,
+                        P4,
+                        P5,
+                        P17,
+                        P18));
     }
 
     @TestFactory
     Stream<DynamicTest> status() {
         return Stream.of(
-                breaks("an order that was stuck since the backup is pending", wasStuck().recovered()),
+                breaks(
+                        "an order that was stuck since the backup is pending",
+                        wasStuck().recovered()),
                 breaks("its version jumps with no recovery", wasStuck(), P6),
                 breaks(
                         "an earlier timeline is shown after a later one",
@@ -85,12 +105,16 @@ class RestoresTest {
                 breaks("cancelled after its note", noted(cancelledAt(70_000), 69_000, "cancelled")),
                 breaks("cancelled before its note", noted(cancelledAt(70_000), 71_000, "cancelled"), P15),
                 breaks("cancelled with no note", cancelledAt(70_000), P15),
-                breaks("a failed capture is dismissed", noted(shipped("no_hold"), 500, "dismissed").end(failed)),
+                breaks(
+                        "a failed capture is dismissed",
+                        noted(shipped("no_hold"), 500, "dismissed").end(failed)),
                 breaks("it is not dismissed", shipped("no_hold").end(failed), P16),
                 breaks("a fenced capture is called failed", shipped("fenced").end(failed), P15, P16),
                 breaks(
                         "a dismissed order is charged",
-                        noted(shipped("no_hold"), 500, "dismissed").did(600, "capture").end(confirmed()),
+                        noted(shipped("no_hold"), 500, "dismissed")
+                                .did(600, "capture")
+                                .end(confirmed()),
                         P3));
     }
 

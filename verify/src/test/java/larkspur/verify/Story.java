@@ -1,10 +1,5 @@
 package larkspur.verify;
 
-import larkspur.load.v1.Fault;
-import larkspur.load.v1.FaultRecord;
-import larkspur.verify.checks.Budgets;
-import larkspur.verify.checks.Faults;
-import larkspur.verify.checks.Recoveries;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -19,13 +14,18 @@ import larkspur.load.Part;
 import larkspur.load.history.OrderJson;
 import larkspur.load.v1.Contents;
 import larkspur.load.v1.Exchange;
+import larkspur.load.v1.Fault;
+import larkspur.load.v1.FaultRecord;
 import larkspur.load.v1.ListPage;
 import larkspur.load.v1.Place;
 import larkspur.load.v1.Read;
 import larkspur.load.v1.SeenOrder;
 import larkspur.simulators.v1.Call;
+import larkspur.verify.checks.Budgets;
+import larkspur.verify.checks.Faults;
 import larkspur.verify.checks.Findings;
 import larkspur.verify.checks.Judge;
+import larkspur.verify.checks.Recoveries;
 import larkspur.verify.checks.Tally;
 import larkspur.verify.checks.Terms;
 import larkspur.verify.evidence.CustomerEvidence;
@@ -268,8 +268,7 @@ final class Story {
     }
 
     Judge judge(CustomerEvidence evidence) {
-        Terms terms =
-                new Terms(clockError, allowStuck, budgets, faults, recoveries, limit, replays, List.of(stock));
+        Terms terms = new Terms(clockError, allowStuck, budgets, faults, recoveries, limit, replays, List.of(stock));
         Judge part = new Judge(terms);
         part.judge(evidence);
         Judge whole = new Judge(terms);

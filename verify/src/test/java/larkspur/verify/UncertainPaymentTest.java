@@ -6,7 +6,6 @@ import static larkspur.verify.Story.authorized;
 import static larkspur.verify.Story.confirmed;
 import static larkspur.verify.Story.happy;
 import static larkspur.verify.Story.pending;
-import static larkspur.verify.Story.rejected;
 import static larkspur.verify.Story.stuck;
 import static larkspur.verify.checks.Promise.CONTRACT;
 import static larkspur.verify.checks.Promise.P12;
@@ -84,7 +83,11 @@ class UncertainPaymentTest {
         return Stream.of(
                 breaks("of a pending order", happy().read(130, unchecked(authorized(), 3)), CONTRACT),
                 breaks("of a confirmed order", happy().read(500, unchecked(confirmed(), 40)), CONTRACT),
-                breaks("of a stuck order", accepted().end(unchecked(stuck(), 10)).allowingStuck(), CONTRACT, P12));
+                breaks(
+                        "of a stuck order",
+                        accepted().end(unchecked(stuck(), 10)).allowingStuck(),
+                        CONTRACT,
+                        P12));
     }
 
     /** It lives from 0.1 s to 8.1 s. */

@@ -1,7 +1,5 @@
 package larkspur.verify;
 
-import larkspur.load.history.FaultLog;
-import larkspur.load.history.Micros;
 import static larkspur.verify.Story.confirmed;
 import static larkspur.verify.Story.pending;
 import static larkspur.verify.Story.rejected;
@@ -15,7 +13,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
+import larkspur.load.history.FaultLog;
 import larkspur.load.history.HistoryWriter;
+import larkspur.load.history.Micros;
 import larkspur.load.v1.ClockOffset;
 import larkspur.load.v1.Run;
 import org.junit.jupiter.api.AfterEach;
@@ -147,10 +147,8 @@ class VerifyCommandTest {
                 .setAnsweredMicros(now)
                 .setOrders(0, exchange.getOrders(0).toBuilder().setAcceptedMicros(now / 1_000 * 1_000))
                 .build());
-        story.calls.replaceAll(call -> call.toBuilder()
-                .setReceivedMicros(now)
-                .setExecutedMicros(now)
-                .build());
+        story.calls.replaceAll(call ->
+                call.toBuilder().setReceivedMicros(now).setExecutedMicros(now).build());
         record(story);
         cluster.orders.add(confirmed().setAcceptedMicros(now).build());
         assertThat(verify()).as("%s%s", out, err).isZero();

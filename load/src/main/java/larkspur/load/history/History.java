@@ -2,20 +2,20 @@ package larkspur.load.history;
 
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
-import java.util.Optional;
-import larkspur.load.v1.BudgetReading;
-import larkspur.load.v1.FaultRecord;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import larkspur.load.Part;
+import larkspur.load.v1.BudgetReading;
 import larkspur.load.v1.ClockOffset;
 import larkspur.load.v1.Event;
 import larkspur.load.v1.Exchange;
+import larkspur.load.v1.FaultRecord;
 import larkspur.load.v1.Run;
 import larkspur.platform.Buckets;
 

@@ -1,6 +1,5 @@
 package larkspur.load.history;
 
-import larkspur.load.v1.BudgetReading;
 import com.google.protobuf.MessageLite;
 import java.io.Closeable;
 import java.io.IOException;
@@ -14,6 +13,7 @@ import java.time.format.DateTimeFormatter;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
+import larkspur.load.v1.BudgetReading;
 import larkspur.load.v1.ClockOffset;
 import larkspur.load.v1.Event;
 import larkspur.load.v1.Exchange;

@@ -97,7 +97,9 @@ public final class OrderJson {
                 default -> in.skipChildren();
             }
         }
-        return order.setBasketLost(contents.getLinesCount() == 0).setContentsDigest(digest(contents.build())).build();
+        return order.setBasketLost(contents.getLinesCount() == 0)
+                .setContentsDigest(digest(contents.build()))
+                .build();
     }
 
     private static Contents.Line line(JsonParser in) {

@@ -1,6 +1,5 @@
 package larkspur.verify.checks;
 
-import java.util.stream.Stream;
 import static larkspur.verify.checks.Promise.P13;
 import static larkspur.verify.checks.Promise.P3;
 import static larkspur.verify.checks.Promise.P4;
@@ -8,6 +7,7 @@ import static larkspur.verify.checks.Promise.P5;
 
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import larkspur.simulators.v1.Call;
 import larkspur.verify.evidence.Effect;
 import larkspur.verify.evidence.OrderEvidence;
@@ -107,7 +107,9 @@ final class AtMostOnce {
                 .filter(call -> call.getSeq() > note.getSeq())
                 .findFirst()
                 .ifPresent(call -> findings.flag(
-                        P3, order, "it was dismissed by %s, and then got %s".formatted(Words.of(note), Words.of(call))));
+                        P3,
+                        order,
+                        "it was dismissed by %s, and then got %s".formatted(Words.of(note), Words.of(call))));
     }
 
     private static void checkUnits(OrderEvidence order, Findings findings) {

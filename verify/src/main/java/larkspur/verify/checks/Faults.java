@@ -20,7 +20,8 @@ public record Faults(List<FaultRecord> records) {
     /** The aftermath is the time after each fault in which its backlog may still be draining. */
     boolean wasAllWell(long fromMicros, long untilMicros, long aftermathMicros) {
         return areRecorded(fromMicros, untilMicros)
-                && records.stream().noneMatch(record -> has(record, _ -> true, fromMicros - aftermathMicros, untilMicros));
+                && records.stream()
+                        .noneMatch(record -> has(record, _ -> true, fromMicros - aftermathMicros, untilMicros));
     }
 
     private boolean hadNone(Predicate<Fault> kind, long fromMicros, long untilMicros) {

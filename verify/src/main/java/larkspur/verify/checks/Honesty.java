@@ -1,12 +1,12 @@
 package larkspur.verify.checks;
 
-import java.util.stream.Collectors;
 import static larkspur.verify.checks.Promise.P12;
 import static larkspur.verify.checks.Promise.P15;
 
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Collectors;
 import larkspur.load.v1.SeenOrder;
 import larkspur.simulators.v1.Call;
 import larkspur.verify.evidence.Effect;
@@ -125,7 +125,10 @@ final class Honesty {
             return "its capture";
         }
         if (seen.getCharge().equals("failed")
-                && byThen.stream().noneMatch(call -> call.getOperation().equals("capture") && !call.getExecuted() && !call.getResult().equals("fenced"))) {
+                && byThen.stream()
+                        .noneMatch(call -> call.getOperation().equals("capture")
+                                && !call.getExecuted()
+                                && !call.getResult().equals("fenced"))) {
             return "a capture that failed";
         }
         if (!seen.getTrackingNumber().isEmpty()

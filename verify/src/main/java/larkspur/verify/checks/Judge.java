@@ -1,11 +1,11 @@
 package larkspur.verify.checks;
 
-import java.util.stream.Stream;
 import static larkspur.verify.checks.Promise.P21;
 
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import larkspur.verify.evidence.CustomerEvidence;
 import larkspur.verify.evidence.Intent;
 import larkspur.verify.evidence.OrderEvidence;
@@ -89,7 +89,8 @@ public final class Judge {
     /** What was said of an order that is left out still had to be true. */
     private CustomerEvidence mended(CustomerEvidence customer) {
         Restores restores = new Restores(terms.recoveries(), tally.backups);
-        List<OrderEvidence> leftOut = Stream.concat(restores.lost(customer).stream(), restores.displaced(customer).stream())
+        List<OrderEvidence> leftOut = Stream.concat(
+                        restores.lost(customer).stream(), restores.displaced(customer).stream())
                 .toList();
         for (OrderEvidence order : leftOut) {
             tally.census.count(order, "lost_in_restore");

@@ -31,7 +31,8 @@ record Restores(Recoveries recoveries, Backups backups) {
     /** Orders that recovery called off before they had any effect, since another order had taken their key. */
     List<OrderEvidence> displaced(CustomerEvidence customer) {
         return customer.ordersByKey().values().stream()
-                .filter(rivals -> rivals.stream().anyMatch(rival -> !rival.effects().isEmpty()))
+                .filter(rivals ->
+                        rivals.stream().anyMatch(rival -> !rival.effects().isEmpty()))
                 .flatMap(List::stream)
                 .filter(order -> order.effects().isEmpty()
                         && order.end() != null

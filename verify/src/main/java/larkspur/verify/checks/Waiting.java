@@ -43,10 +43,14 @@ final class Waiting {
             } else if (isAheadOfSchedule(order, state.first(), terms)) {
                 findings.flag(P10, order, "the back-off allows no such attempt yet: " + Words.of(state.first()));
             } else if (isDelayedWithoutCause(order, state.first(), terms)) {
-                findings.flag(P10, order, "nothing that was done to the cluster explains its delay: " + Words.of(state.first()));
+                findings.flag(
+                        P10,
+                        order,
+                        "nothing that was done to the cluster explains its delay: " + Words.of(state.first()));
             }
             // Recovery parks an order whose call it can't make again, whatever is left of the budget.
-            if (waitsForProvider(state) && !(state.first().is("stuck") && terms.recoveries().haveChanged(order, state.first()))) {
+            if (waitsForProvider(state)
+                    && !(state.first().is("stuck") && terms.recoveries().haveChanged(order, state.first()))) {
                 terms.budgets()
                         .during(earliestMicros(order), state.first().sentMicros())
                         .ifPresent(budget -> checkBudget(order, state, budget, terms, findings));
@@ -73,7 +77,8 @@ final class Waiting {
 
     /** The simulators' delays have a long tail. */
     private static boolean wasSlow(Call call, long untilMicros) {
-        return call.getReceivedMicros() < untilMicros && call.getAnsweredMicros() - call.getReceivedMicros() > micros(LAG);
+        return call.getReceivedMicros() < untilMicros
+                && call.getAnsweredMicros() - call.getReceivedMicros() > micros(LAG);
     }
 
     private static boolean isAheadOfSchedule(OrderEvidence order, Sighting sighting, Terms terms) {
@@ -99,14 +104,17 @@ final class Waiting {
     }
 
     private static boolean isBlockedOnPayment(OrderEvidence order, Sighting sighting, Terms terms) {
-        if (!sighting.is("pending") || sighting.stepsDone() != 0 || terms.recoveries().haveChanged(order, sighting)) {
+        if (!sighting.is("pending")
+                || sighting.stepsDone() != 0
+                || terms.recoveries().haveChanged(order, sighting)) {
             return false;
         }
         boolean refused = false;
         for (Call call : order.calls("authorize")) {
             if (call.getResult().equals("refused")) {
                 boolean heard = terms.faults().wereNodesWell(call.getReceivedMicros(), sighting.answeredMicros());
-                refused |= terms.before(call.getExecutedMicros() + micros(heard ? LAG : SILENCE), sighting.sentMicros());
+                refused |=
+                        terms.before(call.getExecutedMicros() + micros(heard ? LAG : SILENCE), sighting.sentMicros());
             } else if (!terms.before(sighting.answeredMicros(), call.getReceivedMicros())) {
                 return false;
             }
@@ -153,7 +161,8 @@ final class Waiting {
 
     /** Whether both are in one step of one replay, with a further attempt between them. */
     private static boolean isSameSpell(State earlier, State later, Terms terms) {
-        return !terms.recoveries().separate(earlier.first(), later.first()) && earlier.order().getReplays() == later.order().getReplays()
+        return !terms.recoveries().separate(earlier.first(), later.first())
+                && earlier.order().getReplays() == later.order().getReplays()
                 && earlier.order().getStep().equals(later.order().getStep())
                 && earlier.order().getAttempt() < later.order().getAttempt();
     }

@@ -1,8 +1,8 @@
 package larkspur.verify.evidence;
 
-import java.util.Optional;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import larkspur.simulators.v1.Call;
 import org.jspecify.annotations.Nullable;
 
@@ -65,7 +65,8 @@ public record OrderEvidence(
     /** The first note of this decision that a provider stored: {@code cancelled} or {@code dismissed}. */
     public Optional<Call> note(String decision) {
         return calls.stream()
-                .filter(call -> call.getReason().equals(decision) && !call.getPosition().isEmpty())
+                .filter(call ->
+                        call.getReason().equals(decision) && !call.getPosition().isEmpty())
                 .min(Comparator.comparingLong(Call::getReceivedMicros));
     }
 

@@ -72,8 +72,8 @@ final class Origins {
     }
 
     private static boolean isSame(OrderEvidence order, Place request) {
-        boolean showsNoBasket =
-                order.sightings().isEmpty() || order.sightings().getFirst().order().getBasketLost();
+        boolean showsNoBasket = order.sightings().isEmpty()
+                || order.sightings().getFirst().order().getBasketLost();
         return hasCard(order, request)
                 ? showsNoBasket || hasContents(order, request)
                 : order.calls("authorize").isEmpty() && hasContents(order, request);

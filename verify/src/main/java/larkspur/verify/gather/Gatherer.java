@@ -1,13 +1,5 @@
 package larkspur.verify.gather;
 
-import java.util.Comparator;
-import java.util.concurrent.locks.LockSupport;
-import larkspur.load.BudgetProbe;
-import larkspur.load.v1.BudgetReading;
-import larkspur.load.v1.FaultRecord;
-import larkspur.verify.checks.Budgets;
-import larkspur.verify.checks.Faults;
-import larkspur.verify.checks.Recoveries;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.URI;
@@ -15,6 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -22,24 +15,30 @@ import java.util.Set;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import larkspur.load.BudgetProbe;
 import larkspur.load.ClockProbe;
 import larkspur.load.Part;
 import larkspur.load.RunClock;
 import larkspur.load.Target;
 import larkspur.load.history.History;
+import larkspur.load.v1.BudgetReading;
 import larkspur.load.v1.Event;
 import larkspur.load.v1.Exchange;
+import larkspur.load.v1.FaultRecord;
 import larkspur.platform.Buckets;
 import larkspur.simulators.v1.Call;
+import larkspur.verify.checks.Budgets;
+import larkspur.verify.checks.Faults;
 import larkspur.verify.checks.Judge;
+import larkspur.verify.checks.Recoveries;
 import larkspur.verify.checks.Tally;
 import larkspur.verify.checks.Terms;
 import larkspur.verify.evidence.CustomerEvidence;
 import larkspur.verify.evidence.StockSetting;
-import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
@@ -101,7 +100,8 @@ public final class Gatherer implements AutoCloseable {
             if (report.path("unanswered_shards").isEmpty()) {
                 return new Recoveries(report.path("shards")
                         .valueStream()
-                        .sorted(Comparator.comparingInt(shard -> shard.path("shard").asInt()))
+                        .sorted(Comparator.comparingInt(
+                                shard -> shard.path("shard").asInt()))
                         .map(shard -> shard.path("timeline").asInt())
                         .toList());
             }
@@ -116,7 +116,9 @@ public final class Gatherer implements AutoCloseable {
         for (History run : histories) {
             run.budgetReadings().forEach(reading -> readings.add(timeline.moved(numberOf(run), reading)));
         }
-        BudgetProbe.read(target, clock).ifPresent(reading -> readings.add(reading.toBuilder().setAtMicros(Long.MAX_VALUE).build()));
+        BudgetProbe.read(target, clock)
+                .ifPresent(reading -> readings.add(
+                        reading.toBuilder().setAtMicros(Long.MAX_VALUE).build()));
         return new Budgets.Read(readings);
     }
 

@@ -26,8 +26,7 @@ final class Patience {
     boolean lastsFor(Sighting sighting) {
         long now = System.nanoTime();
         return now - deadlineNanos < 0
-                && (!sighting.is("stuck")
-                        || (!allowStuck && now - lastUnstuckNanos < QUIET.toNanos()));
+                && (!sighting.is("stuck") || (!allowStuck && now - lastUnstuckNanos < QUIET.toNanos()));
     }
 
     void saw(Sighting before, Sighting after) {

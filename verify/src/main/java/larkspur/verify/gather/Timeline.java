@@ -1,7 +1,5 @@
 package larkspur.verify.gather;
 
-import larkspur.load.v1.BudgetReading;
-import larkspur.load.v1.FaultRecord;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -14,8 +12,10 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 import larkspur.load.history.History;
+import larkspur.load.v1.BudgetReading;
 import larkspur.load.v1.ClockOffset;
 import larkspur.load.v1.Exchange;
+import larkspur.load.v1.FaultRecord;
 import larkspur.platform.Buckets;
 import larkspur.simulators.v1.Call;
 import larkspur.verify.evidence.CustomerEvidence;
@@ -95,7 +95,9 @@ public final class Timeline {
     }
 
     BudgetReading moved(int run, BudgetReading reading) {
-        return reading.toBuilder().setAtMicros(earliest(run, reading.getAtMicros())).build();
+        return reading.toBuilder()
+                .setAtMicros(earliest(run, reading.getAtMicros()))
+                .build();
     }
 
     /** Each fault grows, and the time that the record covers shrinks. */
