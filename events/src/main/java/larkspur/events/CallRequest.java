@@ -105,6 +105,12 @@ public record CallRequest(
                 amount, currency, paymentToken, key, keyDigest, reason, holdExpiresAt, renews, mayBeBooked);
     }
 
+    /** A note names the order's total, since it may be the only call from which a lost order comes back. */
+    public CallRequest withTotal(long total, String totalsCurrency) {
+        return new CallRequest(
+                total, totalsCurrency, paymentToken, of, keyDigest, reason, holdExpiresAt, renews, mayBeBooked);
+    }
+
     public CallRequest withHoldUntil(long expiresAt) {
         return new CallRequest(amount, currency, paymentToken, of, keyDigest, reason, expiresAt, renews, mayBeBooked);
     }

@@ -60,12 +60,20 @@ final class EventFormat {
             case OrderRecovered(RecoveryOutcome outcome) ->
                 out.setOrderRecovered(outcome.toBuilder().setBasket(basket));
             case OrderCancelled _ -> out.getOrderCancelledBuilder();
-            case NoteWanted(Decision decision, long number, ByteString keyDigest, boolean mayBeBooked) ->
+            case NoteWanted(
+                    Decision decision,
+                    long number,
+                    ByteString keyDigest,
+                    boolean mayBeBooked,
+                    long total,
+                    String currency) ->
                 out.getNoteWantedBuilder()
                         .setDecision(decision.word())
                         .setNumber(number)
                         .setKeyDigest(keyDigest)
-                        .setMayBeBooked(mayBeBooked);
+                        .setMayBeBooked(mayBeBooked)
+                        .setTotal(total)
+                        .setCurrency(currency);
             case Replayed replayed -> encode(replayed, subject, out);
             case PaymentAuthorized(long expiresAt) ->
                 out.getPaymentAuthorizedBuilder().setBasket(basket).setHoldExpiresAt(expiresAt);
@@ -146,7 +154,9 @@ final class EventFormat {
                         decision(in.getNoteWanted().getDecision()),
                         in.getNoteWanted().getNumber(),
                         in.getNoteWanted().getKeyDigest(),
-                        in.getNoteWanted().getMayBeBooked());
+                        in.getNoteWanted().getMayBeBooked(),
+                        in.getNoteWanted().getTotal(),
+                        in.getNoteWanted().getCurrency());
             case PAYMENT_REPLAYED -> replayed(Step.PAYMENT, in.getPaymentReplayed(), subject);
             case STOCK_REPLAYED -> replayed(Step.STOCK, in.getStockReplayed(), subject);
             case SHIPPING_REPLAYED -> replayed(Step.SHIPPING, in.getShippingReplayed(), subject);

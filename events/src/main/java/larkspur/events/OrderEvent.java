@@ -28,7 +28,8 @@ public sealed interface OrderEvent extends Message.Payload {
      *
      * @param number tells the order's notes apart
      */
-    record NoteWanted(Decision decision, long number, ByteString keyDigest, boolean mayBeBooked)
+    record NoteWanted(
+            Decision decision, long number, ByteString keyDigest, boolean mayBeBooked, long total, String currency)
             implements OrderEvent {}
 
     /**

@@ -176,12 +176,25 @@ final class Recollection {
         return recalled.build();
     }
 
-    /** Without {@code restore}, nothing tells the cluster of a capture that another history sent and payment turned away. */
+    /** No history can know of a call that another sent and a provider turned away. Only after {@code restore} must a capture be inferred. */
     private boolean binds(Call call) {
-        boolean unknowable = call.getOperation().equals("capture")
-                && !Providers.wasHeard(call)
-                && forks.unannounced().stream().anyMatch(fork -> fork.mayHaveSent(call.getReceivedMicros()));
+        List<Fork> hiding = switch (call.getOperation()) {
+            case "capture" -> readsUnchargedAfter(call) ? forks.unannounced() : List.of();
+            case "authorize" -> forks.all();
+            default -> List.of();
+        };
+        boolean unknowable = !Providers.wasHeard(call)
+                && hiding.stream().anyMatch(fork -> fork.mayHaveSent(call.getReceivedMicros()));
         return !unknowable && !leftOut.contains(call.getOrder());
+    }
+
+    private boolean readsUnchargedAfter(Call call) {
+        return !Providers.wasHeard(call)
+                && shown(answers.stream()
+                                .filter(answer ->
+                                        answer.getSentMicros() > call.getReceivedMicros() && forks.isCurrent(answer)))
+                        .anyMatch(order -> order.getId().equals(call.getOrder())
+                                && order.getCharge().equals("uncharged"));
     }
 
     private static Stream<SeenOrder> shown(Stream<Exchange> answers) {

@@ -76,6 +76,57 @@ class RecoveryTest {
         });
     }
 
+    @ParameterizedTest
+    @EnumSource
+    void aLostOrderThatOnlyItsNoteNamesComesBackWithItsTotal(Provider noting) {
+        run(shop -> {
+            Backups.Copy copy = shop.world.backups.take();
+            SeenOrder order = stuckAtPayment(shop);
+            shop.takeDown(noting == PAYMENT ? WAREHOUSE : PAYMENT);
+            assertThat(shop.intervene("cancel", order).getHttpStatus()).isEqualTo(202);
+
+            shop.restore(copy);
+
+            assertThat(shop.read(order))
+                    .extracting(SeenOrder::getStatus, SeenOrder::getTotal)
+                    .containsExactly("cancelled", order.getTotal());
+        });
+    }
+
+    @Test
+    void anOrderThatIsStuckInRenewingALiveHoldStillBlamesPayment() {
+        run(shop -> {
+            shop.world.providers.put(PAYMENT, "settings", "{'hold_lifetime_s':1800}");
+            SeenOrder order = shop.placeHeldUpBy("refuse reserve");
+            awaitStuck(shop, order);
+            shop.fail("refuse void");
+            shop.intervene("replay", order);
+            awaitStuck(shop, order);
+
+            RestoreTest.restore(shop, shop.world.backups.take(), "refuse void");
+            shop.awaitRecovery();
+
+            assertThat(shop.read(order))
+                    .extracting(SeenOrder::getStatus, SeenOrder::getReason)
+                    .containsExactly("stuck", "payment_unavailable");
+            shop.heal();
+        });
+    }
+
+    @Test
+    void anOrderThatWasFailingInTheCopyStillSaysWhy() {
+        Shop.run(Shop.small(Duration.ofMinutes(15), Duration.ofSeconds(10), 3), Plant.NONE, shop -> {
+            SeenOrder order = shop.placeHeldUpBy("refuse authorize");
+
+            shop.world.backups.restore(shop.world.backups.take(), () -> shop.fail("hang authorize"));
+            shop.world.simulation.runUntil(
+                    () -> shop.world.story.counts().containsKey("shards recovered"), Duration.ofMinutes(1));
+
+            assertThat(shop.read(order).getReason()).isEqualTo("payment_unavailable");
+            shop.heal();
+        });
+    }
+
     /** The old cluster accepts the key again while no provider can tell it better. */
     @Test
     void anOrderThatRepeatsALostOnesKeyBeforeTheShardClosesIsCancelled() {

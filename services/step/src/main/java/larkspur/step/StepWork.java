@@ -59,7 +59,8 @@ public final class StepWork {
     public void note(NoteWanted wanted) {
         step.submit(step.newCall(
                 step.rules.effect().undo,
-                CallRequest.toNote(wanted.decision(), wanted.keyDigest(), wanted.mayBeBooked()),
+                CallRequest.toNote(wanted.decision(), wanted.keyDigest(), wanted.mayBeBooked())
+                        .withTotal(wanted.total(), wanted.currency()),
                 wanted.decision().noteKey(step.tx.timeline(), wanted.number())));
     }
 

@@ -279,7 +279,10 @@ final class RecoveredOrder {
                 park(state, due, effect);
             } else {
                 DeadLetters.removeAll(order, state);
+                // An order that has been failing at this step says why until its next call is answered.
+                Reason waitingFor = stored.isRenewing() ? Reason.NO_REASON : state.reason;
                 Attempts.carryOn(order.tx(), state);
+                state.reason = waitingFor;
                 plans.call(effect);
             }
         });
@@ -289,11 +292,13 @@ final class RecoveredOrder {
     private void park(OrderState state, Step due, Effect effect) {
         Predicate<Letter> holdsItUp = letter -> letter.getStep() == due && letter.getForward();
         DeadLetters.removeIf(order, state, holdsItUp.negate());
-        boolean lacksHold = due != Step.PAYMENT && (stored.isRenewing() || holdExpiresAt() == Holds.GONE);
+        boolean lacksHold = due != Step.PAYMENT && holdExpiresAt() == Holds.GONE;
+        // A renewal can get stuck at payment long before the hold that it replaces has ended.
+        Step blamed = stored.isRenewing() ? Step.PAYMENT : due;
         Reason reason = state.letters.stream()
                 .map(Letter::getReason)
                 .findFirst()
-                .orElse(lacksHold ? Reason.HOLD_EXPIRED : Steps.unavailable(due));
+                .orElse(lacksHold ? Reason.HOLD_EXPIRED : Steps.unavailable(blamed));
         if (wentOn) {
             DeadLetters.removeAll(order, state);
         }

@@ -7,6 +7,7 @@ import larkspur.events.Decision;
 import larkspur.events.OrderEvent.NoteWanted;
 import larkspur.events.OrderEvent.OrderCancelled;
 import larkspur.events.OrderEvent.Replayed;
+import larkspur.events.PackedBasket;
 import larkspur.events.v1.Reason;
 import larkspur.events.v1.Step;
 import larkspur.intake.v1.HistoryEntry.Outcome;
@@ -35,7 +36,13 @@ final class Wishes {
     /** Asks for the notes of the order's wish. */
     static void ask(StoredOrder order) {
         OrderState state = order.state();
-        order.publish(new NoteWanted(wishOf(order).decision(), state.version, state.keyDigest, mayBeBooked(state)));
+        order.publish(new NoteWanted(
+                wishOf(order).decision(),
+                state.version,
+                state.keyDigest,
+                mayBeBooked(state),
+                state.total,
+                PackedBasket.currency(order.subject().body())));
     }
 
     /** The other provider's answer comes to an order that has no wish any more. */
