@@ -28,6 +28,7 @@ import larkspur.events.OrderEvent.Undeliverable;
 import larkspur.events.v1.Event;
 import larkspur.events.v1.Event.KindCase;
 import larkspur.rules.Message;
+import larkspur.rules.UnreadableException;
 
 /** The events' types, which are the numbers of their fields in the stored form. */
 public final class Events {
@@ -71,6 +72,19 @@ public final class Events {
     public static void refuseToParkNote(Message event) {
         if (event.type() == Event.NOTE_WANTED_FIELD_NUMBER || event.type() == Event.NOTED_FIELD_NUMBER) {
             throw new IllegalStateException("an event about a note is tried again, and never parked");
+        }
+    }
+
+    /** The payment token that the event brings to payment, or "" if it has none or can't be read. */
+    public static String paymentTokenIn(Message message) {
+        try {
+            return switch (open(message)) {
+                case OrderPlaced placed -> placed.paymentToken();
+                case OrderRecovered recovered -> recovered.outcome().getPaymentToken();
+                default -> "";
+            };
+        } catch (UnreadableException _) {
+            return "";
         }
     }
 

@@ -365,6 +365,22 @@ class RecoveryTest {
     }
 
     @Test
+    void anOrderKeepsItsPaymentTokenThoughPaymentsRulesThrowDuringTheRecovery() {
+        Shop.run(Shop.small(Duration.ofMinutes(5), Duration.ofSeconds(1), 3), Plant.NONE, shop -> {
+            SeenOrder order = shop.placeHeldUpBy("refuse authorize");
+            Backups.Copy copy = shop.world.backups.take();
+            shop.world.fleet.poison().set("payment", 1);
+            shop.restore(copy);
+            shop.idle(10);
+            shop.world.fleet.poison().set("payment", 0);
+            shop.idle(20);
+
+            assertThat(shop.read(order).getCharge()).isEqualTo("charged");
+            assertThat(shop.executed()).containsExactly("authorize", "reserve", "book", "capture");
+        });
+    }
+
+    @Test
     void recoveringAClusterThatIsOpenChangesNothing() {
         run(shop -> {
             SeenOrder stuck = shop.read(stuckAtPayment(shop));

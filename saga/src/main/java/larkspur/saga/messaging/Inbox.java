@@ -48,6 +48,7 @@ public final class Inbox {
     private final LeaderRouter router;
     private final Service service;
     private final @Nullable Recoverable recovery;
+    private final FailedOutcomes failedOutcomes;
     private boolean mayHaveFailed = true;
 
     public Inbox(ServiceStore store, LeaderRouter router) {
@@ -55,6 +56,7 @@ public final class Inbox {
         this.router = router;
         this.service = store.service();
         this.recovery = service.recovery().orElse(null);
+        this.failedOutcomes = new FailedOutcomes(store.rows());
     }
 
     /** Takes a batch from another Raft group, and acknowledges it once it has committed here. */
@@ -118,18 +120,30 @@ public final class Inbox {
         if (recovery != null && event.isSuperseded()) {
             return;
         }
-        RuntimeException failure = store.attempt(tx -> {
-            if (recovery != null && recovery.isOutcome(event)) {
-                recovery.onOutcome(tx, event);
-            } else {
+        if (recovery != null && recovery.isOutcome(event)) {
+            takeOutcome(recovery, event);
+        } else if (failedOutcomes.has(event.subject().key())) {
+            defer(event);
+        } else {
+            RuntimeException failure = store.attempt(tx -> {
                 service.onEvent(tx, event);
                 store.world()
                         .drill()
                         .onEvent(store.id().service(), event.subject().key());
+            });
+            if (failure != null) {
+                setAside(event, earlierFailures, failure);
             }
-        });
-        if (failure != null) {
-            setAside(event, earlierFailures, failure);
+        }
+    }
+
+    /** One that fails is never parked, since a replay would act on the state that it is to replace. */
+    private void takeOutcome(Recoverable rules, Message outcome) {
+        if (store.attempt(tx -> rules.onOutcome(tx, outcome)) == null) {
+            failedOutcomes.remove(outcome.subject().key());
+        } else {
+            failedOutcomes.add(outcome.subject().key());
+            defer(outcome);
         }
     }
 

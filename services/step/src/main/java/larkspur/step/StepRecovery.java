@@ -1,12 +1,11 @@
 package larkspur.step;
 
+import com.google.protobuf.ByteString;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.stream.Stream;
 import larkspur.events.CallRequest;
 import larkspur.events.Events;
 import larkspur.events.Operation;
-import larkspur.events.OrderEvent.OrderPlaced;
 import larkspur.events.OrderEvent.OrderRecovered;
 import larkspur.events.OrderRef;
 import larkspur.events.OrderWork;
@@ -20,7 +19,7 @@ import larkspur.rules.Subject;
 import larkspur.rules.Table;
 import larkspur.rules.Transaction;
 import larkspur.rules.UnreadableException;
-import larkspur.step.v1.AwaitedCopies;
+import larkspur.step.v1.RecoveringOrder;
 import larkspur.step.v1.StepRow.Phase;
 import org.jspecify.annotations.Nullable;
 
@@ -32,9 +31,8 @@ import org.jspecify.annotations.Nullable;
  * step passes the outcome on before anything else, and acts on whichever copy comes first.
  */
 final class StepRecovery implements Recoverable {
-    private static final Table<AwaitedCopies> COPIES = new Table<>('r', AwaitedCopies.getDefaultInstance());
+    private static final Table<RecoveringOrder> RECOVERING = new Table<>('r', RecoveringOrder.getDefaultInstance());
     private static final int OUTCOME_TYPE = Events.typeOf(OrderRecovered.class);
-    private static final int PLACED_TYPE = Events.typeOf(OrderPlaced.class);
 
     private final StepRules rules;
     private final StepLayout layout;
@@ -51,54 +49,61 @@ final class StepRecovery implements Recoverable {
 
     @Override
     public void onDropped(Transaction tx, Message event) {
-        OpenStep step = new OpenStep(rules, layout, OrderWork.on(tx, event));
-        if (step.state == null) {
-            authorizationIn(event)
-                    .ifPresent(request -> step.enter(Phase.PARKED, step.newCall(Operation.AUTHORIZE, request)));
-        }
+        keepToken(tx, event.subject(), Events.paymentTokenIn(event));
     }
 
     @Override
     public void onDropped(Transaction tx, Subject subject, Call call) {
-        if (call.operation() == Operation.AUTHORIZE) {
-            new OpenStep(rules, layout, new OrderWork(tx, subject, call.replay())).enter(Phase.PARKED, call);
+        keepToken(tx, subject, CallRequest.in(call).paymentToken());
+    }
+
+    /** It reads nothing that could fail, since the token is in no other place. */
+    private void keepToken(Transaction tx, Subject order, String token) {
+        if (!token.isEmpty() && isPayment()) {
+            RECOVERING.put(
+                    tx,
+                    order.key(),
+                    RecoveringOrder.newBuilder().setPaymentToken(token).build());
         }
+    }
+
+    private boolean isPayment() {
+        return rules.effect().operation == Operation.AUTHORIZE;
     }
 
     @Override
     public void onOutcome(Transaction tx, Message event) {
         OrderRecovered recovered = (OrderRecovered) Events.open(event);
-        if (isFirstCopy(tx, event.subject(), recovered.outcome())) {
+        RecoveryOutcome outcome = recovered.outcome();
+        ByteString order = event.subject().key();
+        RecoveringOrder row = RECOVERING.getOrEmpty(tx, order);
+        boolean first = row.getTimeline() < outcome.getTimeline();
+        // There is one copy from intake, and one from each other step.
+        int left = (first ? outcome.getPlansCount() : row.getCopiesLeft()) - 1;
+        if (left == 0) {
+            RECOVERING.delete(tx, order);
+        } else {
+            RECOVERING.put(
+                    tx,
+                    order,
+                    RecoveringOrder.newBuilder()
+                            .setTimeline(outcome.getTimeline())
+                            .setCopiesLeft(left)
+                            .build());
+        }
+        if (first) {
             OrderWork work = OrderWork.on(tx, event);
             work.publish(recovered);
-            replace(new OpenStep(rules, layout, work), recovered.outcome());
+            OpenStep step = new OpenStep(rules, layout, work);
+            replace(step, outcome, takeToken(step, Stream.of(row.getPaymentToken(), outcome.getPaymentToken())));
         }
     }
 
-    /** There is one from intake and one from each other step. */
-    private static boolean isFirstCopy(Transaction tx, Subject order, RecoveryOutcome outcome) {
-        AwaitedCopies awaited = COPIES.get(tx, order.key());
-        boolean first = awaited == null || awaited.getTimeline() < outcome.getTimeline();
-        int left = (awaited == null || first ? outcome.getPlansCount() : awaited.getLeft()) - 1;
-        AwaitedCopies next = AwaitedCopies.newBuilder()
-                .setTimeline(outcome.getTimeline())
-                .setLeft(left)
-                .build();
-        if (left == 0) {
-            COPIES.delete(tx, order.key());
-        } else if (awaited == null) {
-            COPIES.insert(tx, order.key(), next);
-        } else {
-            COPIES.put(tx, order.key(), next);
-        }
-        return first;
-    }
-
-    private void replace(OpenStep step, RecoveryOutcome outcome) {
+    private void replace(OpenStep step, RecoveryOutcome outcome, String token) {
         StepPlan plan = outcome.getPlans(rules.step().getNumber());
         Operation forward = rules.effect().operation;
-        String token = tokenOf(step, outcome);
-        CallRequest request = forward == Operation.AUTHORIZE
+
+        CallRequest request = isPayment()
                 ? CallRequest.toPay(outcome.getTotal(), outcome.getCurrency(), token, outcome.getKeyDigest())
                 : CallRequest.onHoldUntil(outcome.getHoldExpiresAt());
         CallKey made = keyOf(step, plan);
@@ -159,29 +164,18 @@ final class StepRecovery implements Recoverable {
     }
 
     /** Also removes the order's parked events. */
-    private String tokenOf(OpenStep step, RecoveryOutcome outcome) {
-        StepState state = step.state;
-        Stream<CallRequest> inState = state == null
-                ? Stream.empty()
-                : Stream.concat(
+    private String takeToken(OpenStep step, Stream<String> dropped) {
+        Stream<String> inState = Stream.ofNullable(step.state)
+                .flatMap(state -> Stream.concat(
                         Stream.ofNullable(state.request()),
-                        Stream.ofNullable(state.parked()).map(CallRequest::in));
-        Stream<CallRequest> inEvents = step.tx.takeParked(step.subject.key()).stream()
-                .flatMap(parked -> authorizationIn(new Message(step.subject, parked)).stream());
-        return Stream.concat(inState, inEvents)
-                .map(CallRequest::paymentToken)
-                .filter(token -> !token.isEmpty())
+                        Stream.ofNullable(state.parked()).map(CallRequest::in)))
+                .map(CallRequest::paymentToken);
+        Stream<String> parked = step.tx.takeParked(step.subject.key()).stream()
+                .map(event -> Events.paymentTokenIn(new Message(step.subject, event)));
+        return Stream.of(inState, dropped, parked)
+                .flatMap(tokens -> tokens)
+                .filter(token -> isPayment() && !token.isEmpty())
                 .findFirst()
-                .orElse(rules.effect().operation == Operation.AUTHORIZE ? outcome.getPaymentToken() : "");
-    }
-
-    private static Optional<CallRequest> authorizationIn(Message event) {
-        try {
-            return event.type() == PLACED_TYPE && Events.open(event) instanceof OrderPlaced placed
-                    ? Optional.of(CallRequest.toPay(placed.total(), placed.currency(), placed.paymentToken()))
-                    : Optional.empty();
-        } catch (UnreadableException _) {
-            return Optional.empty();
-        }
+                .orElse("");
     }
 }

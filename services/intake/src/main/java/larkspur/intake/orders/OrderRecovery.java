@@ -9,7 +9,6 @@ import java.util.stream.Stream;
 import larkspur.events.Decision;
 import larkspur.events.Effect;
 import larkspur.events.Events;
-import larkspur.events.OrderEvent.OrderPlaced;
 import larkspur.events.OrderEvent.OrderRecovered;
 import larkspur.events.OrderRef;
 import larkspur.events.OrderWork;
@@ -33,6 +32,7 @@ import larkspur.rules.RecoveryRow;
 import larkspur.rules.RecoveryRules;
 import larkspur.rules.Subject;
 import larkspur.rules.Transaction;
+import larkspur.rules.UnreadableException;
 import larkspur.rules.v1.RecoveryFindings;
 import larkspur.rules.v1.Verdict;
 
@@ -61,11 +61,7 @@ public final class OrderRecovery implements RecoveryRules {
     /** An event that payment has not taken yet has the only copy of the payment token. */
     @Override
     public void onDropped(Transaction tx, Message event) {
-        String token = switch (Events.open(event)) {
-            case OrderPlaced placed -> placed.paymentToken();
-            case OrderRecovered recovered -> recovered.outcome().getPaymentToken();
-            default -> "";
-        };
+        String token = Events.paymentTokenIn(event);
         if (!token.isEmpty()) {
             UndecidedOrders.take(tx, new OrderRef(event.subject().key()), note -> note.setPaymentToken(token));
         }
@@ -89,13 +85,17 @@ public final class OrderRecovery implements RecoveryRules {
         String digest = call.clientKeyDigest();
         if (digest.length() == KEY_DIGEST_DIGITS && digest.chars().allMatch(HexFormat::isHexDigit)) {
             ByteString key = ByteString.fromHex(digest);
-            if (StoredOrder.find(tx, order).isPresent()) {
+            if (isStored(tx, order)) {
                 claimKey(tx, order, key);
             } else if (!mayBeArchived(tx, order)) {
                 bringBack(tx, order, call.amount(), call.currency(), key);
                 claimKey(tx, order, key);
             }
         }
+    }
+
+    private static boolean isStored(Transaction tx, OrderRef order) {
+        return Tables.ORDERS.lenient().get(tx, order.key()) != null;
     }
 
     /** Stamps rise in a shard, and an order that the shard has lost was accepted after all that it has archived. */
@@ -123,7 +123,7 @@ public final class OrderRecovery implements RecoveryRules {
         } else if (holder.getAsLong() != order.stamp()) {
             UndecidedOrders.take(tx, order, note -> note.setKeyContested(true));
             OrderRef rival = OrderRef.of(order.customer(), holder.getAsLong());
-            if (StoredOrder.find(tx, rival).isPresent()) {
+            if (isStored(tx, rival)) {
                 UndecidedOrders.take(tx, rival, note -> note.setKeyContested(true));
             } else {
                 // That one is archived. Its key has probably expired since the copy, and been used again.
@@ -142,18 +142,28 @@ public final class OrderRecovery implements RecoveryRules {
         List<DeadLetters.Filed> letters =
                 DeadLetters.find(tx, DeadLetterFilter.getDefaultInstance(), from, LETTERS_AT_A_TIME);
         for (DeadLetters.Filed letter : letters) {
-            StoredOrder order = StoredOrder.get(tx, letter.order());
-            // A replay of news that intake has parked can end the order without any call.
-            if (doubted || order.state().letters.stream().anyMatch(each -> each.getStep() == Step.DONE)) {
+            if (doubted
+                    || (UndecidedOrders.find(tx, letter.order()) == null
+                            && !entersTimelineAsItIs(tx, letter.order()))) {
                 take(tx, letter.order().key());
-            } else if (UndecidedOrders.find(tx, letter.order()) == null) {
-                // It may have been replayed since the copy, and have got stuck again without a call.
-                RecoveredOrder.enterTimeline(order);
             }
         }
         return letters.isEmpty()
                 ? Optional.empty()
                 : Optional.of(Bytes.next(letters.getLast().key()));
+    }
+
+    /** An unlisted order may have been replayed since the copy, and have got stuck again without a call. Returns false if it may have ended. */
+    private static boolean entersTimelineAsItIs(Transaction tx, OrderRef ref) {
+        try {
+            StoredOrder order = StoredOrder.get(tx, ref);
+            RecoveredOrder.enterTimeline(order);
+            // A replay of news that intake has parked can end the order without any call.
+            return order.state().letters.stream().noneMatch(letter -> letter.getStep() == Step.DONE);
+        } catch (UnreadableException _) {
+            // It stays undecided, and so holds up no other.
+            return false;
+        }
     }
 
     @Override
