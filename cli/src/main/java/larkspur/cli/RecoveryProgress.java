@@ -59,12 +59,14 @@ record RecoveryProgress(JsonNode json) {
                 .map(shard -> ". Waiting: " + Table.text(shard.path("reason")))
                 .findFirst()
                 .orElse("");
+        // Until it lists, a shard still shows the findings of its last recovery.
+        List<JsonNode> atWork = unfinished().filter(shard -> Set.of("listing", "deciding").contains(phase(shard))).toList();
         return "Shards: %s%s. Calls found: %,d. Orders decided: %,d, and %,d to go%s"
                 .formatted(
                         phases.collect(joining(", ")),
                         silent,
-                        sum(unfinished(), "/findings/calls"),
-                        sum(unfinished(), "/findings/orders"),
+                        sum(atWork.stream(), "/findings/calls"),
+                        sum(atWork.stream(), "/findings/orders"),
                         sum(unfinished(), "/undecided"),
                         wait);
     }

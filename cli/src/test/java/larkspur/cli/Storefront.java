@@ -82,7 +82,7 @@ final class Storefront {
     /** Reads an order until a field has this value. */
     JsonNode awaitField(JsonNode order, String field, String value) {
         Predicate<JsonNode> reached = seen -> seen.path(field).asString("").equals(value);
-        return await().atMost(Run.PATIENCE).until(() -> read(order), reached);
+        return await().atMost(Run.PATIENCE).pollDelay(Duration.ZERO).until(() -> read(order), reached);
     }
 
     static JsonNode body(HttpResponse<String> answer, int status) {
