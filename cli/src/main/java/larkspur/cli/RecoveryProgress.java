@@ -60,7 +60,9 @@ record RecoveryProgress(JsonNode json) {
                 .findFirst()
                 .orElse("");
         // Until it lists, a shard still shows the findings of its last recovery.
-        List<JsonNode> atWork = unfinished().filter(shard -> Set.of("listing", "deciding").contains(phase(shard))).toList();
+        List<JsonNode> atWork = unfinished()
+                .filter(shard -> Set.of("listing", "deciding").contains(phase(shard)))
+                .toList();
         return "Shards: %s%s. Calls found: %,d. Orders decided: %,d, and %,d to go%s"
                 .formatted(
                         phases.collect(joining(", ")),
