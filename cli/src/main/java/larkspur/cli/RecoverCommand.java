@@ -89,8 +89,9 @@ final class RecoverCommand implements Callable<Integer> {
             if (now.hasEnded() && started.containsAll(now.answered())) {
                 return now;
             }
-            if (!now.summary().equals(shown)) {
-                shown = now.summary();
+            String summary = now.summary(new RecoveryOutcome(firstSeen, now).recovered());
+            if (!summary.equals(shown)) {
+                shown = summary;
                 operator.aside().println(shown);
                 patience = new Deadline(!needed && now.isOnlyChecking() ? PATIENCE_WHILE_OPEN : PATIENCE);
             } else if (patience.hasPassed()) {

@@ -48,8 +48,12 @@ record RecoveryProgress(JsonNode json) {
         return unfinished().anyMatch(shard -> phase(shard).equals("closed"));
     }
 
-    /** One line, which changes with every step that a shard takes. */
-    String summary() {
+    /**
+     * One line, which changes with every step that a shard takes.
+     *
+     * @param recovered the shards that have opened in this run
+     */
+    String summary(List<JsonNode> recovered) {
         Stream<String> phases = FenceStatus.shardsBy("phase", shards().stream()).entrySet().stream()
                 .map(entry -> entry.getValue().size() + " " + entry.getKey().replace('_', ' '));
         String silent =
@@ -60,15 +64,17 @@ record RecoveryProgress(JsonNode json) {
                 .findFirst()
                 .orElse("");
         // Until it lists, a shard still shows the findings of its last recovery.
-        List<JsonNode> atWork = unfinished()
-                .filter(shard -> Set.of("listing", "deciding").contains(phase(shard)))
+        List<JsonNode> counted = Stream.concat(
+                        recovered.stream(),
+                        unfinished()
+                                .filter(shard -> Set.of("listing", "deciding").contains(phase(shard))))
                 .toList();
         return "Shards: %s%s. Calls found: %,d. Orders decided: %,d, and %,d to go%s"
                 .formatted(
                         phases.collect(joining(", ")),
                         silent,
-                        sum(atWork.stream(), "/findings/calls"),
-                        sum(atWork.stream(), "/findings/orders"),
+                        sum(counted.stream(), "/findings/calls"),
+                        sum(counted.stream(), "/findings/orders"),
                         sum(unfinished(), "/undecided"),
                         wait);
     }
@@ -91,7 +97,7 @@ record RecoveryProgress(JsonNode json) {
         return waiting.stream()
                 .findFirst()
                 .map(first ->
-                        "every shard is open, but %,d orders answer 503 until a provider's look-up for them can be used: %s. The nodes keep asking"
+                        "every shard is open, but some orders (%,d) answer 503 until a provider's look-up for them can be used: %s. The nodes keep asking"
                                 .formatted(sum(waiting.stream(), "/undecided"), Table.text(first.path("reason"))));
     }
 

@@ -56,7 +56,7 @@ class RecoverCommandTest {
     void ordersThatAreLeftUndecidedFailTheCommand() throws IOException {
         Run run = recover(List.of(CLOSED, CHECKING, report("open", 2, 3)));
 
-        run.failedWith("3 orders answer 503", "the cause");
+        run.failedWith("orders (3) answer 503", "the cause");
         assertThat(run.out()).contains("Recovered and opened 1");
     }
 
