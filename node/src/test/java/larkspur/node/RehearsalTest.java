@@ -8,7 +8,9 @@ import java.time.Duration;
 import larkspur.storage.FileDisk;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Isolated;
 
+@Isolated // A warm-up ends by the clock, however little CPU it got.
 class RehearsalTest {
     @TempDir
     Path dataDir;
