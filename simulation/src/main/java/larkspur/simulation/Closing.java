@@ -69,7 +69,6 @@ final class Closing {
         long cutMicros = world.story.micros();
         world.fleet.inService().forEach(world.fleet.cluster()::losePower);
         world.fleet.inService().forEach(world.fleet::startIfDead);
-        world.simulation.runUntil(() -> world.fleet.inService().stream().allMatch(world.fleet::isReady), SETTLING_TIME);
         comeToRest();
         List<Letter> after = letters();
         if (!after.equals(before)) {

@@ -54,7 +54,9 @@ final class Recoveries {
 
     /** Runs the command once, although no shard may be closed. That is how a lost fence is found. */
     void recoverAll() {
-        IntStream.range(0, shards).forEach(shard -> sessions.put(shard, new Session()));
+        IntStream.range(0, shards)
+                .forEach(shard ->
+                        sessions.computeIfAbsent(shard, _ -> new Session()).next.setStart(true));
     }
 
     /** From now on it gives {@code --forget-lost-orders} when it is asked to. */

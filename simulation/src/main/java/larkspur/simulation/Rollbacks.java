@@ -112,7 +112,6 @@ final class Rollbacks {
                         || (runs < MOST_RUNS
                                 && !world.fleet.leaders().withoutFences().isEmpty());
                 runs++) {
-            world.simulation.runUntil(() -> !world.recoveries.isBusy(), Duration.ofMinutes(3));
             world.recoveries.recoverAll();
             world.simulation.runFor(Duration.ofSeconds(5));
         }

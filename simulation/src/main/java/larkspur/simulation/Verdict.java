@@ -50,7 +50,7 @@ final class Verdict {
         failures.addAll(dismissals.judge());
         checkChargesByKey(history, calls);
         checkCrowding(kept);
-        checkKeys(kept);
+        checkKeys(ordersIn(audit) - ordersIn(kept.audit()));
         checkLookUps(calls);
         new Evidence(history, audit, calls).tellFirst(failures, world.story);
         return failures;
@@ -102,16 +102,17 @@ final class Verdict {
         }
     }
 
-    /** An order that has lost its key to another is not in the evidence. */
-    private void checkKeys(Evidence evidence) {
+    /** @param displaced how many orders have lost their key to another, and so are not in the evidence */
+    private void checkKeys(long displaced) {
         Leaders.Keys keys = world.fleet.leaders().keys();
-        boolean lacking = !world.vaults.isInUse()
-                && evidence.audit().stream()
-                        .flatMap(page -> page.getOrdersList().stream())
-                        .anyMatch(order -> keys.ordersWithoutOne().contains(order.getId()));
-        if (lacking || keys.withoutAnOrder() > 0) {
+        if (keys.withoutAnOrder() > 0
+                || (!world.vaults.isInUse() && keys.ordersWithoutOne().size() != displaced)) {
             failures.add("The keys that never expire are not those of the orders on the nodes: " + keys);
         }
+    }
+
+    private static long ordersIn(List<Exchange> pages) {
+        return pages.stream().mapToLong(Exchange::getOrdersCount).sum();
     }
 
     private void checkCrowding(Evidence evidence) {

@@ -1,7 +1,6 @@
 package larkspur.testkit;
 
 import java.time.Duration;
-import java.util.Comparator;
 import java.util.PriorityQueue;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
@@ -13,10 +12,16 @@ import larkspur.platform.Loop;
  * comes out of the call that is running the simulation.
  */
 public final class Simulation {
-    private record Event(long atNanos, long sequence, Runnable task) {}
+    private record Event(long atNanos, long sequence, Runnable task) implements Comparable<Event> {
+        @Override
+        public int compareTo(Event other) {
+            return atNanos == other.atNanos
+                    ? Long.compare(sequence, other.sequence)
+                    : Long.compare(atNanos, other.atNanos);
+        }
+    }
 
-    private final PriorityQueue<Event> events =
-            new PriorityQueue<>(Comparator.comparingLong(Event::atNanos).thenComparingLong(Event::sequence));
+    private final PriorityQueue<Event> events = new PriorityQueue<>();
     private final long seed;
     private final SplittableRandom random;
     private final SimulatedNetwork network;
