@@ -29,6 +29,9 @@ final class RecoverCommand implements Callable<Integer> {
     /** Likewise, while all shards are open and only ask the providers whether they are right to be. */
     private static final Duration PATIENCE_WHILE_OPEN = Duration.ofSeconds(5);
 
+    /** Likewise, while open shards look some orders up again. They do so every 5 s, and one garbled answer is no failure. */
+    private static final Duration PATIENCE_WITH_LOOK_UPS = Duration.ofSeconds(18);
+
     @Option(
             names = "--take-over",
             description =
@@ -86,14 +89,18 @@ final class RecoverCommand implements Callable<Integer> {
                 started.addAll(note(api.post(PATH, options)).answered());
             }
             now = note(api.get(PATH));
-            if (now.hasEnded() && started.containsAll(now.answered())) {
+            boolean retrying = now.isDone() && now.hasUndecidedOrders();
+            if (now.hasEnded() && !retrying && started.containsAll(now.answered())) {
                 return now;
             }
             String summary = now.summary(new RecoveryOutcome(firstSeen, now).recovered());
             if (!summary.equals(shown)) {
                 shown = summary;
                 operator.aside().println(shown);
-                patience = new Deadline(!needed && now.isOnlyChecking() ? PATIENCE_WHILE_OPEN : PATIENCE);
+                patience = new Deadline(
+                        retrying
+                                ? PATIENCE_WITH_LOOK_UPS
+                                : !needed && now.isOnlyChecking() ? PATIENCE_WHILE_OPEN : PATIENCE);
             } else if (patience.hasPassed()) {
                 return now;
             }

@@ -44,6 +44,10 @@ record RecoveryProgress(JsonNode json) {
         return allAnswered() && shards().stream().noneMatch(RecoveryProgress::isClosed);
     }
 
+    boolean hasUndecidedOrders() {
+        return openWithUndecidedOrders().findAny().isPresent();
+    }
+
     boolean hasIdleClosedShards() {
         return unfinished().anyMatch(shard -> phase(shard).equals("closed"));
     }
@@ -75,7 +79,7 @@ record RecoveryProgress(JsonNode json) {
                         silent,
                         sum(counted.stream(), "/findings/calls"),
                         sum(counted.stream(), "/findings/orders"),
-                        sum(unfinished(), "/undecided"),
+                        sum(shards().stream(), "/undecided"),
                         wait);
     }
 
@@ -90,10 +94,7 @@ record RecoveryProgress(JsonNode json) {
 
     /** A shard opens even if a provider's answers about some orders can't be used. */
     private Optional<String> undecidedOrders() {
-        List<JsonNode> waiting = shards().stream()
-                .filter(shard ->
-                        phase(shard).equals("open") && shard.path("undecided").asLong() > 0)
-                .toList();
+        List<JsonNode> waiting = openWithUndecidedOrders().toList();
         return waiting.stream()
                 .findFirst()
                 .map(first ->
@@ -123,6 +124,12 @@ record RecoveryProgress(JsonNode json) {
 
     static long sum(Stream<JsonNode> shards, String pointer) {
         return shards.mapToLong(shard -> shard.at(pointer).asLong(0)).sum();
+    }
+
+    private Stream<JsonNode> openWithUndecidedOrders() {
+        return shards().stream()
+                .filter(shard ->
+                        phase(shard).equals("open") && shard.path("undecided").asLong() > 0);
     }
 
     private Stream<JsonNode> unfinished() {

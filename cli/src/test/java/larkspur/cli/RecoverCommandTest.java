@@ -53,10 +53,17 @@ class RecoverCommandTest {
     }
 
     @Test
+    void anOrderThatIsDecidedAtItsNextLookUpFailsNothing() throws IOException {
+        recover(List.of(CLOSED, CHECKING, report("open", 2, 1), report("open", 2, 0)))
+                .succeeded();
+    }
+
+    @Test
     void ordersThatAreLeftUndecidedFailTheCommand() throws IOException {
         Run run = recover(List.of(CLOSED, CHECKING, report("open", 2, 3)));
 
-        run.failedWith("orders (3) answer 503", "the cause");
+        assertThat(run.exitCode()).isOne();
+        assertThat(run.err()).contains("orders (3) answer 503", "the cause");
         assertThat(run.out()).contains("Recovered and opened 1");
     }
 
