@@ -128,6 +128,10 @@ final class Settlement implements Closeable {
             }
             if (answer.getOrdersCount() > 0 && fates.see(order, answer.getOrders(0), caller.meter)) {
                 room.release();
+            } else if (answer.getHttpStatus() == 404) {
+                // A restore has lost it. A node that can't be sure answers 503, so asking again would change nothing.
+                caller.meter.count(order.getDueMicros(), Tally.STATUS + "missing");
+                room.release();
             } else if (answer.getDueMicros() >= deadlineMicros
                     || (!awaitsStuck && order.getStatus().equals("stuck"))) {
                 caller.meter.count(order.getDueMicros(), Tally.STATUS + order.getStatus());

@@ -187,6 +187,14 @@ class LoadTest {
     }
 
     @Test
+    void anOrderThatTheClusterHasLostIsReadOnce() throws IOException {
+        shop.override = (_, request) -> request.path().contains("/orders/") ? FakeShop.problem(404, "not_found") : null;
+
+        assertThat(run("plain", 200).statuses()).isEqualTo(Map.of("missing", 100L));
+        assertThat(exchanges()).filteredOn(Exchange::hasRead).hasSize(100);
+    }
+
+    @Test
     void aNodesClockDoesNotCountAsSettling() {
         shop.skew = Duration.ofHours(1);
 

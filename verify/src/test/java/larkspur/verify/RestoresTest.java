@@ -28,6 +28,7 @@ import org.junit.jupiter.api.TestFactory;
 /** What a restore may cost and what it may not, and the notes by which decisions outlast one. */
 class RestoresTest {
     private static final String POSITION = "00000000-00000001-0123456789abcdef-00000001-0000000000000007";
+    private static final String LATER_POSITION = "00000001-00000002-0123456789abcdef-00000002-0000000000000009";
 
     @TestFactory
     Stream<DynamicTest> lostOrders() {
@@ -39,11 +40,8 @@ class RestoresTest {
                         "payment fenced its call",
                         accepted().got(100, "authorize", "fenced").recovered()),
                 breaks("there was no recovery", accepted(), P1, P2),
-                breaks(
-                        "it was placed since the recovery",
-                        new Story().accept(0, anew(pending())).recovered(),
-                        P1,
-                        P2),
+                breaks("it was placed since the recovery", placedSince(new Story().accept(2_000, pending())), P2),
+                breaks("a later order was placed since the recovery", placedSince(accepted())),
                 breaks("it has a hold", accepted().did(100, "authorize").recovered(), P1, P2),
                 breaks(
                         "payment stored its call",
@@ -136,17 +134,24 @@ class RestoresTest {
     }
 
     private static Story withALaterOrderWhole(Story story) {
-        return story.next("k2", "o2")
-                .asking(place -> place.setPaymentToken("two"))
-                .accept(1_000, pending().setId("o2").setAcceptedMicros(1_005_000))
-                .served(1_100)
-                .end(second())
-                .recovered();
+        return withSecondOrder(story.next("k2", "o2").asking(place -> place.setPaymentToken("two")), POSITION);
+    }
+
+    private static Story placedSince(Story story) {
+        return withSecondOrder(story.next("k2", "o2").asking(place -> place.setPaymentToken("two")), LATER_POSITION);
     }
 
     private static Story placedAgain(Story story) {
-        story.next("k1", "o2").accept(1_000, anew(pending()).setId("o2").setAcceptedMicros(1_005_000));
-        return story.served(1_100).end(anew(second())).recovered();
+        return withSecondOrder(story.next("k1", "o2"), LATER_POSITION);
+    }
+
+    /** Its versions start from 1 in any timeline. */
+    private static Story withSecondOrder(Story story, String position) {
+        return story.accept(1_000, pending().setId("o2").setAcceptedMicros(1_005_000))
+                .served(1_100)
+                .doctor("authorize", call -> call.getOrder().equals("o2") ? call.setPosition(position) : call)
+                .end(second())
+                .recovered();
     }
 
     private static Story wasStuck() {

@@ -1,6 +1,7 @@
 package larkspur.verify.checks;
 
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.stream.LongStream;
 import larkspur.platform.Buckets;
 import larkspur.simulators.v1.Call;
@@ -8,7 +9,7 @@ import larkspur.verify.evidence.OrderEvidence;
 import larkspur.verify.evidence.Sighting;
 
 /**
- * How often each shard has been recovered. Each recovery raises its timeline, which versions and calls' positions both name. A
+ * How often each shard has been recovered. Each recovery raises its timeline, which calls' positions name, as do the versions of the orders that it changed. A
  * timeline that the shard doesn't confirm excuses nothing.
  *
  * @param timelines each shard's present one
@@ -31,34 +32,30 @@ public record Recoveries(List<Integer> timelines) {
         return timelines.get(shardOf(customer));
     }
 
-    /** That of the order's latest change by then. An order that had come to rest keeps its version through a recovery. */
+    /** That of the last recovery which had changed the order by then, or 0. No recovery changes an order that is at rest. */
     long timelineOf(Sighting sighting) {
         long named = sighting.order().getVersion() >>> VERSION_BITS;
         return named == 0 ? 0 : Math.min(named, present(sighting.order().getCustomer()));
     }
 
-    /** The earliest in which anything shows the order, and 0 if nothing tells. */
-    long firstTimelineOf(OrderEvidence order) {
-        long present = present(order.customer());
-        if (present == 0) {
-            return 0;
-        }
-        LongStream shown = order.states().stream().mapToLong(state -> timelineOf(state.first()));
-        LongStream called = order.calls().stream()
-                .map(Call::getPosition)
-                .filter(position -> !position.isEmpty())
-                .mapToLong(position -> Long.parseLong(position, 0, TIMELINE_DIGITS, 16));
-        return Math.min(present, LongStream.concat(shown, called).min().orElse(0));
+    /** Empty if the provider turned it away, and so stored no position. */
+    static OptionalLong timelineOf(Call call) {
+        return call.getPosition().isEmpty()
+                ? OptionalLong.empty()
+                : OptionalLong.of(Long.parseLong(call.getPosition(), 0, TIMELINE_DIGITS, 16));
     }
 
-    /** Whether the order was placed before its shard's latest recovery. */
-    boolean haveMet(OrderEvidence order) {
-        return firstTimelineOf(order) < present(order.customer());
+    /** The latest in which the order can have been placed: that of its first call, or the one before a recovery changed it. */
+    long latestOrigin(OrderEvidence order) {
+        LongStream changed = order.states().stream()
+                .mapToLong(state -> timelineOf(state.first()) - 1)
+                .filter(timeline -> timeline >= 0);
+        LongStream called = order.calls().stream().flatMapToLong(call -> timelineOf(call).stream());
+        return LongStream.concat(changed, called).reduce(present(order.customer()), Math::min);
     }
 
-    /** Whether a recovery had changed the order by then. */
-    boolean haveChanged(OrderEvidence order, Sighting sighting) {
-        return firstTimelineOf(order) < timelineOf(sighting);
+    boolean haveChanged(Sighting sighting) {
+        return timelineOf(sighting) > 0;
     }
 
     boolean separate(Sighting one, Sighting other) {

@@ -24,7 +24,8 @@ record Restores(Recoveries recoveries, Backups backups) {
                 .filter(order -> order.end() == null
                         && order.calls().stream().noneMatch(Restores::wasHeard)
                         && order.sightings().stream().noneMatch(Sighting::isFinal)
-                        && recoveries.haveMet(order))
+                        && order.sightings().stream()
+                                .allMatch(seen -> recoveries.timelineOf(seen) < recoveries.present(order.customer())))
                 .toList();
     }
 
@@ -37,7 +38,7 @@ record Restores(Recoveries recoveries, Backups backups) {
                 .filter(order -> order.effects().isEmpty()
                         && order.end() != null
                         && order.end().isCalledOff()
-                        && recoveries.haveChanged(order, order.end()))
+                        && recoveries.haveChanged(order.end()))
                 .toList();
     }
 
@@ -46,19 +47,9 @@ record Restores(Recoveries recoveries, Backups backups) {
         Set<String> ids = leftOut.stream().map(OrderEvidence::id).collect(Collectors.toSet());
         Map<SeenOrder, SeenOrder> withBasket = new HashMap<>();
         for (OrderEvidence order : customer.orders()) {
-            if (!recoveries.haveMet(order)) {
-                continue;
-            }
-            Sighting end = order.end();
-            String era = "timeline %d of shard %d"
-                    .formatted(recoveries.firstTimelineOf(order), recoveries.shardOf(order.customer()));
-            if (end != null && !end.order().getBasketLost()) {
-                backups.had(era, order);
-            } else if (!order.sightings().isEmpty()) {
-                backups.lacked(era, order);
-            }
+            tally(order);
             order.sightings().stream()
-                    .filter(sighting -> sighting.order().getBasketLost() && recoveries.haveChanged(order, sighting))
+                    .filter(sighting -> sighting.order().getBasketLost() && recoveries.haveChanged(sighting))
                     .forEach(sighting -> withBasket.put(
                             sighting.order(),
                             sighting.order().toBuilder()
@@ -68,6 +59,27 @@ record Restores(Recoveries recoveries, Backups backups) {
         return ids.isEmpty() && withBasket.isEmpty()
                 ? customer
                 : customer.revised(ids, seen -> withBasket.getOrDefault(seen, seen));
+    }
+
+    private void tally(OrderEvidence order) {
+        int shard = recoveries.shardOf(order.customer());
+        long present = recoveries.present(order.customer());
+        long origin = recoveries.latestOrigin(order);
+        Sighting end = order.end();
+        order.calls().stream()
+                .filter(call -> Recoveries.timelineOf(call).orElse(0) == present)
+                .forEach(call -> backups.recovered(shard, order, call));
+        if (end == null) {
+            backups.lost(shard, order);
+            // Only a call tells in which timeline an order was placed, unless there was just one before.
+            if (present == 1 && !order.sightings().isEmpty()) {
+                backups.lacked(shard, 0, order);
+            }
+        } else if (end.order().getBasketLost()) {
+            backups.lacked(shard, origin, order);
+        } else if (origin < present) {
+            backups.had(shard, origin, order);
+        }
     }
 
     /** A call that was turned away has no position, and a look-up names neither the order's key nor its total. */
