@@ -210,7 +210,7 @@ class PlacingTest {
             Set<String> waits = new HashSet<>();
             for (int i = 0; i < 30; i++) {
                 HttpResponse response = place(ORDER);
-                assertProblem(response, 503, Json.name(undecided));
+                assertProblem(response, 503, undecided == Cluster.Undecided.OVERLOADED ? "overloaded" : "unavailable");
                 waits.add(response.headers().get("retry-after"));
             }
             assertThat(waits).containsExactlyInAnyOrder("1", "2", "3");

@@ -235,6 +235,7 @@ class LoyaltyTest {
         var order = PlaceOrder.newBuilder()
                 .setCustomer(customer)
                 .setIdempotencyKey(key)
+                .setPaymentToken("tok")
                 .setBasket(basket);
         assertThat(ask(Doors::orders, Request.newBuilder().setPlace(order).build())
                         .hasOrder())
