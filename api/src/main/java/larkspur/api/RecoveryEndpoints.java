@@ -77,6 +77,7 @@ final class RecoveryEndpoints {
                 .writeNumberProperty("confirmed", found.getConfirmed())
                 .writeNumberProperty("rejected", found.getRejected())
                 .writeNumberProperty("cancelled", found.getCancelled())
-                .writeBooleanProperty("forgot_lost_orders", found.getForgotLostOrders());
+                .writeBooleanProperty("forgot_lost_orders", found.getForgotLostOrders())
+                .writeBooleanProperty("earlier_release", found.getEarlierRelease());
     }
 }

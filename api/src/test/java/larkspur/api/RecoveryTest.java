@@ -51,7 +51,8 @@ class RecoveryTest {
 
         assertThat(json(rig.get("/v1/recovery"))).isEqualTo(json("""
                 {"shards": [{"shard": 0, "phase": "needs_take_over", "reason": "another copy runs", "timeline": 0, "undecided": 0,
-                   "findings": {"calls": 0, "orders": 0, "lost": 2, "confirmed": 0, "rejected": 0, "cancelled": 0, "forgot_lost_orders": false}}],
+                   "findings": {"calls": 0, "orders": 0, "lost": 2, "confirmed": 0, "rejected": 0, "cancelled": 0, "forgot_lost_orders": false,
+                     "earlier_release": false}}],
                  "unanswered_shards": [1, 2]}"""));
         assertThat(rig.cluster.asked)
                 .noneMatch(asked -> asked.request().getRecover().getStart());

@@ -49,6 +49,12 @@ record RecoveryOutcome(Map<Integer, JsonNode> firstSeen, RecoveryProgress after)
             out.println(
                     "A provider had deleted calls, so more orders may be lost. Look for them in the providers' own records.");
         }
+        if (recovered.stream()
+                .anyMatch(shard -> shard.at("/findings/earlier_release").asBoolean())) {
+            out.println(
+                    "The backup was made by release 0.3.0 or earlier. Orders that such a release took after it can't be found, and a repeat of their keys"
+                            + " would be charged again. Look for them in the providers' own records.");
+        }
     }
 
     List<JsonNode> recovered() {

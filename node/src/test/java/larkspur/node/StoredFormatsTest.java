@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
@@ -174,6 +175,25 @@ class StoredFormatsTest {
         node.run(Duration.ofSeconds(30));
         assertThat(describe("booking")).contains("held charged");
         assertThat(recovery().getUndecided()).isZero();
+    }
+
+    /** Otherwise the restore of a backup from before the order would bring it back without its key. */
+    @Test
+    void theCaptureOfAnOrderThatAnEarlierReleaseAuthorizedNamesItsKey() throws IOException {
+        Map<String, Boolean> namesKey = new HashMap<>();
+        List<String> rows = rowsOf("0.3.0");
+        Set<String> authorized = Set.copyOf(ledgers.keySet());
+        node = new LoneNode(rows, Optional.empty(), request -> {
+            if (request.path().equals("/v1/capture")) {
+                JsonNode body = JsonMapper.shared().readTree(request.body());
+                namesKey.put(body.get("order").asString(), body.has("client_key_digest"));
+            }
+            return provider(request);
+        });
+        node.run(Duration.ofSeconds(5));
+
+        namesKey.keySet().retainAll(authorized);
+        assertThat(namesKey.values()).hasSizeGreaterThan(3).containsOnly(true);
     }
 
     private RecoveryReport recovery() {

@@ -26,7 +26,7 @@ public interface RecoveryRules extends Recoverable {
     /** Takes a subject that had a call or an event outstanding. */
     void take(Transaction tx, ByteString subject);
 
-    /** Takes a listed call's subject. All of the first provider's calls come before the second's. */
+    /** Takes a listed call's subject.  The providers' lists are interleaved. */
     void take(Transaction tx, ListedCall call);
 
     /**

@@ -381,6 +381,22 @@ class RecoveryTest {
     }
 
     @Test
+    void aSettledOrdersVersionRisesThoughAnOlderCopyWasRecoveredFirst() {
+        run(shop -> {
+            Backups.Copy older = shop.world.backups.take();
+            SeenOrder order = shop.place(1).getFirst().getOrders(0);
+            shop.awaitRest();
+            Backups.Copy later = shop.world.backups.take();
+            shop.restore(older);
+            long shown = shop.read(order).getVersion();
+
+            shop.restore(later);
+
+            assertThat(shop.read(order).getVersion()).isGreaterThan(shown);
+        });
+    }
+
+    @Test
     void recoveringAClusterThatIsOpenChangesNothing() {
         run(shop -> {
             SeenOrder stuck = shop.read(stuckAtPayment(shop));

@@ -125,11 +125,23 @@ final class Fencing {
     private void check(List<Survey> first) {
         if (groupsAreSound() && first.stream().noneMatch(this::hasLostAFence)) {
             leaveOpen();
+        } else if (isFromBeforeTheUpgrade(first) && !run.row().getAsked().getForgetLostOrders()) {
+            run.finish(
+                    Phase.NEEDS_FORGET_LOST_ORDERS,
+                    "its data is from before the cluster's upgrade. No provider can list the calls that the earlier release made"
+                            + " afterwards, so orders that the shard has lost can't all be found, and a repeat of their keys would be charged again");
         } else if (run.row().getAsked().getTakeOver()) {
             raise(first);
         } else {
             run.after(QUIET, () -> survey(second -> raiseIfQuiet(first, second)));
         }
+    }
+
+    /** A run that starts over may find its own earlier fence, and has passed this test before. */
+    private boolean isFromBeforeTheUpgrade(List<Survey> surveys) {
+        return groups.stream().anyMatch(RecoveryReply::getUpgrading)
+                && !run.row().getDoubtsAll()
+                && surveys.stream().flatMap(survey -> survey.fences.stream()).anyMatch(held -> !isOwn(held.fence()));
     }
 
     private boolean hasLostAFence(Survey survey) {

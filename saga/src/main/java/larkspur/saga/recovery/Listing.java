@@ -2,7 +2,9 @@ package larkspur.saga.recovery;
 
 import com.google.protobuf.ByteString;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import larkspur.rules.Bytes;
@@ -31,7 +33,16 @@ final class Listing {
     void takeUnknownCalls(List<Fencing.Caller> callers, Runnable then) {
         run.changeRow(
                 row -> row.getReportBuilder().getFindingsBuilder().clearCalls().clearOrders());
-        Run.<Fencing.Caller, Boolean>inTurn(callers, (caller, next) -> list(caller, "", next), _ -> then.run());
+        // A list waits mostly for its provider, so all are read side by side.
+        Set<Fencing.Caller> unfinished = new HashSet<>(callers);
+        for (Fencing.Caller caller : callers) {
+            list(caller, "", () -> {
+                unfinished.remove(caller);
+                if (unfinished.isEmpty()) {
+                    then.run();
+                }
+            });
+        }
     }
 
     /**
@@ -46,7 +57,7 @@ final class Listing {
                 _ -> takeParked(ByteString.EMPTY, doubtsParked, then));
     }
 
-    private void list(Fencing.Caller caller, String cursor, Consumer<Boolean> then) {
+    private void list(Fencing.Caller caller, String cursor, Runnable then) {
         String region = caller.region().name();
         caller.region().witness().calls(caller.name(), caller.upTo(), cursor, run.whileLive(answer -> {
             switch (answer) {
@@ -54,7 +65,7 @@ final class Listing {
                     run.waitFor("");
                     run.write(tx -> take(tx, calls), _ -> {
                         if (next.isEmpty()) {
-                            then.accept(true);
+                            then.run();
                         } else {
                             list(caller, next, then);
                         }
@@ -64,7 +75,7 @@ final class Listing {
                 when run.row().getAsked().getForgetLostOrders() -> {
                     run.changeRow(
                             row -> row.getReportBuilder().getFindingsBuilder().setForgotLostOrders(true));
-                    then.accept(true);
+                    then.run();
                 }
                 case Witness.Forgotten _ ->
                     run.finish(

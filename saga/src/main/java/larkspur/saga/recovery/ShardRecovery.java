@@ -140,7 +140,10 @@ public final class ShardRecovery {
             if (row.getUnfinishedSince() == 0) {
                 row.setUnfinishedSince(fenced.timeline()).getReportBuilder().clearFindings();
             }
-            row.getReportBuilder().setTimeline(fenced.timeline());
+            row.getReportBuilder()
+                    .setTimeline(fenced.timeline())
+                    .getFindingsBuilder()
+                    .setEarlierRelease(fence.isUpgrading());
         });
         Listing listing = new Listing(run);
         listing.takeUnknownCalls(

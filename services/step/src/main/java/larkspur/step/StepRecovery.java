@@ -110,7 +110,8 @@ final class StepRecovery implements Recoverable {
         // Keys name the timeline, so their counts begin again.
         step.tries = StepState.Tries.NONE;
         step.hold = StepState.Hold.NONE.heldIn(step.replay - (outcome.getMayRenew() ? 1 : 0));
-        CallRequest kept = token.isEmpty() ? null : CallRequest.toPay(outcome.getTotal(), outcome.getCurrency(), token);
+        // It keeps the key's digest for the capture, since an earlier release's authorization had none.
+        CallRequest kept = token.isEmpty() ? null : request;
         switch (plan.getAction()) {
             case FORGET -> step.remove();
             case KEEP -> keep(step, made, kept);
@@ -152,7 +153,8 @@ final class StepRecovery implements Recoverable {
         step.hold = step.hold.ofConfirmedOrder();
         return step.newCall(
                 Operation.CAPTURE,
-                CallRequest.toPay(outcome.getTotal(), outcome.getCurrency(), "").aimedAt(hold));
+                CallRequest.toPay(outcome.getTotal(), outcome.getCurrency(), "", outcome.getKeyDigest())
+                        .aimedAt(hold));
     }
 
     /** A plan names no key if the provider has lost the call, and the step's own is then the best there is. */

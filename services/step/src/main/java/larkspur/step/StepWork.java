@@ -1,5 +1,6 @@
 package larkspur.step;
 
+import com.google.protobuf.ByteString;
 import larkspur.events.CallRequest;
 import larkspur.events.Holds;
 import larkspur.events.Operation;
@@ -42,7 +43,9 @@ public final class StepWork {
     /** The order stands, and its hold is to be taken. The authorization's request is kept until then, since the hold may expire. */
     public void capture(long amount, String currency) {
         if (step.isIn(Phase.DONE)) {
-            CallRequest request = CallRequest.toPay(amount, currency, "");
+            CallRequest kept = step.existing().request();
+            CallRequest request =
+                    CallRequest.toPay(amount, currency, "", kept == null ? ByteString.EMPTY : kept.keyDigest());
             step.submit(step.newCall(
                     Operation.CAPTURE, request.aimedAt(step.existing().madeKey())));
             step.hold = step.hold.ofConfirmedOrder();

@@ -11,7 +11,6 @@ import larkspur.intake.orders.StoredOrder;
 import larkspur.intake.orders.Storefront;
 import larkspur.intake.v1.Copy;
 import larkspur.intake.v1.Order;
-import larkspur.intake.v1.OrderPage;
 import larkspur.intake.v1.Refusal;
 import larkspur.intake.v1.Reply;
 import larkspur.intake.v1.Request;
@@ -37,7 +36,7 @@ public final class Recalled {
         long oldestStamp = first.isEmpty()
                 ? reply.getLookup().getNewestStamp() + 1
                 : new OrderRef(first.getLast().getKey()).stamp();
-        List<Order> certain = merged(reply.getOrders(), first).entrySet().stream()
+        List<Order> certain = merged(reply, first).entrySet().stream()
                 .takeWhile(order -> new OrderRef(order.getKey()).stamp() >= oldestStamp)
                 .map(Map.Entry::getValue)
                 .toList();
@@ -54,8 +53,7 @@ public final class Recalled {
     public static Reply complete(Request request, Reply reply, List<Copy> found) {
         if (request.hasList()) {
             return Storefront.page(
-                            request.getList(),
-                            List.copyOf(merged(reply.getOrders(), found).values()))
+                            request.getList(), List.copyOf(merged(reply, found).values()))
                     .build();
         }
         if (found.isEmpty()) {
@@ -63,7 +61,7 @@ public final class Recalled {
             return Storefront.refuse(request.hasPlace() ? Refusal.ARCHIVE_UNAVAILABLE : Refusal.NOT_FOUND)
                     .build();
         }
-        Order order = StoredOrder.view(found.getFirst());
+        Order order = StoredOrder.view(found.getFirst(), reply.getLookup().getTimeline());
         Reply.Builder whole;
         if (request.hasPlace()) {
             whole = Storefront.repeat(request.getPlace(), order);
@@ -81,11 +79,12 @@ public final class Recalled {
         return whole.build();
     }
 
-    private static SortedMap<ByteString, Order> merged(OrderPage onNodes, List<Copy> found) {
+    private static SortedMap<ByteString, Order> merged(Reply reply, List<Copy> found) {
         SortedMap<ByteString, Order> orders = new TreeMap<>(Bytes::compare);
-        found.forEach(copy -> orders.put(copy.getKey(), StoredOrder.view(copy)));
+        found.forEach(copy -> orders.put(
+                copy.getKey(), StoredOrder.view(copy, reply.getLookup().getTimeline())));
         // Second, since an order that is on the nodes is at least as new as its copy.
-        for (Order order : onNodes.getOrdersList()) {
+        for (Order order : reply.getOrders().getOrdersList()) {
             orders.put(
                     OrderRef.parse(order.getCustomer(), order.getId())
                             .orElseThrow()

@@ -57,6 +57,7 @@ public final class ArchiveLookups {
                 .setFrom(from)
                 .setTo(to)
                 .setLimit(limit)
+                .setTimeline(tx.timeline())
                 .addAllSlices(overlapping(tx, from, to))
                 .build();
     }

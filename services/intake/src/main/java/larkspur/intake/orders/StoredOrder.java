@@ -12,6 +12,7 @@ import larkspur.events.PackedBasket;
 import larkspur.events.v1.Basket;
 import larkspur.intake.backlog.Backlogs;
 import larkspur.intake.feed.FeedOutbox;
+import larkspur.intake.recovery.Versions;
 import larkspur.intake.tables.Tables;
 import larkspur.intake.v1.Copy;
 import larkspur.intake.v1.FeedEvent;
@@ -205,7 +206,7 @@ public final class StoredOrder {
                 tx,
                 event.setOrder(subject.key())
                         .setSequence(++state.feedEvents)
-                        .setVersion(state.version)
+                        .setVersion(Versions.shown(state.version, tx.timeline()))
                         .setAt(tx.wallMillis())
                         .setTraceparent(subject.traceparent())
                         .build());
@@ -228,20 +229,21 @@ public final class StoredOrder {
     /** For a caller that has the order's customer and id at hand. */
     Order show(String customer, String id) {
         Overdue.note(this);
-        return view(subject, customer, id, Attempts.settled(tx, subject.key(), state));
+        return view(subject, customer, id, Attempts.settled(tx, subject.key(), state), tx.timeline());
     }
 
-    public static Order view(Copy archived) {
+    public static Order view(Copy archived, int timeline) {
         Subject subject = new Subject(archived.getKey());
         OrderRef ref = new OrderRef(archived.getKey());
         return view(
                 subject,
                 ref.customer(),
                 ref.id(),
-                OrderLayout.stateIn(Bytes.decode(OrderRow.parser(), archived.getRow()), subject));
+                OrderLayout.stateIn(Bytes.decode(OrderRow.parser(), archived.getRow()), subject),
+                timeline);
     }
 
-    private static Order view(Subject subject, String customer, String id, OrderState state) {
+    private static Order view(Subject subject, String customer, String id, OrderState state, int timeline) {
         OrderRef ref = new OrderRef(subject.key());
         long acceptedAt = acceptedAt(ref, state.stampAheadMillis);
         Order.Builder view = Order.newBuilder()
@@ -250,7 +252,7 @@ public final class StoredOrder {
                 .setBasket(subject.body())
                 .setTotal(state.total)
                 .setAcceptedAt(acceptedAt)
-                .setVersion(state.version)
+                .setVersion(Versions.shown(state.version, timeline))
                 .setStatus(state.status)
                 .setStep(state.step)
                 .setReplays(state.replays)

@@ -14,6 +14,15 @@ public final class Versions {
         return Math.max(version, (long) Math.min(timeline, LAST_TIMELINE) << TIMELINE_SHIFT);
     }
 
+    /**
+     * The version that readers see. Recovery does not touch an order that had settled in the copy, but an earlier recovery, of an older
+     * copy, may have raised it. So from the second timeline on, every version is shown in the present one's range.
+     */
+    public static long shown(long version, int timeline) {
+        long floor = timeline < 2 ? 0 : raised(0, timeline);
+        return version >= floor ? version : floor + (version & ((1L << TIMELINE_SHIFT) - 1));
+    }
+
     public static int timelineOf(long version) {
         return (int) (version >>> TIMELINE_SHIFT);
     }

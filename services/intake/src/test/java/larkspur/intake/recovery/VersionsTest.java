@@ -20,6 +20,13 @@ class VersionsTest {
     }
 
     @Test
+    void aSettledOrderIsShownAboveWhatAnEarlierRecoveryGaveItAndStillCountsOn() {
+        assertThat(Versions.shown(5, 1)).isEqualTo(5);
+        assertThat(Versions.shown(5, 2)).isGreaterThan(Versions.raised(5, 1) + Integer.MAX_VALUE);
+        assertThat(Versions.shown(6, 2)).isEqualTo(Versions.shown(5, 2) + 1);
+    }
+
+    @Test
     void versionsStayExactInJavaScriptAndSequencesFitAnIntegerOnAnyTimeline() {
         assertThat(Versions.raised(7, Integer.MAX_VALUE) + Integer.MAX_VALUE).isBetween(1L << 52, 1L << 53);
         assertThat(Sequences.jump(7, Integer.MAX_VALUE) + 100_000).isGreaterThan(1 << 30);
