@@ -25,3 +25,12 @@ The check comes before `backlog_full`, since that answer says that no order exis
 
 On three real nodes with `--archive-after 2s --key-window 8s`, a UUIDv7 that was 30 days old was accepted while nothing had been dropped. A new one, repeated every second, got its order for 14 s and then `key_expired`.
 A plain key beside it made a second order. `ClientKeysTest` has the clocks and the upgrade.
+
+## A window that is raised
+
+The first version took the window that is set now. A second reading found that raising `--key-window` from a day to 30 then made every forgotten key of the last 30 days look new, and its repeat made a second order.
+The epoch's row now keeps the window of its last drop. That is enough for earlier drops too, since a drop comes at least its own window after the one before.
+A shard of 0.3.0 has no such record until its next drop, so raise the window only once it has had one.
+
+Text that only looks like a UUIDv7 is the other edge. A hash that is written as a UUID, without its version's bits, matches one time in 64, and 0.64% of those hold a time in the past.
+So about one such key in 10,000 is refused although it is new. A lower bound on the time would only thin that out, and would let a key from a clock that was never set be charged twice. The manual names the case.

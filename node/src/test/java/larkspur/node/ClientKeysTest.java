@@ -157,6 +157,20 @@ class ClientKeysTest {
     }
 
     @Test
+    void aForgottenDatedKeyMakesNoSecondOrderOnceTheWindowIsRaised() {
+        String key = datedKey(bench.wallMillis, 1);
+        archive(finish(key));
+        passDays(3);
+
+        bench.intakeRules.setLimits(10_000, Duration.ofDays(30));
+
+        for (int day = 0; day < 70; day++) {
+            assertThat(bench.place("ada", key, "tok").getRefusal()).isEqualTo(Refusal.KEY_EXPIRED);
+            passDays(1);
+        }
+    }
+
+    @Test
     void anOldDatedKeyIsTakenUnlessOneAsYoungHasBeenDropped() {
         long startMillis = bench.wallMillis;
         Order kept = finish(datedKey(startMillis, 1));

@@ -19,8 +19,8 @@ public final class DatedKeys {
     }
 
     /**
-     * Whether a key that the shard doesn't know is no younger than one that it has dropped. It must also be older than the window,
-     * or stamps from a clock that was once far ahead would make every new key look forgotten.
+     * Whether a key that the shard doesn't know is no younger than one that it has dropped. It must also be older than the window of
+     * that drop, or stamps from a clock that was once far ahead would make every new key look forgotten.
      */
     boolean mayBeForgotten(Transaction tx, String key) {
         long droppedStamp = KeyEpochs.droppedStamp(tx);
@@ -29,7 +29,7 @@ public final class DatedKeys {
         }
         long newestMillis = Math.min(
                 Stamps.millis(droppedStamp) + CLOCK_LEAD.toMillis(),
-                tx.wallMillis() - keyWindow.get().toMillis());
+                tx.wallMillis() - KeyEpochs.droppedAgeMillis(tx, keyWindow.get()));
         return UUID_V7.matcher(key).matches() && millisOf(key) <= newestMillis;
     }
 

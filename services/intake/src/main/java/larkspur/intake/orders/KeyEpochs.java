@@ -89,6 +89,7 @@ public final class KeyEpochs {
                             .setNumber(epoch.getNumber() + 1)
                             .setBeganElapsedMillis(tx.elapsedMillis())
                             .setDroppedStamp(Math.max(droppedStamp(tx), epoch.getDroppingStamp()))
+                            .setDroppedAgeMillis(window.toMillis())
                             .build());
         }
     }
@@ -99,6 +100,12 @@ public final class KeyEpochs {
         return epoch.hasDroppedStamp() || epoch.getNumber() == 0
                 ? epoch.getDroppedStamp()
                 : Tables.CATALOG.get(tx).getNewestStamp();
+    }
+
+    /** No key that has been dropped is younger. Where an earlier release kept no record, the window is taken to be unchanged. */
+    static long droppedAgeMillis(Transaction tx, Duration window) {
+        KeyEpoch epoch = Tables.KEY_EPOCH.get(tx);
+        return epoch.hasDroppedAgeMillis() ? epoch.getDroppedAgeMillis() : window.toMillis();
     }
 
     private static ByteString current(Transaction tx) {
