@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.net.URI;
+import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.Arrays;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
@@ -28,6 +30,20 @@ class VaultTest {
         assertThatThrownBy(() -> new FolderVault(missing).put("a/label", new byte[1]))
                 .hasMessage(missing + " is not a folder");
         assertThat(missing).doesNotExist();
+    }
+
+    @Test
+    void aFileKeepsItsIdentityWhenItsFolderIsRenamedAndItsCopyHasAnother() throws IOException {
+        Path original = Files.createDirectory(folder.resolve("original"));
+        new FolderVault(original).put("a/label", new byte[1]);
+        String identity = new FolderVault(original).identityOf("a/label");
+
+        Path copy = Files.createDirectory(folder.resolve("a")).resolve("label");
+        Files.copy(original.resolve("a/label"), copy, StandardCopyOption.COPY_ATTRIBUTES);
+        Path renamed = Files.move(original, folder.resolve("renamed"));
+
+        assertThat(new FolderVault(renamed).identityOf("a/label")).isEqualTo(identity);
+        assertThat(new FolderVault(folder).identityOf("a/label")).isNotEqualTo(identity);
     }
 
     /** {@code archive/with-seaweedfs} starts the store and sets the variables. */

@@ -84,6 +84,24 @@ class LiveSettingsTest {
         assertOnlyKey(cluster, FOUNDERS, NEW, OLD);
     }
 
+    /** The node that joined has only the backup's key until the founders' votes are committed. */
+    @Test
+    void aRestoreOfAllNodesFromBeforeAChangeEndsWithTheKeyThatTheFoundersHaveNow() {
+        KeyedCluster cluster = new KeyedCluster(3);
+        cluster.join(3);
+        List<Integer> all = List.of(0, 1, 2, 3);
+        List<SimulatedDisk> backup =
+                all.stream().map(node -> cluster.disk(node).backUp()).toList();
+        cluster.roll(FOUNDERS, NEW);
+        all.forEach(cluster::stop);
+        all.forEach(node -> cluster.disk(node).restore(backup.get(node)));
+        FOUNDERS.forEach(founder -> cluster.start(founder, NEW));
+        cluster.start(3);
+
+        assertThat(cluster.watch(15, FOUNDERS, OLD).get(OLD)).doesNotContain(200);
+        assertOnlyKey(cluster, all, NEW, OLD);
+    }
+
     @Test
     void foundersThatGetNewDisksAlongWithTheNewKeyChangeIt() {
         KeyedCluster cluster = new KeyedCluster(3);
