@@ -52,7 +52,7 @@ Most early failures were the judge's own.
 
 ## Proving the judge
 
-Seven bugs are planted, each of which removes one rule, and each is caught within the first three seeds that suit it. Two lessons came of them.
+Seven bugs are planted, each of which removes one rule, and each is caught by seed 13. Two lessons came of them.
 
 A bug that dropped the keys' digests charged keys twice, yet was reported only as lost orders, since `verify` could not trace an order without
 a basket to its key. The judge now also counts captures by key from the ledger and the requests alone.

@@ -1,5 +1,7 @@
 package larkspur.simulation;
 
+import static java.util.stream.Collectors.toMap;
+
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -81,14 +83,15 @@ final class Verdict {
                 && done.containsAll(List.of("cancelled", "voided", "booked", "unbooked"));
     }
 
-    /** By the ledger and the requests alone, so that it holds whatever any history has shown. No two requests have the same card. */
+    /** By the ledger and the requests alone, so that it holds whatever any history has shown. A card that a script gives to several keys names none. */
     private void checkChargesByKey(List<Exchange> history, List<Call> calls) {
-        Map<String, String> keysByCard = new HashMap<>();
-        history.stream()
+        Map<String, String> keysByCard = history.stream()
                 .filter(Exchange::hasPlace)
-                .forEach(placing -> keysByCard.put(
-                        placing.getPlace().getPaymentToken(),
-                        placing.getPlace().getKey() + " of " + placing.getCustomer()));
+                .collect(toMap(
+                        placing -> placing.getPlace().getPaymentToken(),
+                        placing -> placing.getPlace().getKey() + " of " + placing.getCustomer(),
+                        (one, other) -> one.equals(other) ? one : ""));
+        keysByCard.values().removeIf(String::isEmpty);
         Map<String, String> keysByOrder = new HashMap<>();
         calls.forEach(
                 call -> keysByOrder.computeIfAbsent(call.getOrder(), _ -> keysByCard.get(call.getPaymentToken())));
