@@ -22,8 +22,6 @@ import larkspur.replication.Stores;
 import larkspur.replication.v1.Answer;
 import larkspur.replication.v1.Envelope;
 import larkspur.rules.Bytes;
-import larkspur.saga.transactions.TableByte;
-import larkspur.saga.v1.StoreHeader;
 import larkspur.testkit.Tap;
 import larkspur.testkit.TappedStores;
 import larkspur.transport.HttpClient;
@@ -75,26 +73,6 @@ enum Bugs implements Plant {
                                             .clearEffective())
                                     .build()
                             : message);
-        }
-    },
-
-    /** The mark is kept in memory, so the next leader doesn't have it. */
-    NO_INBOX_MARK(Promise.P14, Fault.KILL) {
-        @Override
-        public Store store(Store store, Loop loop) {
-            return new SameStore(store) {
-                @Override
-                public void put(ByteString key, ByteString value) {
-                    super.put(
-                            key,
-                            key.byteAt(0) != 0 && TableByte.table(key.byteAt(0)) == 'H'
-                                    ? Bytes.decode(StoreHeader.parser(), value).toBuilder()
-                                            .clearInboxMarks()
-                                            .build()
-                                            .toByteString()
-                                    : value);
-                }
-            };
         }
     },
 

@@ -169,7 +169,7 @@ class MembersTest {
             Backups.Copy copy = shop.world.backups.take();
             IntStream.range(0, joiners).forEach(_ -> shop.world.caretaker.addLike(fleet.profile(0)));
             shop.idle(40);
-            shop.world.backups.restore(copy);
+            shop.restore(copy);
             List<Exchange> placed = shop.place(12);
             fleet.inService().forEach(fleet::startIfDead);
             shop.idle(20);

@@ -2,9 +2,13 @@ package larkspur.simulation;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.protobuf.ByteString;
 import larkspur.platform.Loop;
 import larkspur.replication.Store;
+import larkspur.rules.Bytes;
 import larkspur.rules.Position;
+import larkspur.saga.transactions.TableByte;
+import larkspur.saga.v1.StoreHeader;
 import larkspur.transport.HttpClient;
 import larkspur.transport.HttpRequest;
 import larkspur.transport.HttpResponse;
@@ -63,6 +67,26 @@ enum RecoveryBugs implements Plant {
                     loop.execute(() -> callback.accept(noted));
                 } else {
                     client.send(request, timeout, callback);
+                }
+            };
+        }
+    },
+
+    /** The mark is kept in memory, so the next leader doesn't have it, and takes its group for one that was rolled back. */
+    NO_INBOX_MARK("closed, though nothing had been rolled back", Fault.KILL) {
+        @Override
+        public Store store(Store store, Loop loop) {
+            return new SameStore(store) {
+                @Override
+                public void put(ByteString key, ByteString value) {
+                    super.put(
+                            key,
+                            key.byteAt(0) != 0 && TableByte.table(key.byteAt(0)) == 'H'
+                                    ? Bytes.decode(StoreHeader.parser(), value).toBuilder()
+                                            .clearInboxMarks()
+                                            .build()
+                                            .toByteString()
+                                    : value);
                 }
             };
         }
