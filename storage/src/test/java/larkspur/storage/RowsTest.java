@@ -259,7 +259,8 @@ class RowsTest {
         for (int row = 1000; row < 2000; row++) {
             byte[] value = new byte[row == 1000 ? 20_000 : 100];
             random.nextBytes(value);
-            apply(new Effect(Kind.PUT, key("a" + row), ByteString.copyFrom(value)));
+            // Rows that may replace others would make a merge due, which could write a sound copy of the table.
+            apply(new Effect(Kind.INSERT, key("a" + row), ByteString.copyFrom(value)));
         }
         apply(effect(Kind.PUT, "a0", "x".repeat(5000)));
         checkpoint();
