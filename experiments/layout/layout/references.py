@@ -8,8 +8,8 @@ from posixpath import dirname, join, normpath, relpath
 from . import tree
 
 LINK = re.compile(r"(?<=\]\()(?!\w+:)[^)\s#]+")
-# A path that begins with ./ or ../, or with a word: by itself or after a variable that holds the checkout's top.
-PATH = re.compile(r"(?:(?<![\w./@-])|(?<=\$PWD/))(?:\.\.?/)*\w[\w.-]*/[\w./*-]*")
+# A path that begins with ./ or ../, or with a word: by itself or after a variable that holds the folder that it starts from.
+PATH = re.compile(r"(?:(?<![\w./@-])|(?<=\$PWD/)|(?<=\}/)(?=\.\./))(?:\.\.?/)*\w[\w.-]*/[\w./*-]*")
 UNTRACKED = re.compile(r"/(target|node_modules)(/.*)?$")
 
 
