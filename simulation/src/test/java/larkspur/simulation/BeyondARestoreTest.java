@@ -192,8 +192,12 @@ class BeyondARestoreTest {
 
     /** Plays a script without judging the run. One that breaks down throws no assertion's error. */
     static <T> T outcome(Plan plan, Plant plant, Function<Shop, T> script) {
+        return outcome(1, plan, plant, script);
+    }
+
+    static <T> T outcome(long seed, Plan plan, Plant plant, Function<Shop, T> script) {
         try {
-            Shop shop = new Shop(new World(1, plan, plant));
+            Shop shop = new Shop(new World(seed, plan, plant));
             shop.awaitNodes();
             return script.apply(shop);
         } catch (AssertionError e) {

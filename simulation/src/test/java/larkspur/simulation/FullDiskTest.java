@@ -14,6 +14,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import java.util.function.ToLongFunction;
+import java.util.stream.LongStream;
 import larkspur.directory.Berths;
 import larkspur.load.v1.Exchange;
 import larkspur.load.v1.SeenOrder;
@@ -193,19 +194,24 @@ class FullDiskTest {
     /** Stuck orders have used up the room, so one order goes ahead to see whether the warehouse is back. */
     @Test
     void oneBadOrderThatGoesAheadHoldsUpNoOther() {
-        assertThat(soundOrdersHeldUpByBadScouts()).isZero();
+        assertThat(soundOrdersHeldUpByBadScouts(1)).isZero();
     }
 
     @Test
     @ExpectedToFail(value = "nothing tells that order's failures from an outage", withExceptions = KnownFailure.class)
-    void norWithoutAHealthCheck() {
+    void oneBadOrderThatGoesAheadHoldsUpNoOtherWithoutAHealthCheck() {
         healthChecks = false;
-        long heldUp = soundOrdersHeldUpByBadScouts();
+        // Whether a bad order is the one to probe the warehouse is left to chance.
+        long heldUp = LongStream.rangeClosed(1, 8)
+                .map(this::soundOrdersHeldUpByBadScouts)
+                .filter(orders -> orders > 0)
+                .findFirst()
+                .orElse(0);
         KnownFailure.of(() -> assertThat(heldUp).isZero());
     }
 
-    private long soundOrdersHeldUpByBadScouts() {
-        return BeyondARestoreTest.outcome(plan(NODES.size(), Duration.ofMinutes(2)), realEngine, shop -> {
+    private long soundOrdersHeldUpByBadScouts(long seed) {
+        return BeyondARestoreTest.outcome(seed, plan(NODES.size(), Duration.ofMinutes(2)), realEngine, shop -> {
             shop.world.providers.put(Provider.PAYMENT, "settings", "{'capacity':1}");
             placeBacklog(
                     shop,
