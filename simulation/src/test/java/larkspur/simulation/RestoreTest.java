@@ -530,7 +530,7 @@ class RestoreTest {
             assertThat(seen)
                     .extracting(SeenOrder::getStatus, SeenOrder::getHold, SeenOrder::getCharge)
                     .containsExactly("cancelled", "none", "uncharged");
-        } else if (state.is("STUCK") && ending == Ending.NOTHING && !before.contains("book")) {
+        } else if (state.is("STUCK") && ending == Ending.NOTHING) {
             assertThat(since).as("what was done for a stuck order").doesNotContainAnyElementsOf(FORWARD);
             assertThat(seen)
                     .extracting(SeenOrder::getStatus, SeenOrder::getCharge)
