@@ -39,7 +39,6 @@ final class Verdict {
     /** Returns what is broken, in words. */
     List<String> on(List<Exchange> history, List<Exchange> audit) {
         List<Call> calls = world.providers.calls();
-        Dismissals dismissals = Dismissals.of(world.clients.dismissals(), calls);
         Terms terms = terms(null);
         forks.replacements()
                 .forEach(fork -> Evidence.words(
@@ -47,9 +46,9 @@ final class Verdict {
                         .forEach(finding -> failures.add("Before a restore, " + finding)));
         Evidence kept = Recollection.of(forks, history, audit, calls);
         failures.addAll(Evidence.words(Stream.concat(kept.judge(terms, world.story).stream(), earlyRefusals(kept))
-                .filter(finding -> !dismissals.explain(finding) && !isBookedAgainstATwin(finding, calls))));
+                .filter(finding -> !isBookedAgainstATwin(finding, calls))));
         failures.addAll(new AcrossRestores(forks, world.story).judge(history, audit));
-        failures.addAll(dismissals.judge());
+        failures.addAll(new Dismissals(world.clients.dismissals(), calls).judge());
         checkChargesByKey(history, calls);
         checkCrowding(kept);
         checkKeys(ordersIn(audit) - ordersIn(kept.audit()));

@@ -279,8 +279,7 @@ class ArchiveTest {
             }
         });
 
-        // The judge doesn't know that an operator has seen to the holds.
-        assertThat(run.failures()).allMatch(failure -> failure.startsWith("P16"));
+        SeedsTest.assertPassed(run);
     }
 
     @Test

@@ -9,9 +9,6 @@ import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import larkspur.load.v1.Exchange;
 import larkspur.load.v1.SeenOrder;
-import larkspur.simulators.v1.Call;
-import larkspur.verify.checks.Finding;
-import larkspur.verify.checks.Promise;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -90,24 +87,6 @@ class JudgeTest {
         Shop.run(plan, Plant.NONE, refusedInAnElection);
         assertThatThrownBy(() -> Shop.run(plan, Plant.NONE, refusedInAnElection.andThen(JudgeTest::inventARefusal)))
                 .hasMessageContaining("FAILED:\n- P8");
-    }
-
-    @Test
-    void aDismissalExplainsOnlyWhatItsOwnOrderLacks() {
-        Call note = Call.newBuilder()
-                .setOrder("dismissed")
-                .setReason(Dismissals.REASON)
-                .setPosition("stored")
-                .build();
-        Dismissals dismissals = Dismissals.of(List.of(), List.of(note));
-
-        assertThat(List.of(
-                        new Finding(Promise.P16, "dismissed", ""),
-                        new Finding(Promise.P3, "dismissed", ""),
-                        new Finding(Promise.P16, "another", ""),
-                        new Finding(Promise.P20, null, "")))
-                .map(dismissals::explain)
-                .containsExactly(true, false, false, false);
     }
 
     private static void forgetAnAnswer(Shop shop, UnaryOperator<SeenOrder.Builder> change) {

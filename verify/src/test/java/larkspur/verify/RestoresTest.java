@@ -106,6 +106,13 @@ class RestoresTest {
                 breaks(
                         "a failed capture is dismissed",
                         noted(shipped("no_hold"), 500, "dismissed").end(failed)),
+                breaks(
+                        "a refused release is dismissed",
+                        dismissedRelease().did(600, "void").end(rejected("undeliverable"))),
+                breaks(
+                        "that dismissal is followed by no void",
+                        dismissedRelease().end(rejected("undeliverable").setHold("held")),
+                        P16),
                 breaks("it is not dismissed", shipped("no_hold").end(failed), P16),
                 breaks("a fenced capture is called failed", shipped("fenced").end(failed), P15, P16),
                 breaks(
@@ -173,6 +180,15 @@ class RestoresTest {
 
     private static Story shipped(String captureResult) {
         return accepted().served(100).without("capture").got(400, "capture", captureResult);
+    }
+
+    private static Story dismissedRelease() {
+        Story refused = accepted()
+                .did(100, "authorize")
+                .did(200, "reserve")
+                .got(300, "book", "undeliverable")
+                .got(400, "release", "invalid");
+        return noted(refused, 500, "dismissed");
     }
 
     private static Story noted(Story story, long at, String reason) {

@@ -36,7 +36,7 @@ final class Settling {
     private static @Nullable String lacking(OrderEvidence order) {
         for (Step step : Step.values()) {
             int live = order.liveAtEnd(step).size();
-            if (live != 1 && !(step == Step.PAYMENT && order.isDismissed())) {
+            if (live != 1 && !(live == 0 && step == Step.PAYMENT && order.isDismissed())) {
                 return "has " + live + " live " + step.effect + "s";
             }
         }
@@ -50,7 +50,7 @@ final class Settling {
         boolean forGood = end.is("cancelled");
         for (Step step : Step.values()) {
             List<Effect> live = order.liveAtEnd(step);
-            if (!live.isEmpty() && !order.isDismissed()) {
+            if (!live.isEmpty() && !order.mayHaveDismissedUndo(step)) {
                 return Words.of(live.getFirst().made()) + " was never undone";
             }
             forGood |= order.calls(step.operation).stream()

@@ -92,7 +92,7 @@ final class Stock {
         Origin origin = order.origin();
         boolean right;
         if (!end.is("confirmed")) {
-            right = held.isEmpty() || order.isDismissed();
+            right = held.isEmpty() || order.mayHaveDismissedUndo(Step.STOCK);
         } else if (origin == null) {
             right = order.liveAtEnd(Step.STOCK).size() == 1;
         } else {

@@ -75,6 +75,12 @@ public record OrderEvidence(
         return note("dismissed").isPresent();
     }
 
+    /** A note doesn't name its step, but only an undo that was sent can have been refused and dismissed. */
+    public boolean mayHaveDismissedUndo(Step step) {
+        return isDismissed()
+                && calls(step.undo).stream().anyMatch(call -> call.getReason().isEmpty() && !call.getExecuted());
+    }
+
     public List<Effect> effects(Step step) {
         return effects.stream().filter(effect -> effect.step() == step).toList();
     }
