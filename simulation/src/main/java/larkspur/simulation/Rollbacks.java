@@ -1,6 +1,7 @@
 package larkspur.simulation;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -19,6 +20,7 @@ final class Rollbacks {
     private final World world;
     private final Dice dice;
     private final Loop loop;
+    private final List<Loop.Timer> restarts = new ArrayList<>();
 
     Rollbacks(World world, Dice dice) {
         this.world = world;
@@ -134,6 +136,8 @@ final class Rollbacks {
             world.simulation.runFor(time);
         }
         arrival.cancel();
+        // A restart that is still due could start the nodes while the next restore has them down.
+        restarts.forEach(Loop.Timer::cancel);
         world.recoveries.attend();
         world.cues.onNext(Cues.Moment.CALLED_IN_A_RECOVERY, _ -> {});
         world.fleet.inService().forEach(world.fleet::startIfDead);
@@ -149,7 +153,7 @@ final class Rollbacks {
             world.story.tell("nodes " + nodes + " lose power in a recovery");
             world.story.count(nodes.size() == 1 ? "failovers in a recovery" : "power cuts in a recovery", 1);
             nodes.forEach(world.fleet.cluster()::losePower);
-            loop.schedule(dice.millis(10, 4000), () -> nodes.forEach(world.fleet::startIfDead));
+            restarts.add(loop.schedule(dice.millis(10, 4000), () -> nodes.forEach(world.fleet::startIfDead)));
         });
     }
 }
