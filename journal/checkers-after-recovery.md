@@ -43,3 +43,18 @@ It takes the copies itself, so it knows the times. These allowances are gone: an
 Recovery may end a stuck order that a provider had decided, and count a replay. A cancellation may get 503 after 2 s while a provider fails, and so may a replay of that order.
 
 It now also demands that no shard answers before `recover`, that an order reads `cancelled` only after its note, and that the last thousand keys before a restore, sent again, meet their orders.
+
+## Runs
+
+The outside check and `chaos` had seed 1. All runs had three cores for the nodes, the simulators and the clients together. The outside check asks for four.
+
+| Run | Result |
+|---|---|
+| Outside check: `crashes`, `providers`, `twins`, `replaced`, `poison`, `lending`, `archive`, `feed` | All held, with 19,439 to 50,536 orders each |
+| Both rounds of `restore` and the one of `rollback`, played on one cluster | All held for 74,315 orders. The three recoveries brought back 19,084 lost ones |
+| `split`, with six nodes | Broke D3 6 times and D11 782 times, which are limits on time, and nothing else. The D3 cases that it kept came just after the restart of all nodes, when the median plain read took 1 to 1.8 s with no fault in force. The client ran 0.9 s late. That points to too few cores, but it was not run again on more |
+| `chaos` | Passed 25 faults and 96,775 orders, in 11 minutes |
+| `demo`, and 9,000 orders of `flash` with a node killed by hand | Both passed `verify` |
+| `flash` through 3 s without payment, `restore` and `recover` | Passed once the wrong guess above was mended. 1,404 orders came back, and 614 that no provider had heard of were lost |
+
+`partitions`, `five-nodes`, `elastic`, `zones`, `outage`, `holds` and the check on separate machines were not run.
