@@ -32,6 +32,7 @@ class FeedIT {
     private static final int RATE = Integer.getInteger("feed.rate", 100);
     private static final int SECONDS = Integer.getInteger("feed.seconds", 10);
     private static final String TRACE = "00-4bf92f3577b34da6a3ce929d0e0e4736-00f067aa0ba902b7-01";
+    private static final int JUMP = 1_000_000_000;
     private static final String TOPIC = "larkspur.orders";
     private static final String KEY = "a-clients-idempotency-key";
 
@@ -39,6 +40,8 @@ class FeedIT {
     Path dir;
 
     private TestCluster cluster;
+    /** The one order whose numbers may jump. */
+    private String recovered = "";
 
     @Test
     void theTopicTellsEveryOrderInOrder() throws Exception {
@@ -98,7 +101,7 @@ class FeedIT {
     }
 
     @Test
-    void aRefusedEventWaitsAloneAndARestoredOrderGoesOnFromTheTopicsNumber(@TempDir Path backup) throws Exception {
+    void aRefusedEventWaitsAloneAndARestoredOrderGoesOnAboveTheTopicsNumbers(@TempDir Path backup) throws Exception {
         try (Broker broker = new Broker(dir.resolve("kafka"));
                 TestCluster started = TestCluster.up(
                         dir.resolve("shop"),
@@ -136,7 +139,10 @@ class FeedIT {
             Disks.delete(data);
             Files.move(backup.resolve("data"), data);
             broker.limit(TOPIC, 1 << 20);
+            cluster.run("restore").succeeded();
             cluster.run("up").succeeded();
+            cluster.run("recover").succeeded();
+            recovered = idOf(flaky);
             replay(flaky);
             shop.awaitField(flaky, "charge", "charged");
             awaitEventsToSend(0);
@@ -204,12 +210,8 @@ class FeedIT {
         return new Storefront.Basket(skus, "tok_123", "12345");
     }
 
-    /** It is turned away until the order has been looked up. */
-    private void replay(JsonNode order) {
-        await().atMost(Run.PATIENCE)
-                .until(() -> cluster.run("dead-letters", "replay", "--customer=ada", "--order=" + idOf(order))
-                                .exitCode()
-                        == 0);
+    private void replay(JsonNode order) throws Exception {
+        cluster.run("dead-letters", "replay", "--customer=ada", "--order=" + idOf(order)).succeeded();
     }
 
     private static String idOf(JsonNode order) {
@@ -291,6 +293,7 @@ class FeedIT {
         };
         Map<String, List<CloudEvent>> stories = new HashMap<>();
         Map<String, Integer> partitions = new HashMap<>();
+        Map<String, CloudEvent> byId = new HashMap<>();
         for (ConsumerRecord<String, CloudEvent> record : records) {
             CloudEvent event = record.value();
             int sequence = (Integer) event.getExtension("ordersequence");
@@ -302,11 +305,14 @@ class FeedIT {
                     .isEqualTo(record.partition());
             assertThat(event.toString() + data(event)).doesNotContain(secrets);
             List<CloudEvent> story = stories.computeIfAbsent(record.key(), _ -> new ArrayList<>());
-            if (sequence > story.size()) {
+            CloudEvent first = byId.putIfAbsent(event.getId(), event);
+            if (first == null) {
+                int last = story.isEmpty() ? 0 : (Integer) story.getLast().getExtension("ordersequence");
+                boolean jumps = record.key().equals(recovered) && last < JUMP && sequence > JUMP;
+                assertThat(jumps || sequence == last + 1).as("%s after %d", event, last).isTrue();
                 story.add(event);
-                assertThat(story).hasSize(sequence);
             } else {
-                assertThat(event).isEqualTo(story.get(sequence - 1));
+                assertThat(event).isEqualTo(first);
             }
         }
         return stories;
