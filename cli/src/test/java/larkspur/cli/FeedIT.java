@@ -211,7 +211,8 @@ class FeedIT {
     }
 
     private void replay(JsonNode order) throws Exception {
-        cluster.run("dead-letters", "replay", "--customer=ada", "--order=" + idOf(order)).succeeded();
+        cluster.run("dead-letters", "replay", "--customer=ada", "--order=" + idOf(order))
+                .succeeded();
     }
 
     private static String idOf(JsonNode order) {
@@ -309,7 +310,9 @@ class FeedIT {
             if (first == null) {
                 int last = story.isEmpty() ? 0 : (Integer) story.getLast().getExtension("ordersequence");
                 boolean jumps = record.key().equals(recovered) && last < JUMP && sequence > JUMP;
-                assertThat(jumps || sequence == last + 1).as("%s after %d", event, last).isTrue();
+                assertThat(jumps || sequence == last + 1)
+                        .as("%s after %d", event, last)
+                        .isTrue();
                 story.add(event);
             } else {
                 assertThat(event).isEqualTo(first);
