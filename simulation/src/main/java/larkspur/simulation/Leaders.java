@@ -246,8 +246,7 @@ final class Leaders {
                     left.add(id + " has no leader");
                     continue;
                 }
-                ByteString outage = term.store.get(firstByte(service, 'C'));
-                if (outage != null && Bytes.decode(OutageClock.parser(), outage).getDown()) {
+                if (findsItsProviderDown(term, service)) {
                     left.add(id + " still finds its provider down");
                 }
                 if (tables.containsKey('T')) {
@@ -274,6 +273,19 @@ final class Leaders {
                 .filter(group -> !holdsItsFences(newest.get(group)))
                 .map(group -> group + " does not hold its fences")
                 .toList();
+    }
+
+    boolean waitsForAProvider() {
+        return !withoutFences().isEmpty()
+                || IntStream.range(0, plan.shards())
+                        .anyMatch(shard -> Plan.SERVICES.stream()
+                                .anyMatch(service -> findsItsProviderDown(
+                                        Objects.requireNonNull(newest.get(plan.groupOf(service, shard))), service)));
+    }
+
+    private static boolean findsItsProviderDown(Term term, String service) {
+        ByteString outage = term.store.get(firstByte(service, 'C'));
+        return outage != null && Bytes.decode(OutageClock.parser(), outage).getDown();
     }
 
     private static boolean holdsItsFences(@Nullable Term term) {

@@ -64,6 +64,16 @@ final class Recoveries {
         forgetsLostOrders = true;
     }
 
+    /** From now on it runs the command every few seconds while a shard waits for a provider, as the alarm of a lost fence asks. */
+    void followAlarms() {
+        loop.schedule(PATIENCE, () -> {
+            if (attending && sessions.isEmpty() && fleet.leaders().waitsForAProvider()) {
+                recoverAll();
+            }
+            followAlarms();
+        });
+    }
+
     boolean isBusy() {
         return !sessions.isEmpty() || !fleet.closures().closedShards().isEmpty();
     }

@@ -14,9 +14,6 @@ final class Rollbacks {
     /** For how long a leader may be cut off with its write. */
     static final Duration LONGEST_CUT = Duration.ofSeconds(4);
 
-    /** Enough to outlast the longest time-out of a request for a fence. */
-    private static final int MOST_RUNS = 5;
-
     private final World world;
     private final Dice dice;
     private final Loop loop;
@@ -105,18 +102,13 @@ final class Rollbacks {
         world.story.count("adapters that lost their fences", 1);
     }
 
-    /** The command finds a lost fence only once that provider has answered, so the operator runs it again while the alarm lasts. */
+    /** The command finds a lost fence only once that provider has answered, so the operator runs it again when the storm is over. */
     void recoverLostFences() {
         recoverInTrouble(world.recoveries::recoverAll);
         world.providers.answerAtOnce();
-        for (int runs = 0;
-                runs == 0
-                        || (runs < MOST_RUNS
-                                && !world.fleet.leaders().withoutFences().isEmpty());
-                runs++) {
-            world.recoveries.recoverAll();
-            world.simulation.runFor(Duration.ofSeconds(5));
-        }
+        world.simulation.runFor(Wire.LONGEST_STRAGGLE);
+        world.recoveries.recoverAll();
+        world.recoveries.followAlarms();
     }
 
     /** Shoppers send their keys again, nodes crash in the middle of the recovery, and half of the time there is another storm. */

@@ -246,10 +246,7 @@ class RecoveryTest {
     void aWriteThatOnlyOneDiskOfTheCopyHasDoesNotChangeAnEnding(int moment) {
         run(shop -> {
             SeenOrder order = stuckAtPayment(shop);
-            int leader = SMALL.founders().stream()
-                    .filter(node -> shop.world.fleet.leaders().leads(node, SMALL.groupOf("intake", 0)))
-                    .findFirst()
-                    .orElseThrow();
+            int leader = leader(shop);
             Backups.Copy before = shop.world.backups.take();
             shop.world.clients.intervene("cancel", order);
             shop.world.simulation.runFor(Duration.ofNanos(200_000L * moment));
@@ -271,6 +268,29 @@ class RecoveryTest {
             shop.idle(10);
 
             assertThat(shop.read(order).getStatus()).isEqualTo(told).isIn("confirmed", "cancelled");
+        });
+    }
+
+    /** The leader is cut off as it hears of the decline. The next one rejects the order later, and the copy revives the first rejection. */
+    @Test
+    void anEndingThatOnlyOneDiskOfTheCopyHasGetsAVersionOfItsOwn() {
+        run(shop -> {
+            shop.world.providers.put(PAYMENT, "settings", "{'latency_ms':{'authorize':{'p50':300,'p99':300}}}");
+            shop.world.providers.declineEveryCard(true);
+            SeenOrder order = shop.place(1).getFirst().getOrders(0);
+            shop.world.simulation.runFor(Duration.ofMillis(200));
+            shop.world.simulation.network().isolate(leader(shop));
+            shop.world.simulation.runFor(Duration.ofMillis(200));
+            Backups.Copy copy = shop.world.backups.take();
+            shop.idle(10);
+            shop.world.simulation.network().heal();
+            shop.awaitNodes();
+            SeenOrder told = shop.read(order);
+
+            shop.restore(copy);
+
+            assertThat(shop.read(order).getStatus()).isEqualTo(told.getStatus()).isEqualTo("rejected");
+            assertThat(shop.read(order).getVersion()).isGreaterThan(told.getVersion());
         });
     }
 
@@ -407,6 +427,13 @@ class RecoveryTest {
 
             assertThat(shop.read(stuck)).isEqualTo(stuck);
         });
+    }
+
+    private static int leader(Shop shop) {
+        return SMALL.founders().stream()
+                .filter(node -> shop.world.fleet.leaders().leads(node, SMALL.groupOf("intake", 0)))
+                .findFirst()
+                .orElseThrow();
     }
 
     private static Plan apart(String service) {

@@ -73,7 +73,9 @@ final class RecoveredOrder {
     }
 
     void apply(Ruling ruling) {
-        enterTimeline(order);
+        // Even a settled order may have been settled by a write that the lost history dropped, and then made again
+        // otherwise.
+        order.changeUnseen(state -> raiseNumbers(state, order.tx().timeline()));
         order.tx().takeParked(order.subject().key());
         switch (ruling) {
             case Ruling.Confirmed _ -> confirm();
@@ -217,7 +219,6 @@ final class RecoveredOrder {
     /** The copy holds an ending that the cluster dropped before anybody was told of it. */
     private void reopen() {
         order.change(state -> {
-            raiseNumbers(state, order.tx().timeline());
             state.status = Status.PENDING;
             state.step = Step.PAYMENT;
             state.charge = Charge.UNCHARGED;
