@@ -11,6 +11,22 @@
 
 The first failure also ended the run, so finding three took three runs.
 
+## The result
+
+The first run on 32 cores took 515 s. Other work loaded three to nine of the simulation's twelve cores for much of it, and the pages' lane failed at once (see below). On four cores that lane takes 213 s.
+
+| Lane | Cores that it shared | Wall s | CPU s |
+|---|---|---|---|
+| `build` | 32 | 30 | 163 |
+| `simulation` | 12 | 484 | 2,167 |
+| `unit` | 12 | 342 | 1,358 |
+| `lint` | 12 | 321 | 608 |
+| `models`, `deploy`, `checker` | 12 | 136, 84, 12 | 87, 44, 8 |
+| `processes` | 16 | 342 | 1,846 |
+| `outside`, `openapi` | 4 | 95, 37 | 39, 30 |
+
+The twelve cores are the limit: their 4,270 s of CPU need at least 356 s. If the run nears ten minutes, move a sixteenth of the cores from the process tests to them.
+
 ## What each change gained
 
 All figures are from a shared 2.1 GHz Xeon guest, with one run each. The old script was not timed stage by stage, so each
@@ -47,6 +63,7 @@ that have no such limit, and fails if one has no evidence. It still gives up if 
 - A class data archive, made from one `up`, cut a node's start from 4.8 s of CPU to 3.0 s and a command's from 2.0 s to 1.5 s. Making it took 35 s before any process test could begin,
   which is much of what it would save on 32 cores. It was left out. It would be worth more in the launcher, where users gain too.
 - With the lint behind the simulation's threads on the same cores, it had not finished after seven minutes. The simulation now runs under `nice`, and the lint has no lane queued behind it.
+- The lint's copy of the tree was first in `target/`, where Biome found a second `biome.json` and refused to run. In turn the copy was gone by then, so only a run side by side showed it.
 - `-DskipTests` does not skip Failsafe 3.6. The process tests' lane relies on that, and the build also needs `-DskipITs`.
 - Tests that read the log fail side by side, since all share it. They are `@Isolated`, and the transport's classes each get a JVM.
 - The warm-up's test gave it 12 s by the clock, in which no order settled beside other tests. It now runs alone in its JVM, as it did before.
