@@ -29,6 +29,7 @@ import org.junit.jupiter.api.TestFactory;
 class RestoresTest {
     private static final String POSITION = "00000000-00000001-0123456789abcdef-00000001-0000000000000007";
     private static final String LATER_POSITION = "00000001-00000002-0123456789abcdef-00000002-0000000000000009";
+    private static final String THIRD_POSITION = "00000002-00000003-0123456789abcdef-00000003-000000000000000b";
 
     @TestFactory
     Stream<DynamicTest> lostOrders() {
@@ -63,6 +64,8 @@ class RestoresTest {
                         cameBack(accepted()).accept(9_000, bare(confirmed())).recovered()),
                 breaks("there was no recovery", cameBack(accepted()), P1),
                 breaks("the backup had a later order", withALaterOrderWhole(cameBack(accepted())), P2),
+                breaks("a later order was placed since a second recovery", afterTwoRecoveries(THIRD_POSITION)),
+                breaks("the backup of a second recovery had a later order", afterTwoRecoveries(LATER_POSITION), P2),
                 breaks("its key is charged again", placedAgain(cameBack(accepted())), P3, P4, P5, P17),
                 breaks(
                         "the same, with the first 202 lost",
@@ -159,6 +162,21 @@ class RestoresTest {
                 .doctor("authorize", call -> call.getOrder().equals("o2") ? call.setPosition(position) : call)
                 .end(second())
                 .recovered();
+    }
+
+    /** The first order was placed between the two. From the second on, every order shows a version of the present timeline. */
+    private static Story afterTwoRecoveries(String secondOrdersPosition) {
+        return accepted()
+                .served(100)
+                .doctor("authorize", call -> call.setCaller("shard").setPosition(LATER_POSITION))
+                .end(anew(bare(confirmed())))
+                .next("k2", "o2")
+                .asking(place -> place.setPaymentToken("two"))
+                .accept(1_000, anew(anew(pending())).setId("o2").setAcceptedMicros(1_005_000))
+                .served(1_100)
+                .doctor("authorize", call -> call.getOrder().equals("o2") ? call.setPosition(secondOrdersPosition) : call)
+                .end(anew(anew(second())))
+                .recovered(2);
     }
 
     private static Story wasStuck() {

@@ -244,7 +244,11 @@ final class Story {
 
     /** The shard has been recovered once. */
     Story recovered() {
-        recoveries = new Recoveries(List.of(1));
+        return recovered(1);
+    }
+
+    Story recovered(int times) {
+        recoveries = new Recoveries(List.of(times));
         return this;
     }
 

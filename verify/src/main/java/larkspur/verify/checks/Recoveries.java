@@ -9,7 +9,7 @@ import larkspur.verify.evidence.OrderEvidence;
 import larkspur.verify.evidence.Sighting;
 
 /**
- * How often each shard has been recovered. Each recovery raises its timeline, which calls' positions name, as do the versions of the orders that it changed. A
+ * How often each shard has been recovered. Each recovery raises its timeline, which calls' positions name, as do versions. A
  * timeline that the shard doesn't confirm excuses nothing.
  *
  * @param timelines each shard's present one
@@ -32,7 +32,7 @@ public record Recoveries(List<Integer> timelines) {
         return timelines.get(shardOf(customer));
     }
 
-    /** That of the last recovery which had changed the order by then, or 0. No recovery changes an order that is at rest. */
+    /** The first recovery raises only the versions of the orders that it changes. From the second on, every order shows its shard's. */
     long timelineOf(Sighting sighting) {
         long named = sighting.order().getVersion() >>> VERSION_BITS;
         return named == 0 ? 0 : Math.min(named, present(sighting.order().getCustomer()));
@@ -45,13 +45,24 @@ public record Recoveries(List<Integer> timelines) {
                 : OptionalLong.of(Long.parseLong(call.getPosition(), 0, TIMELINE_DIGITS, 16));
     }
 
-    /** The latest in which the order can have been placed: that of its first call, or the one before a recovery changed it. */
+    /** The latest in which the order can have been placed: that of its first call, or the first that a version allows. */
     long latestOrigin(OrderEvidence order) {
-        LongStream changed = order.states().stream()
-                .mapToLong(state -> timelineOf(state.first()) - 1)
-                .filter(timeline -> timeline >= 0);
+        LongStream shown = order.states().stream().mapToLong(state -> latestOrigin(state.first()));
         LongStream called = order.calls().stream().flatMapToLong(call -> timelineOf(call).stream());
-        return LongStream.concat(changed, called).reduce(present(order.customer()), Math::min);
+        return LongStream.concat(shown, called).reduce(present(order.customer()), Math::min);
+    }
+
+    private long latestOrigin(Sighting sighting) {
+        long timeline = timelineOf(sighting);
+        if (timeline == 0) {
+            return 1;
+        }
+        return timeline == 1 ? 0 : timeline;
+    }
+
+    /** Whether a recovery came between the order's placing and this sighting, and may have changed it. */
+    boolean cameAfter(OrderEvidence order, Sighting sighting) {
+        return latestOrigin(order) < timelineOf(sighting);
     }
 
     boolean haveChanged(Sighting sighting) {

@@ -50,7 +50,7 @@ final class Waiting {
             }
             // Recovery parks an order whose call it can't make again, whatever is left of the budget.
             if (waitsForProvider(state)
-                    && !(state.first().is("stuck") && terms.recoveries().haveChanged(state.first()))) {
+                    && !(state.first().is("stuck") && terms.recoveries().cameAfter(order, state.first()))) {
                 terms.budgets()
                         .during(earliestMicros(order), state.first().sentMicros())
                         .ifPresent(budget -> checkBudget(order, state, budget, terms, findings));
@@ -106,7 +106,7 @@ final class Waiting {
     private static boolean isBlockedOnPayment(OrderEvidence order, Sighting sighting, Terms terms) {
         if (!sighting.is("pending")
                 || sighting.stepsDone() != 0
-                || terms.recoveries().haveChanged(sighting)) {
+                || terms.recoveries().cameAfter(order, sighting)) {
             return false;
         }
         boolean refused = false;
