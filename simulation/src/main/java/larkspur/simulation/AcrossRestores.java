@@ -52,7 +52,6 @@ record AcrossRestores(Forks forks, Story story) {
             if (!forks.isStale(later.via())
                     && forks.closures().closedBetween(was.getCustomer(), told.answeredMicros(), later.answeredMicros())
                     && !mayShareATimeline(told, later)
-                    && !wasSettledOnlyHere(told, later)
                     && later.order().getVersion() <= was.getVersion()
                     && !later.order().equals(was)) {
                 return flaw("its version did not rise in the recovery", told, later);
@@ -62,13 +61,6 @@ record AcrossRestores(Forks forks, Story story) {
         return !told.isFinal() || end.is(was.getStatus()) || mayEndOtherwise(told)
                 ? Optional.empty()
                 : flaw("a final status changed", told, end);
-    }
-
-    /** A twin's recovery raises the version of an order that it brings back, which the cluster has settled and never changes again. */
-    private static boolean wasSettledOnlyHere(Sighting told, Sighting later) {
-        return Clients.askedTheTwin(told.via())
-                && later.isAtRest()
-                && Versions.timelineOf(later.order().getVersion()) == 0;
     }
 
     /** A rollback after that recovery takes its timeline back, and nobody may notice. */
