@@ -307,3 +307,61 @@ A model that wrote none of these read the diffs, and ran nothing. It rejected no
 | Outside check, P15: `unknown` after most replicas restart (ccd0ba68) | Accepted, with a caveat | The manual promised that already. But four of the five faults name no victims, so on a larger cluster it is allowed on shards that restarted no majority. That was not narrowed |
 | `DeadLettersTest` starts its jobs under a key (23b13a9e) | Accepted | Resending without a key was the test's own error, and no assertion changed |
 | The undoing of two excuses in 8418f306 | Accepted | It asks for more |
+
+## From 912a4ac4 on: fences, notes and recovery
+
+A model that wrote none of these read the diffs of the tests and of the three judges. It ran what it tightened, and the tests in the last table.
+Many old tests played a restart as the restore of a fresh copy. Those now cut the power, and every restore is marked and recovered.
+
+### What let too much through
+
+| Change | Verdict | Why |
+|---|---|---|
+| Simulation: no finding of P16 or P20 counted for an order with a dismissal's note | **Rejected** | It would have passed a cancelled order that was charged, or a confirmed one with no booking. The excuse is gone, with its test in `JudgeTest` |
+| `verify`: a dismissal excused every effect that was left over | **Tightened** | A dismissed release excused a hold that nobody had tried to void. Now only an undo that was sent can have been dismissed |
+| `ArchiveTest.aWaitOnAnArchivedOrderEnds…` allowed any failure of P16 | **Tightened** | The judge knows dismissals now, so the run must pass |
+| `ArchiveTest.norOneThatAllNodesShare` became a test of copied files, and not of a clone | Accepted, with a test added | A clone is an edge that the manual states. Only a simulated vault showed that a copy has another identity, so `VaultTest` now copies a real file |
+| Simulation: a settled order's version could fall below one that a twin had shown | **Removed** | It lay beyond the four limits, and every order now shows its shard's timeline from the second recovery on. 700 seeds with 38 twins pass without it |
+| `verify`: a version of a later timeline meant that a recovery had changed the order | **Fixed** | That stopped being true when every order began to show the timeline. After a second recovery `verify` flagged a sound run under P2, and excused new orders from parts of P10 and P11 |
+
+### What was accepted
+
+| Old test | Now | Why it is as strict |
+|---|---|---|
+| `ExcusesTest`, `UnknownChargeTest`, `EvidenceTest`, and the like in `verify` and the outside check | `JudgeTest`, `RecordedFaultsTest`, `test_restores.py` | They tested excuses that are gone. No order may read `charge: unknown`, no cancellation may be forgotten, and no restore explains a second hold |
+| `BeyondARestoreTest`'s expected failures, and those of `RestoreTest`, `RenewalTest`, `ForgottenHoldTest`, `ClosedKeysTest` and `FeedTest` | Ordinary tests, most in `RecoveryTest` | Most used to skip the closing judge, and now run it. A decision that reached no provider gets 503, where it was answered and then lost |
+| `openOrdersFinishAfterOneServiceAloneIsRestored`, and `SagaTest`'s two of one restored service | The shard closes until all nodes are restored | It is the design. All four services are still played, and no event is handled past the gap |
+| `RestoreTest`'s grid, `ForgottenEndingTest`, `SameEndingTest` | The same stories | A cancelled order may get no hold, and an ending needs no replay. The replay in an outage lost its case for payment, which it no longer asks |
+| `RestartInOutageTest`, `RestartTest`, `LateBookingTest`, `ClosedKeysTest` | The same, less three tests of look-ups and blocked keys at a restart | Their bounds fell, and a power cut must cost no look-up unless a call is in doubt |
+| `ClosingTest` | A power cut at rest in the seeds | The rule asks for more. With a caveat: no planted bug shows that its comparison of dead letters can fail |
+| `CommitMarkTest`, and the mark in `start-gate.pml` | `LastWriteTest`, `RecoveryTest.aWriteThatOnlyOneDiskOfTheCopyHas…` | The three cases in which a write must be kept stand. A dropped write may now come back, but changes no ending |
+| `TopicReaderTest`, and the read-back in `FeedTest`, `FeedOutboxTest` and `CloudEventsTest` | Deleted with it | The simulated consumer skips a repeated id only after a recovery. With a caveat: it doesn't compare a repeat's data with the first copy's |
+| `LedgerTest` in `events`, `OldKeysTest`, three of `IntakeTest` | `RulingTest`, `VersionsTest`, `NotesTest` | They tested the guessing. A capture still outweighs a cancellation, and a key of 0.1.0 that is in doubt is still voided |
+| `StoredFormatsTest` no longer compares an upgrade's look-ups | All other calls are compared, for three releases | An upgrade looks all open orders up. A restart's look-ups are still exact |
+| `ClientKeysTest.aKeyLastsForAsLongAsItsOrderCanBeRead`, `LateRequestTest`'s try behind a proxy | The same with a UUIDv7, and with required tokens | They promise less than the old expected failures asked for. The rest has no fix, and the manual states it |
+| Fourteen of `ApplicantTest`, three of `JoinedNodeSettingsIT` | `LiveSettingsTest`, and the same process tests | A lone node used to accept the old key, and must now answer 503. A restore of all nodes had no test, and has one |
+| `IdentityTest.andWhileNoOtherFounderRuns` | `whileNoOtherFounderRunsItStaysOutUntilItJoins` | It is another assertion: the founder still can't return by itself. Nothing needs it any more, which `LiveSettingsTest` shows |
+| `ClusterTest`, `MembersTest`, `MishapsTest`, `BacklogLimitTest`, `CallerPresenceTest` | Their expected failures are ordinary | The assertions are the same |
+| Other expected failures | They expect `KnownFailure` | Any other failure now fails the build. `FullDiskTest`'s tries eight seeds, since its issue shows by chance |
+| `RegionMovesTest`, `Http2ClientTest.aPostThatNeverLeft…`, `UncheckedClockTest`, `HoldExpiryTest`, `ChoreographyTest` | Adapted to fences and notes | They refuse and accept the same cases. `ChoreographyTest` also demands a note before each cancellation |
+| `OrderClientTest`, `FeedIT`, `PlacingTest`, `RowsTest`, the simulators' and the pages' tests, raw requests without `Host` | New fields, ids, headers and words | No assertion about an order or an effect was dropped |
+
+Besides the four limits of recovery, the judges allow three things, each of which the runbook states. An order from after the backup loses its basket, and may be cancelled for that.
+An unfinished order's status and counts can go back. A cancellation can get 503 while its note waits.
+
+### Seen to fail without their fix
+
+| Fix that was taken out | What failed |
+|---|---|
+| `OpenTransaction.drop` forgets its last write and its index | `SagaTest.aTransactionThatWasDropped…`, both cases |
+| `History` has room for more than 16 outcomes | `OrderLayoutTest.aHistoryEntryKeeps…`, for 16, 17 and 255 |
+| `OrderLayout` keeps a later release's fields | `OrderLayoutTest.aLaterReleasesFields…` and `everyFieldSurvivesTheRow` |
+| The feed chooses each record's partition | `FeedIT.anOrdersEventsStayInOnePartition…`, against a real broker |
+| A key must be ASCII | Four cases of `IdempotencyKeyTest` |
+| No token is lent to a try that arrived before its key was refused | Two of `FencingTokensTest` |
+| A replay's new payment token is stored | Two of the three in `NewPaymentTokenTest`. The third tests a refusal |
+
+### The seeds
+
+With the dismissals' excuse gone, one of 700 seeds from 1500000 failed, and that was the simulation's own fault: a restart that was still due started the nodes while a restore had them down, and their disks were replaced under them.
+Those seeds answered only 9 dismissals with 202, so dismissals rest mostly on `RenewalTest`.

@@ -63,6 +63,8 @@ the directory compares digests of those, and a simulation stays repeatable. Unde
 
 - If an old image takes the current map from a peer and restarts before the directory has heard it, its old option counts as edited. That is one vote, and decides only where that founder decides alone.
 - A founder that decides alone, on its current disk, with a config file that was rolled back, can't be told from an operator who takes a change back.
+- Most founders with an old config, one of them on an empty disk, put a replaced key back. They look like founders that were given new machines and a new key.
+- After a restore of all nodes, a node that joined accepts the backup's key until the founders' votes are committed. That took 240 ms in the simulation, with all nodes started together.
 
 **Tests.** `LiveSettingsTest` has the stories of the old design's tests on whole simulated nodes, whose clocks go back a day at every start. `JoinedNodeSettingsIT` has them on real processes.
 A cluster of release 0.3.0 with a node that had joined was also upgraded and given a new key by a rolling restart, at 50 orders a second: none of 3,000 was refused, and all four nodes took the key at the second restart.

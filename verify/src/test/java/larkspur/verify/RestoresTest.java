@@ -174,7 +174,9 @@ class RestoresTest {
                 .asking(place -> place.setPaymentToken("two"))
                 .accept(1_000, anew(anew(pending())).setId("o2").setAcceptedMicros(1_005_000))
                 .served(1_100)
-                .doctor("authorize", call -> call.getOrder().equals("o2") ? call.setPosition(secondOrdersPosition) : call)
+                .doctor(
+                        "authorize",
+                        call -> call.getOrder().equals("o2") ? call.setPosition(secondOrdersPosition) : call)
                 .end(anew(anew(second())))
                 .recovered(2);
     }
