@@ -321,7 +321,7 @@ Many old tests played a restart as the restore of a fresh copy. Those now cut th
 | `verify`: a dismissal excused every effect that was left over | **Tightened** | A dismissed release excused a hold that nobody had tried to void. Now only an undo that was sent can have been dismissed |
 | `ArchiveTest.aWaitOnAnArchivedOrderEnds…` allowed any failure of P16 | **Tightened** | The judge knows dismissals now, so the run must pass |
 | `ArchiveTest.norOneThatAllNodesShare` became a test of copied files, and not of a clone | Accepted, with a test added | A clone is an edge that the manual states. Only a simulated vault showed that a copy has another identity, so `VaultTest` now copies a real file |
-| Simulation: a settled order's version could fall below one that a twin had shown | **Removed** | It lay beyond the four limits, and every order now shows its shard's timeline from the second recovery on. 700 seeds with 38 twins pass without it |
+| Simulation: a settled order's version could fall below one that a twin had shown | **Tightened** | It no longer covers a twin that was recovered. The first try removed it whole, and 700 seeds with 38 twins passed. But a script then showed a twin at version 8 beside a settled order at 4, so the rest is an edge of the second limit, with a test in `BeyondARestoreTest` |
 | `verify`: a version of a later timeline meant that a recovery had changed the order | **Fixed** | That stopped being true when every order began to show the timeline. After a second recovery `verify` flagged a sound run under P2, and excused new orders from parts of P10 and P11 |
 
 ### What was accepted

@@ -95,6 +95,34 @@ class BeyondARestoreTest {
         });
     }
 
+    /** Payment is down for the twin, so it never learns of the decline. The cluster's first recovery leaves a settled order alone. */
+    @Test
+    void aTwinCanShowAHigherVersionThanTheClusterHasSettledOn() {
+        run(shop -> {
+            shop.world.providers.declineEveryCard(true);
+            SeenOrder order = shop.placeHeldUpBy("refuse authorize");
+            Backups.Copy copy = shop.world.backups.take();
+            shop.heal();
+            shop.awaitRest();
+            shop.world.providers.declineEveryCard(false);
+            shop.takeDown(PAYMENT);
+            Fleet twin = shop.world.backups.startTwin(copy, false);
+            shop.world.clients.shareWith(twin, 1);
+            shop.idle(15);
+            shop.intervene("replay", order);
+            shop.idle(15);
+            long twinsVersion = shop.read(order).getVersion();
+            shop.world.backups.stopTwin(twin);
+            shop.heal();
+            shop.place(1);
+            shop.idle(5);
+            shop.awaitRecovery();
+
+            assertThat(shop.read(order).getStatus()).isEqualTo("rejected");
+            assertThat(shop.read(order).getVersion()).isLessThan(twinsVersion);
+        });
+    }
+
     /** The twin has payment's fence, and the cluster still has the warehouse's. */
     @Test
     void theClusterMayBookWhatItsTwinHasCancelledButCannotChargeForIt() {
