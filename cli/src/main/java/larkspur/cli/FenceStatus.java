@@ -28,7 +28,7 @@ record FenceStatus(JsonNode cluster) {
         shardsBy("reason", entries("closed_shards"))
                 .forEach((reason, shards) -> out.printf("Closed, in %s: %s.%n", named(shards), reason));
         if (entries("closed_shards").anyMatch(entry -> entry.path("recovering").asBoolean())) {
-            out.printf("A recovery is under way. `%s` follows it.%n", recover);
+            out.printf("A recovery has begun. `%s` follows it, and says if it needs an option.%n", recover);
         } else if (!closedShards().isEmpty()) {
             out.printf(
                     "A closed shard answers 503 and calls no provider. If a disk is not mounted or a second cluster runs, mend that"
