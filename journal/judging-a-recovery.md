@@ -35,6 +35,7 @@ fewer replays than it has further holds.
 | `recover` called a shard open whose provider had lost its fences | That provider gave no list of fences, which was taken for an outage | It waits for the list |
 | With services apart, a power cut during one provider's outage stopped the whole shard | No event flowed until every group had its fences. No order got stuck, and none could be cancelled | Only calls that need both fences wait |
 | One version named two states, in about one seed in 3,000 | The copy revived a rejection that the cluster had dropped and then made again later. Recovery left the versions of settled orders alone | It raises every order that it takes |
+| A key returned a cancelled order, although another order of that key had been charged | The shard had opened with the charged one undecided, since its look-up was garbled | A key that two orders claim gets 503 while any order is undecided |
 | A reservation waits for payment after a power cut | Its deadline needs payment's clock | None. The limit now names it |
 | A settled order's version can fall | It keeps its version in a recovery, while a twin or an older copy that lacks the order raises it | From the second timeline on, every version is shown in the present one's range. The judge allows the rest for twins |
 

@@ -149,6 +149,36 @@ class RecoveryTest {
         });
     }
 
+    /** The shard opens although payment gives no usable answer about the order that was charged. */
+    @Test
+    void aKeyThatTwoOrdersHaveReturnsNeitherUntilBothAreDecided() {
+        run(shop -> {
+            Backups.Copy copy = shop.world.backups.take();
+            Exchange first = shop.place(1).getFirst();
+            shop.awaitRest();
+            shop.world.backups.rollBack(copy, () -> shop.takeDown(PAYMENT, WAREHOUSE));
+            shop.awaitNodes();
+            SeenOrder second = shop.repeat(first).getOrders(0);
+            shop.heal();
+            shop.world.providers.put(PAYMENT, "faults", "[{'fault':'garbage','operation':'lookup','match':'tok_'}]");
+            shop.awaitRecovery();
+            assertThat(shop.read(second).getStatus()).isEqualTo("cancelled");
+
+            Exchange again = shop.world.insist(
+                    "a shopper",
+                    then -> shop.world.clients.shop(
+                            Exchange.newBuilder()
+                                    .setCustomer(first.getCustomer())
+                                    .setPlace(first.getPlace()),
+                            answer -> then.accept(answer.getHttpStatus() == 0 ? null : answer)));
+
+            assertThat(again.getProblem()).isEqualTo("unavailable");
+            shop.heal();
+            shop.idle(10);
+            assertThat(shop.repeat(first).getOrders(0).getCharge()).isEqualTo("charged");
+        });
+    }
+
     @Test
     void aCancellationThatReachedNoProviderIsNotAnswered() {
         run(shop -> {

@@ -13,6 +13,7 @@ import larkspur.events.v1.Basket;
 import larkspur.intake.backlog.Backlogs;
 import larkspur.intake.feed.FeedMode;
 import larkspur.intake.feed.FeedOutbox;
+import larkspur.intake.recovery.UndecidedOrders;
 import larkspur.intake.v1.Backlog;
 import larkspur.intake.v1.KeyRow;
 import larkspur.intake.v1.ListOrders;
@@ -51,6 +52,9 @@ public final class Storefront {
         // The key comes before the limit: an order that exists must never be told that it was refused.
         KeyRow used = ClientKeys.find(tx, key);
         if (used != null) {
+            if (UndecidedOrders.mayChangeHands(tx, key.row())) {
+                return refuse(Refusal.NOT_RECONCILED);
+            }
             if (!used.getContentLost() && used.getTokenDigest() != key.tokenDigest()) {
                 return refuse(Refusal.KEY_REUSED);
             }

@@ -79,6 +79,11 @@ public final class UndecidedOrders {
                 .toList();
     }
 
+    /** Whether two orders have this key, and one that is still undecided may yet take it from the other. */
+    public static boolean mayChangeHands(Transaction tx, ByteString key) {
+        return any(tx) && Tables.RECOVERY.get(tx, CLAIMS.concat(key)) != null;
+    }
+
     /** Returns whether no order has made a better claim to the key. */
     public static boolean claim(Transaction tx, ByteString key, int claim) {
         boolean best =
