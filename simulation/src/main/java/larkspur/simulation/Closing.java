@@ -108,7 +108,7 @@ final class Closing {
 
     private List<Letter> letters() {
         JsonNode letters = operate("GET", Operators.DEAD_LETTERS, "").get("dead_letters");
-        letters.forEach(Operators::requireExplained);
+        letters.forEach(letter -> Operators.requireExplained(letter, world.plan));
         return letters.valueStream()
                 .map(letter -> new Letter(
                         Operators.orderOf(letter),

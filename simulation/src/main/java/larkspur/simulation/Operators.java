@@ -1,7 +1,9 @@
 package larkspur.simulation;
 
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 import larkspur.load.v1.SeenOrder;
 import larkspur.platform.Loop;
 import org.jspecify.annotations.Nullable;
@@ -11,6 +13,10 @@ import tools.jackson.databind.JsonNode;
 final class Operators {
     static final String DEAD_LETTERS = "/v1/dead-letters?limit=100";
 
+    private static final Set<Fault> PROCESSING_FAULTS =
+            Set.of(Fault.BROKEN_PROXY, Fault.POISONED_BUILD, Fault.POISONED_RULES);
+
+    private final Plan plan;
     private final Loop loop;
     private final Dice dice;
     private final Story story;
@@ -20,6 +26,7 @@ final class Operators {
     private boolean working = true;
 
     Operators(World world) {
+        this.plan = world.plan;
         this.loop = world.simulation.loop();
         this.dice = world.dice();
         this.story = world.story;
@@ -42,11 +49,14 @@ final class Operators {
     }
 
     /** A rule that throws only parks its event, and a replay may then hide the bug. So each letter must have a cause. */
-    static void requireExplained(JsonNode letter) {
+    static void requireExplained(JsonNode letter, Plan plan) {
         String error = letter.get("error").asString();
         boolean blamesTheRules =
                 letter.get("reason").asString().equals("processing_error") || error.contains("Exception");
-        boolean explained = error.contains("a drill") || error.endsWith("was answered 400");
+        // A recovery that files a letter anew keeps its reason, but not its error.
+        boolean refiled = error.startsWith("recovery has found it stuck")
+                && !Collections.disjoint(plan.faults(), PROCESSING_FAULTS);
+        boolean explained = refiled || error.contains("a drill") || error.endsWith("was answered 400");
         if (blamesTheRules && !explained) {
             throw new AssertionError("No fault explains the dead letter " + letter);
         }
@@ -70,7 +80,7 @@ final class Operators {
             return;
         }
         for (JsonNode letter : page.get("dead_letters")) {
-            requireExplained(letter);
+            requireExplained(letter, plan);
             story.count(
                     "dead letters seen: " + letter.get("service").asString() + " "
                             + letter.get("reason").asString()
