@@ -49,6 +49,7 @@ Most early failures were the judge's own.
 - It wanted every order back of which a provider had stored anything. The closing of a key, or a void that found nothing, shows only that the order's
   call never arrived.
 - It let an order lose its key only if it was accepted after the twin had started. The twin knows nothing from the *copy* on.
+- It knew the cause of a dead letter by its error, which a recovery replaces when it files the letter anew.
 - Its regions each sold the whole stock, since real ones share it through the first region.
 - It counted a late call as the cost of a power cut, because such a call enters the ledger only when it executes.
 
