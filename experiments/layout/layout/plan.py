@@ -97,7 +97,7 @@ TOPICS = {
         what-we-rely-on""",
     "Orders and providers": """hold-and-capture closing-keys keeping-keys dated-keys spelling-a-key lending-a-token
         replay-and-cancel waiting-without-writes gate provider-connections overload feed archive finished-orders""",
-    "Restarts and restores": """start-gate fences fence-protocol notes no-commit-mark reconciling refusing-to-start
+    "Restarts and restores": """start-gate fences fence-protocol recovery notes no-commit-mark reconciling refusing-to-start
         two-processes settings-in-the-directory cold-nodes""",
     "Replication and storage": """microraft driving-microraft shared-log ticks pipelined-appends bounding-entries snapshots
         compaction rows-in-memory uncached-reads directory failover""",
@@ -107,5 +107,6 @@ TOPICS = {
         what-the-collector-copies ready-for-a-sale""",
     "Measured runs": "sale-runs sale-on-slots runs-on-slots outage-runs replay-runs sizes",
     "Testing": """simulation simulating-moves membership-model known-failures chaos outside-check simulators simulator-regions
+        judging-a-recovery checkers-after-recovery
         load-measures-itself load-in-parts checking-a-sale verifying-in-parts clocks following-the-manual changed-tests ci""",
 }
