@@ -17,7 +17,8 @@ import larkspur.step.v1.ReversalWait;
 final class ReversalWaits {
     private static final Table<ReversalWait> WAITS = new Table<>('w', ReversalWait.getDefaultInstance());
 
-    record Due(ByteString key, int replay) {
+    /** @param outdated a recovery has dropped its void since, and the step's state of the order is about to be replaced */
+    record Due(ByteString key, int replay, boolean outdated) {
         ByteString order() {
             return key.substring(Long.BYTES);
         }
@@ -31,7 +32,10 @@ final class ReversalWaits {
         WAITS.put(
                 tx,
                 Bytes.of(due).concat(order.key()),
-                ReversalWait.newBuilder().setReplay(replay).build());
+                ReversalWait.newBuilder()
+                        .setReplay(replay)
+                        .setTimeline(tx.timeline())
+                        .build());
     }
 
     static List<Due> due(Transaction tx, int most) {
@@ -41,7 +45,7 @@ final class ReversalWaits {
                 ByteString.EMPTY,
                 ByteString.EMPTY,
                 (key, wait) -> Bytes.longAt(key, 0) <= tx.elapsedMillis()
-                        && due.add(new Due(key, wait.getReplay()))
+                        && due.add(new Due(key, wait.getReplay(), wait.getTimeline() < tx.timeline()))
                         && due.size() < most);
         return due;
     }

@@ -224,7 +224,7 @@ public final class StepService implements Caller {
                 ReversalWaits.remove(tx, wait);
                 Subject order = tx.subject(wait.order());
                 StepWork step = stepOf(new OrderWork(tx, order, wait.replay()));
-                if (step.replaying().awaitsReversal(wait.replay())) {
+                if (!wait.outdated() && step.replaying().awaitsReversal(wait.replay())) {
                     long failing = isDown.test(rules.effect().undo)
                             ? step.replaying()
                                     .reversalFailed("the last hold could not be voided: the provider was down", budget)
