@@ -64,6 +64,7 @@ that have no such limit, and fails if one has no evidence. It still gives up if 
   which is much of what it would save on 32 cores. It was left out. It would be worth more in the launcher, where users gain too.
 - With the lint behind the simulation's threads on the same cores, it had not finished after seven minutes. The simulation now runs under `nice`, and the lint has no lane queued behind it.
 - The lint's copy of the tree was first in `target/`, where Biome found a second `biome.json` and refused to run. In turn the copy was gone by then, so only a run side by side showed it.
+  The next run failed on links that another lane was just making in its `target/`. Biome walks every folder whatever it includes, so it is now told to keep out of those.
 - `-DskipTests` does not skip Failsafe 3.6. The process tests' lane relies on that, and the build also needs `-DskipITs`.
 - Tests that read the log fail side by side, since all share it. They are `@Isolated`, and the transport's classes each get a JVM.
 - The warm-up's test gave it 12 s by the clock, in which no order settled beside other tests. It now runs alone in its JVM, as it did before.
