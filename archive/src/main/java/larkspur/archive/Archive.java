@@ -31,7 +31,7 @@ public final class Archive {
      * @param age since its acceptance, after which a finished order goes
      * @param writers is given three tasks at a time at most
      */
-    public record Setup(Vault vault, Duration age, Sizes sizes, Executor writers, Executor readers) {}
+    public record Setup(ObjectStore vault, Duration age, Sizes sizes, Executor writers, Executor readers) {}
 
     /**
      * Counts are since the node started.
@@ -42,7 +42,7 @@ public final class Archive {
 
     private final MemoryBudget budget;
     private final ReadRate rate;
-    private final Errands reads;
+    private final ArchiveWorker reads;
     private final @Nullable Reader reader;
     private final Supplier<Status> status;
 
@@ -56,7 +56,8 @@ public final class Archive {
             Optional<Setup> given) {
         this.budget = budget;
         this.rate = new ReadRate(loop);
-        reads = new Errands(loop, given.map(Setup::readers).orElse(loop::execute), "Archived orders can't be read");
+        reads = new ArchiveWorker(
+                loop, given.map(Setup::readers).orElse(loop::execute), "Archived orders can't be read");
         if (given.isEmpty()) {
             network.listen(Network.Topic.ARCHIVE, (_, _) -> {});
             reader = null;
@@ -64,18 +65,20 @@ public final class Archive {
             return;
         }
         Setup setup = given.get();
-        Errands writes = new Errands(loop, setup.writers(), "Orders stay on the nodes, since archiving fails");
-        if (setup.vault() instanceof FolderVault folder) {
+        ArchiveWorker writes =
+                new ArchiveWorker(loop, setup.writers(), "Orders stay on the nodes, since archiving fails");
+        if (setup.vault() instanceof FolderObjectStore folder) {
             makePrivate(loop, folder, writes);
         }
         Labels labels = new Labels(loop, random, intakes, setup.vault(), writes);
-        Errands sightings = new Errands(loop, setup.readers(), "This node can't find what another has just archived");
-        Witnesses witnesses = new Witnesses(loop, network, intakes, setup.vault(), labels, sightings);
+        ArchiveWorker sightings =
+                new ArchiveWorker(loop, setup.readers(), "This node can't find what another has just archived");
+        PeerReadCheck witnesses = new PeerReadCheck(loop, network, intakes, setup.vault(), labels, sightings);
         Archivist archivist = new Archivist(loop, random, intakes, setup, labels, witnesses, writes);
         reader = new Reader(loop, new Finder(setup.vault()), reads);
-        Restorer restorer = new Restorer(loop, intakes, reader);
+        ArchiveRecall restorer = new ArchiveRecall(loop, intakes, reader);
         loop.execute(() -> restorer.visitFrom(0));
-        Errands checks = new Errands(
+        ArchiveWorker checks = new ArchiveWorker(
                 loop, setup.readers(), "A file of the archive fails its check, so its orders may not be read");
         Scrubber scrubber = new Scrubber(loop, random, intakes, setup.vault(), labels, checks);
         loop.execute(scrubber::rest);
@@ -87,7 +90,7 @@ public final class Archive {
     }
 
     /** Blocks, and returns the ids of the archives that any clusters have begun in the vault. */
-    public static List<String> idsIn(Vault vault) throws IOException {
+    public static List<String> idsIn(ObjectStore vault) throws IOException {
         return Labels.idsIn(vault);
     }
 
@@ -132,7 +135,7 @@ public final class Archive {
     }
 
     /** On a writer's thread, since a folder that hangs must not keep the node from starting. */
-    private static void makePrivate(Loop loop, FolderVault folder, Errands writes) {
+    private static void makePrivate(Loop loop, FolderObjectStore folder, ArchiveWorker writes) {
         writes.run(
                 () -> {
                     folder.makePrivate();

@@ -10,8 +10,8 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import larkspur.events.OrderRef;
-import larkspur.intake.v1.Chore;
-import larkspur.intake.v1.ChoreResult;
+import larkspur.intake.v1.ArchiveRequest;
+import larkspur.intake.v1.ArchiveResult;
 import larkspur.intake.v1.Copies;
 import larkspur.intake.v1.Copy;
 import larkspur.intake.v1.Gather;
@@ -45,8 +45,8 @@ final class Archivist {
     private final Intakes intakes;
     private final Archive.Setup setup;
     private final Labels labels;
-    private final Witnesses witnesses;
-    private final Errands errands;
+    private final PeerReadCheck witnesses;
+    private final ArchiveWorker errands;
     private final Map<Integer, Sweep> sweeps = new HashMap<>();
     private int lastShard;
     private long archived;
@@ -57,8 +57,8 @@ final class Archivist {
             Intakes intakes,
             Archive.Setup setup,
             Labels labels,
-            Witnesses witnesses,
-            Errands errands) {
+            PeerReadCheck witnesses,
+            ArchiveWorker errands) {
         this.loop = loop;
         this.random = random;
         this.intakes = intakes;
@@ -136,7 +136,7 @@ final class Archivist {
             Gather.Builder gather = Gather.newBuilder()
                     .setFrom(sweep.next)
                     .setAgeMillis(sweep.age().toMillis());
-            ask(Chore.newBuilder().setGather(gather), result -> {
+            ask(ArchiveRequest.newBuilder().setGather(gather), result -> {
                 Gathered gathered = result.getGathered();
                 if (!first.hasSlice()) {
                     first = gathered;
@@ -158,8 +158,8 @@ final class Archivist {
 
         private void write() {
             Packer packer = new Packer(
-                    Shelf.orders(setup.vault(), archive, sweep.shard),
-                    Shelf.indexes(setup.vault(), archive, sweep.shard),
+                    ShardFiles.orders(setup.vault(), archive, sweep.shard),
+                    ShardFiles.indexes(setup.vault(), archive, sweep.shard),
                     setup.sizes(),
                     Bytes.of(random.nextLong(), random.nextLong()));
             errands.run(
@@ -194,7 +194,7 @@ final class Archivist {
         }
 
         private void shelve(Shelve.Builder shelve) {
-            ask(Chore.newBuilder().setShelve(shelve), result -> {
+            ask(ArchiveRequest.newBuilder().setShelve(shelve), result -> {
                 if (result.getDone()) {
                     release(0);
                 } else {
@@ -213,13 +213,13 @@ final class Archivist {
                     Copies.newBuilder().setUsualAgeMillis(setup.age().toMillis());
             copies.subList(from, to)
                     .forEach(copy -> shelved.addCopies(copy.toBuilder().clearRow()));
-            ask(Chore.newBuilder().setRelease(shelved), _ -> {
+            ask(ArchiveRequest.newBuilder().setRelease(shelved), _ -> {
                 archived += to - from;
                 release(to);
             });
         }
 
-        private void ask(Chore.Builder chore, Consumer<ChoreResult> then) {
+        private void ask(ArchiveRequest.Builder chore, Consumer<ArchiveResult> then) {
             intakes.ask(
                     sweep.shard,
                     chore,

@@ -25,12 +25,12 @@ final class Finder {
     /** About 50 KiB each. */
     private static final int REMEMBERED_BLOCKS = 512;
 
-    private final Vault vault;
+    private final ObjectStore vault;
 
     /** Blocks above the leaves, the least recently used first. */
     private final LinkedHashMap<Place, List<Entry>> branches = new LinkedHashMap<>(REMEMBERED_BLOCKS, 0.75f, true);
 
-    Finder(Vault vault) {
+    Finder(ObjectStore vault) {
         this.vault = vault;
     }
 
@@ -45,8 +45,8 @@ final class Finder {
 
     /** Blocks. Any thread may call it. Once it has an order, it asks before each further block whether to stop. */
     Found find(int shard, Lookup lookup, BooleanSupplier hurried) throws IOException {
-        Shelf orders = Shelf.orders(vault, lookup.getArchive(), shard);
-        Shelf indexes = Shelf.indexes(vault, lookup.getArchive(), shard);
+        ShardFiles orders = ShardFiles.orders(vault, lookup.getArchive(), shard);
+        ShardFiles indexes = ShardFiles.indexes(vault, lookup.getArchive(), shard);
         Map<Place, List<Entry>> blocks = new HashMap<>();
         List<Copy> found = new ArrayList<>();
         // The lookup's limit counts the order beyond the page.
@@ -81,7 +81,7 @@ final class Finder {
     /** Whether the remembered blocks alone show that there are no such orders, as for most lists. It never blocks. */
     boolean rulesOut(Lookup lookup) {
         List<Place> missed = new ArrayList<>();
-        Shelf.Source memory = place -> {
+        ShardFiles.Source memory = place -> {
             List<Entry> block = remembered(place);
             if (block == null) {
                 missed.add(place);
@@ -100,12 +100,12 @@ final class Finder {
         return missed.isEmpty();
     }
 
-    private static List<Walk> walks(Shelf.Source indexes, Slice slice, Lookup lookup) throws IOException {
+    private static List<Walk> walks(ShardFiles.Source indexes, Slice slice, Lookup lookup) throws IOException {
         ByteString from = Collections.max(List.of(slice.getFrom(), lookup.getFrom()), Bytes::compare);
         ByteString to = Collections.min(List.of(slice.getTo(), lookup.getTo()), Bytes::compare);
         List<Walk> walks = new ArrayList<>();
         for (Run run : Index.parseFrom(slice.getIndex()).getRunsList()) {
-            Shelf.Source file = block -> indexes.read(
+            ShardFiles.Source file = block -> indexes.read(
                     block.toBuilder().setFile(run.getRoot().getFile()).build());
             walks.add(new Walk(
                     file.read(run.getRoot()),
@@ -123,7 +123,7 @@ final class Finder {
         }
     }
 
-    private List<Entry> read(Shelf indexes, Place place) throws IOException {
+    private List<Entry> read(ShardFiles indexes, Place place) throws IOException {
         List<Entry> block = remembered(place);
         if (block != null) {
             return block;

@@ -3,7 +3,7 @@ package larkspur.archive;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
-import larkspur.intake.v1.Chore;
+import larkspur.intake.v1.ArchiveRequest;
 import larkspur.intake.v1.Reply;
 
 /** The shards, as the archive sees them from one node. All calls, both ways, are on the loop. */
@@ -24,5 +24,5 @@ public interface Intakes {
     boolean isPressed(int shard);
 
     /** Calls back once: with a reply that is committed and current, or with nothing if the chore may or may not be done. */
-    void ask(int shard, Chore.Builder chore, Consumer<Optional<Reply>> then);
+    void ask(int shard, ArchiveRequest.Builder chore, Consumer<Optional<Reply>> then);
 }

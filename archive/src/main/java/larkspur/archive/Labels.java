@@ -10,7 +10,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import java.util.random.RandomGenerator;
-import larkspur.intake.v1.Chore;
+import larkspur.intake.v1.ArchiveRequest;
 import larkspur.intake.v1.Label;
 import larkspur.platform.Loop;
 
@@ -32,13 +32,13 @@ final class Labels {
     private final Loop loop;
     private final RandomGenerator random;
     private final Intakes intakes;
-    private final Vault vault;
-    private final Errands errands;
+    private final ObjectStore vault;
+    private final ArchiveWorker errands;
     private Label label = Label.getDefaultInstance();
     private long askedNanos;
     private boolean found;
 
-    Labels(Loop loop, RandomGenerator random, Intakes intakes, Vault vault, Errands errands) {
+    Labels(Loop loop, RandomGenerator random, Intakes intakes, ObjectStore vault, ArchiveWorker errands) {
         this.loop = loop;
         this.random = random;
         this.intakes = intakes;
@@ -53,7 +53,7 @@ final class Labels {
     }
 
     /** Blocks, and throws unless the vault has the label and is its home. */
-    static void requireHome(Vault vault, Label label) throws IOException {
+    static void requireHome(ObjectStore vault, Label label) throws IOException {
         String home = vault.identityOf(pathOf(require(vault, label.getId())));
         if (!home.equals(label.getHome())) {
             throw copyInPlaceOf(vault, label, home);
@@ -61,7 +61,7 @@ final class Labels {
     }
 
     /** A folder with an id for its name counts even if its label has been lost. */
-    static List<String> idsIn(Vault vault) throws IOException {
+    static List<String> idsIn(ObjectStore vault) throws IOException {
         return vault.folders().stream()
                 .filter(name -> name.matches("[0-9a-f]{16}"))
                 .sorted()
@@ -74,7 +74,7 @@ final class Labels {
             return;
         }
         askedNanos = loop.nanoTime();
-        intakes.ask(KEEPER, Chore.newBuilder().setReadLabel(true), reply -> {
+        intakes.ask(KEEPER, ArchiveRequest.newBuilder().setReadLabel(true), reply -> {
             reply.ifPresent(known -> label = known.getChore().getLabel());
             if (label.getSettled()
                     || (reply.isPresent()
@@ -111,7 +111,7 @@ final class Labels {
     }
 
     private void report(Label seen) {
-        intakes.ask(KEEPER, Chore.newBuilder().setSight(seen), reply -> {
+        intakes.ask(KEEPER, ArchiveRequest.newBuilder().setSight(seen), reply -> {
             Label before = label;
             reply.ifPresent(known -> label = known.getChore().getLabel());
             if (label.getSettled() && !label.equals(before)) {
@@ -138,7 +138,7 @@ final class Labels {
         return known.toBuilder().setHome(home).setHomes(known.getHomes() + 1).build();
     }
 
-    private static IOException copyInPlaceOf(Vault vault, Label known, String home) {
+    private static IOException copyInPlaceOf(ObjectStore vault, Label known, String home) {
         return new IOException(
                 ("%s is a copy of the archive. Mount the archive there. If you have moved it there, and every node sees"
                                 + " it with all its files, create the empty file %s in it")
@@ -150,7 +150,7 @@ final class Labels {
         return "%s/move-%s-to-%s".formatted(known.getId(), known.getHomes(), home);
     }
 
-    private static String require(Vault vault, String id) throws IOException {
+    private static String require(ObjectStore vault, String id) throws IOException {
         if (!has(vault, id)) {
             throw new IOException(
                     ("%s has no %s. It is not mounted, is another cluster's archive, or is not the place that"
@@ -165,7 +165,7 @@ final class Labels {
         return require(vault, id);
     }
 
-    private static boolean has(Vault vault, String id) throws IOException {
+    private static boolean has(ObjectStore vault, String id) throws IOException {
         try {
             return !id.isEmpty() && Arrays.equals(textOf(id), vault.read(pathOf(id), 0, textOf(id).length));
         } catch (NoSuchFileException _) {

@@ -15,7 +15,7 @@ import larkspur.intake.v1.Slice;
  * Adds a batch of orders to a slice, as one file of orders and one index. The new index takes in the newest ones until the next
  * is at least twice its size, so a slice has few. Orders are never copied again, and no file is changed or deleted.
  */
-record Packer(Shelf orders, Shelf indexes, Sizes sizes, ByteString nonce) {
+record Packer(ShardFiles orders, ShardFiles indexes, Sizes sizes, ByteString nonce) {
     /**
      * Returns the slice or its halves, once all that they name is durable and has been read back.
      *
@@ -27,7 +27,7 @@ record Packer(Shelf orders, Shelf indexes, Sizes sizes, ByteString nonce) {
         for (long keys = batch.size();
                 older.size() < runs.size() && runs.get(older.size()).getKeys() < 2 * keys; ) {
             Run run = runs.get(older.size());
-            Shelf.Source file = indexes.fetch(run.getRoot());
+            ShardFiles.Source file = indexes.fetch(run.getRoot());
             older.add(new Walk(file.read(run.getRoot()), file, slice.getFrom(), slice.getTo(), _ -> false));
             keys += run.getKeys();
         }

@@ -20,10 +20,10 @@ final class Reader {
 
     private final Loop loop;
     private final Finder finder;
-    private final Errands errands;
+    private final ArchiveWorker errands;
     private int waiting;
 
-    Reader(Loop loop, Finder finder, Errands errands) {
+    Reader(Loop loop, Finder finder, ArchiveWorker errands) {
         this.loop = loop;
         this.finder = finder;
         this.errands = errands;

@@ -16,7 +16,7 @@ import larkspur.archive.v1.Entry;
 import larkspur.archive.v1.Index;
 import larkspur.archive.v1.Run;
 import larkspur.intake.orders.OrderKeys;
-import larkspur.intake.v1.Chore;
+import larkspur.intake.v1.ArchiveRequest;
 import larkspur.intake.v1.Lookup;
 import larkspur.intake.v1.Reply;
 import larkspur.intake.v1.Slice;
@@ -41,7 +41,7 @@ final class Scrubber {
         List<Check> run() throws IOException;
     }
 
-    private record OrdersCheck(Shelf orders, ByteString file) implements Check {
+    private record OrdersCheck(ShardFiles orders, ByteString file) implements Check {
         @Override
         public List<Check> run() throws IOException {
             orders.requireIntact(file);
@@ -49,10 +49,10 @@ final class Scrubber {
         }
     }
 
-    private record IndexCheck(Shelf indexes, Shelf orders, Slice slice, Run index) implements Check {
+    private record IndexCheck(ShardFiles indexes, ShardFiles orders, Slice slice, Run index) implements Check {
         @Override
         public List<Check> run() throws IOException {
-            Shelf.Source file = indexes.fetch(index.getRoot());
+            ShardFiles.Source file = indexes.fetch(index.getRoot());
             List<Walk> walk =
                     List.of(new Walk(file.read(index.getRoot()), file, slice.getFrom(), slice.getTo(), _ -> false));
             Set<Check> named = new LinkedHashSet<>();
@@ -66,16 +66,22 @@ final class Scrubber {
     private final Loop loop;
     private final RandomGenerator random;
     private final Intakes intakes;
-    private final Vault vault;
+    private final ObjectStore vault;
     private final Labels labels;
-    private final Errands errands;
+    private final ArchiveWorker errands;
     private final Deque<Check> due = new ArrayDeque<>();
     private final Set<Check> suspects = new LinkedHashSet<>();
     private final Map<Integer, ByteString> nextKeys = new HashMap<>();
     private int lastShard;
     private long recheckedNanos;
 
-    Scrubber(Loop loop, RandomGenerator random, Intakes intakes, Vault vault, Labels labels, Errands errands) {
+    Scrubber(
+            Loop loop,
+            RandomGenerator random,
+            Intakes intakes,
+            ObjectStore vault,
+            Labels labels,
+            ArchiveWorker errands) {
         this.loop = loop;
         this.random = random;
         this.intakes = intakes;
@@ -135,7 +141,7 @@ final class Scrubber {
             int shard = lastShard;
             if (intakes.leads(shard)) {
                 ByteString key = nextKeys.computeIfAbsent(shard, this::anyKeyOf);
-                intakes.ask(shard, Chore.newBuilder().setFindSlice(key), reply -> {
+                intakes.ask(shard, ArchiveRequest.newBuilder().setFindSlice(key), reply -> {
                     reply.filter(Reply::hasLookup).ifPresent(found -> take(shard, found.getLookup()));
                     rest();
                 });
@@ -152,8 +158,8 @@ final class Scrubber {
     private void take(int shard, Lookup lookup) {
         Slice slice = lookup.getSlices(0);
         nextKeys.put(shard, slice.getTo().equals(OrderKeys.END) ? ByteString.EMPTY : slice.getTo());
-        Shelf indexes = Shelf.indexes(vault, lookup.getArchive(), shard);
-        Shelf orders = Shelf.orders(vault, lookup.getArchive(), shard);
+        ShardFiles indexes = ShardFiles.indexes(vault, lookup.getArchive(), shard);
+        ShardFiles orders = ShardFiles.orders(vault, lookup.getArchive(), shard);
         for (Run index : Bytes.decode(Index.parser(), slice.getIndex()).getRunsList()) {
             due.add(new IndexCheck(indexes, orders, slice, index));
         }

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 final class Walk {
     private static final Comparator<Entry> BY_KEY = Comparator.comparing(Entry::getKey, Bytes::compare);
 
-    private final Shelf.Source file;
+    private final ShardFiles.Source file;
     private final ByteString from;
     private final ByteString to;
     private final Predicate<Entry> skipped;
@@ -25,7 +25,7 @@ final class Walk {
     private @Nullable Entry head;
 
     /** {@code skipped} says whether the block below an entry is known to have nothing that is wanted */
-    Walk(List<Entry> root, Shelf.Source file, ByteString from, ByteString to, Predicate<Entry> skipped) {
+    Walk(List<Entry> root, ShardFiles.Source file, ByteString from, ByteString to, Predicate<Entry> skipped) {
         this.file = file;
         this.from = from;
         this.to = to;

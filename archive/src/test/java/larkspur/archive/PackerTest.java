@@ -156,8 +156,8 @@ class PackerTest {
         }
         for (var batch : batches.entrySet()) {
             new Packer(
-                            Shelf.orders(vault, ARCHIVE, 0),
-                            Shelf.indexes(vault, ARCHIVE, 0),
+                            ShardFiles.orders(vault, ARCHIVE, 0),
+                            ShardFiles.indexes(vault, ARCHIVE, 0),
                             SMALL,
                             Bytes.of(random.nextLong()))
                     .add(batch.getKey(), new ArrayList<>(batch.getValue().values()))
@@ -184,7 +184,7 @@ class PackerTest {
                 .build();
     }
 
-    private static final class MemoryVault implements Vault {
+    private static final class MemoryVault implements ObjectStore {
         final Map<String, byte[]> files = new TreeMap<>();
         final Set<String> touched = new HashSet<>();
 

@@ -86,7 +86,8 @@ final class ChaosCommand implements Callable<Integer> {
         if (faults != null && faults.isEmpty()) {
             throw new ParameterException(spec.commandLine(), "--faults names no fault");
         }
-        List<Blow> schedule = Schedule.draw(seed, nodes, faults == null ? List.of(Fault.values()) : faults, rounds);
+        List<ScheduledFault> schedule =
+                Schedule.draw(seed, nodes, faults == null ? List.of(Fault.values()) : faults, rounds);
         if (schedule.stream()
                 .anyMatch(
                         blow -> blow.nodes().size() > MOST_NODES || blow.nodes().contains(ClusterPlan.MAX_NODES))) {
@@ -111,26 +112,31 @@ final class ChaosCommand implements Callable<Integer> {
         }
     }
 
-    private int run(List<Blow> schedule, int firstPort, PrintWriter out) throws IOException, InterruptedException {
+    private int run(List<ScheduledFault> schedule, int firstPort, PrintWriter out)
+            throws IOException, InterruptedException {
         return Scratch.within("larkspur-chaos-", scratch -> run(schedule, firstPort, scratch, out));
     }
 
-    private int run(List<Blow> schedule, int firstPort, Scratch scratch, PrintWriter out)
+    private int run(List<ScheduledFault> schedule, int firstPort, Scratch scratch, PrintWriter out)
             throws IOException, InterruptedException {
         Path dir = scratch.dir();
         ClusterPlan plan = ClusterPlan.founding(
-                nodes, firstPort, ClusterSettings.DEFAULT_SHARDS, Cables.HOST, Map.of("--repair-after", REPAIR_AFTER));
+                nodes,
+                firstPort,
+                ClusterSettings.DEFAULT_SHARDS,
+                LinkProxy.HOST,
+                Map.of("--repair-after", REPAIR_AFTER));
         var cluster = new LocalCluster(dir, plan, Optional.empty());
         out.printf("%nStarting %d nodes and both providers in %s, which stays if anything fails.%n", nodes, dir);
         scratch.keep(true);
-        try (var cables = new Cables()) {
+        try (var cables = new LinkProxy()) {
             for (int node = 0; node < nodes; node++) {
                 cables.connect(node, plan.peerPort(node));
             }
             cluster.up(out);
             var faultLog = new FaultLog();
             var fleet = new Fleet(cluster, faultLog);
-            List<Instant> times = play(schedule, new Havoc(cluster, fleet, cables, faultLog), dir, out);
+            List<Instant> times = play(schedule, new FaultInjector(cluster, fleet, cables, faultLog), dir, out);
             faultLog.save(dir.resolve("histories"));
             reportStalls(schedule, times, Stalls.of(History.all(dir.resolve("histories")), plan.shards()), fleet, out);
 
@@ -154,7 +160,7 @@ final class ChaosCommand implements Callable<Integer> {
     }
 
     /** Returns when each blow began, and when the last was over. */
-    private List<Instant> play(List<Blow> schedule, Havoc havoc, Path dir, PrintWriter out)
+    private List<Instant> play(List<ScheduledFault> schedule, FaultInjector havoc, Path dir, PrintWriter out)
             throws IOException, InterruptedException {
         // How long the faults take depends on the machine, so the load is ended by hand.
         Path log = dir.resolve("logs/load.log");
@@ -170,7 +176,7 @@ final class ChaosCommand implements Callable<Integer> {
         out.printf("Offering %,d orders a second of `flash`.%n%n", rate);
         havoc.awaitRest();
         List<Instant> times = new ArrayList<>(List.of(Instant.now()));
-        for (Blow blow : schedule) {
+        for (ScheduledFault blow : schedule) {
             out.printf(
                     "%4d s  %d. %s%n",
                     Duration.between(times.getFirst(), times.getLast()).toSeconds(), times.size(), blow.describe());
@@ -186,7 +192,7 @@ final class ChaosCommand implements Callable<Integer> {
     }
 
     private static void reportStalls(
-            List<Blow> schedule, List<Instant> times, List<Stalls.Stall> all, Fleet fleet, PrintWriter out) {
+            List<ScheduledFault> schedule, List<Instant> times, List<Stalls.Stall> all, Fleet fleet, PrintWriter out) {
         var table = new Table("#", "FAULT", "LONGEST STALL OF ACCEPTS", "SHARDS OVER 0.5 s", "HALTS ON A BAD CHECKSUM");
         for (int i = 0; i < schedule.size(); i++) {
             List<Stalls.Stall> stalls = Stalls.noticedIn(all, times.get(i), times.get(i + 1));

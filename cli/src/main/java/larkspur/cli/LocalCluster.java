@@ -14,9 +14,9 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 import larkspur.certs.Authority;
-import larkspur.directory.Atlas;
-import larkspur.directory.Berths;
-import larkspur.directory.v1.Seat;
+import larkspur.directory.ClusterMap;
+import larkspur.directory.GroupPlacements;
+import larkspur.directory.v1.NodeRecord;
 import larkspur.node.ClusterSettings;
 import larkspur.node.DataFolder;
 import larkspur.node.JoinClient;
@@ -244,18 +244,18 @@ final class LocalCluster {
      * The maps of the nodes that run. After a restore they know nothing of the nodes that joined since the backup. The API won't do, since
      * a node checks no key until the peers that are yet to be started have answered it.
      */
-    private List<Atlas> maps() throws InterruptedException {
+    private List<ClusterMap> maps() throws InterruptedException {
         var client = new JoinClient(secrets.clusterSecret(), trust());
-        List<Atlas> maps = new ArrayList<>();
+        List<ClusterMap> maps = new ArrayList<>();
         for (URI url : plan.nodeUrls()) {
             client.mapOf(url).ifPresent(maps::add);
         }
         return maps;
     }
 
-    private static boolean holdsAnything(Atlas map, int id) {
+    private static boolean holdsAnything(ClusterMap map, int id) {
         return map.berths().stream()
-                .anyMatch(berth -> Berths.nodesNeededBy(berth).contains(id));
+                .anyMatch(berth -> GroupPlacements.nodesNeededBy(berth).contains(id));
     }
 
     /**
@@ -265,10 +265,10 @@ final class LocalCluster {
      * @param unlisted the other members too, since the founders' maps may all be old
      */
     private void startNeeded(Startup startup, boolean unlisted) throws IOException, InterruptedException {
-        Optional<Atlas> latest = maps().stream().max(Comparator.comparingLong(Atlas::version));
+        Optional<ClusterMap> latest = maps().stream().max(Comparator.comparingLong(ClusterMap::version));
         for (int id = 0; id < ClusterPlan.MAX_NODES; id++) {
             int number = id;
-            Optional<Atlas> listing =
+            Optional<ClusterMap> listing =
                     latest.filter(map -> map.seatAt(plan.url(number).toString())
                             .filter(seat -> seat.getNode() == number)
                             .isPresent());
@@ -328,8 +328,8 @@ final class LocalCluster {
     private List<Member> forgetGone() throws InterruptedException {
         List<Integer> gone = maps().stream()
                 .flatMap(map -> map.seats().stream())
-                .filter(seat -> seat.getState() == Seat.State.GONE)
-                .map(Seat::getNode)
+                .filter(seat -> seat.getState() == NodeRecord.State.GONE)
+                .map(NodeRecord::getNode)
                 .filter(plan.members()::contains)
                 .distinct()
                 .toList();

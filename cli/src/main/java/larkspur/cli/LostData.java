@@ -5,7 +5,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import larkspur.archive.Archive;
-import larkspur.archive.FolderVault;
+import larkspur.archive.FolderObjectStore;
 import larkspur.node.DataFolder;
 
 /** Keeps {@code up} from founding a new cluster in the place of one whose data is gone. */
@@ -36,7 +36,7 @@ final class LostData {
         String archive = plan.nodeOptions().get("--archive");
         if (archive != null
                 && Files.isDirectory(Path.of(archive))
-                && !Archive.idsIn(new FolderVault(Path.of(archive))).isEmpty()) {
+                && !Archive.idsIn(new FolderObjectStore(Path.of(archive))).isEmpty()) {
             throw new Failure(("%s is the archive of an existing cluster, and %s has none of that cluster's data. Give"
                             + " that cluster's --dir, or put its data folders back from a backup. To found a new"
                             + " cluster, give --archive an empty folder")

@@ -20,7 +20,7 @@ final class Schedule {
 
     private final Random random;
     private final List<Integer> nodes;
-    private final List<Blow> blows = new ArrayList<>();
+    private final List<ScheduledFault> blows = new ArrayList<>();
     private int nextNode;
     private int damaged = NOBODY;
 
@@ -31,7 +31,7 @@ final class Schedule {
     }
 
     /** Each round has every one of these faults, in an order of its own. A node joins first if one can't be spared. */
-    static List<Blow> draw(long seed, int nodeCount, List<Fault> faults, int rounds) {
+    static List<ScheduledFault> draw(long seed, int nodeCount, List<Fault> faults, int rounds) {
         var schedule = new Schedule(seed, nodeCount);
         for (int round = 0; round < rounds; round++) {
             var deck = new ArrayList<>(faults);
@@ -52,7 +52,7 @@ final class Schedule {
             Collections.swap(nodes, 0, nodes.indexOf(damaged));
         }
         var time = Duration.ofSeconds(random.nextInt(SHORTEST_SECONDS, LONGEST_SECONDS + 1));
-        blows.add(new Blow(fault, List.copyOf(nodes), time, random.nextLong()));
+        blows.add(new ScheduledFault(fault, List.copyOf(nodes), time, random.nextLong()));
 
         int struck = fault.removesNode() ? nodes.removeFirst() : nodes.getFirst();
         if (fault == Fault.CORRUPT_ROWS) {

@@ -15,18 +15,18 @@ class ChaosTest {
 
     @Test
     void aSeedGivesOneScheduleWithEveryFault() {
-        List<Blow> schedule = Schedule.draw(7, 3, ALL, 2);
+        List<ScheduledFault> schedule = Schedule.draw(7, 3, ALL, 2);
 
         assertThat(schedule).isEqualTo(Schedule.draw(7, 3, ALL, 2)).isNotEqualTo(Schedule.draw(8, 3, ALL, 2));
-        assertThat(schedule).extracting(Blow::fault).containsAll(ALL);
-        assertThat(schedule).extracting(Blow::describe).noneMatch(text -> text.matches(".*\\b[ABCT]\\b.*"));
+        assertThat(schedule).extracting(ScheduledFault::fault).containsAll(ALL);
+        assertThat(schedule).extracting(ScheduledFault::describe).noneMatch(text -> text.matches(".*\\b[ABCT]\\b.*"));
     }
 
     @Test
     void threeNodesAlwaysRemainAndNoOtherDiskIsLostWhileDamagedRowsMayLieUnread() {
         for (int seed = 0; seed < 200; seed++) {
             Integer damaged = null;
-            for (Blow blow : Schedule.draw(seed, 4, ALL, 3)) {
+            for (ScheduledFault blow : Schedule.draw(seed, 4, ALL, 3)) {
                 Integer node = blow.nodes().getFirst();
                 assertThat(blow.nodes())
                         .hasSizeGreaterThanOrEqualTo(blow.fault().removesNode() ? 4 : 3);

@@ -20,12 +20,12 @@ final class Addresses {
     private record Claim(String peer, long atNanos, boolean firstHand) {}
 
     private final Loop loop;
-    private final Atlas atlas;
+    private final ClusterMap atlas;
     private final Map<Integer, Claim> claims = new HashMap<>();
     /** When each founder last said itself that it is where the map has it. */
     private final Map<Integer, Claim> founders = new HashMap<>();
 
-    Addresses(Loop loop, Atlas atlas) {
+    Addresses(Loop loop, ClusterMap atlas) {
         this.loop = loop;
         this.atlas = atlas;
     }

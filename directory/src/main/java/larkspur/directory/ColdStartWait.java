@@ -15,12 +15,12 @@ final class ColdStartWait {
     private static final int STEPS = 3 * STEPS_PER_HEARTBEAT;
 
     private final Loop loop;
-    private final Atlas atlas;
+    private final ClusterMap atlas;
     private final Runnable onEnd;
     private int stepsLeft;
     private boolean prolonged;
 
-    ColdStartWait(Loop loop, Atlas atlas, Runnable onEnd) {
+    ColdStartWait(Loop loop, ClusterMap atlas, Runnable onEnd) {
         this.loop = loop;
         this.atlas = atlas;
         this.onEnd = onEnd;
@@ -70,6 +70,6 @@ final class ColdStartWait {
     }
 
     private Duration step() {
-        return Courier.heartbeatPeriod(atlas).dividedBy(STEPS_PER_HEARTBEAT);
+        return HeartbeatSender.heartbeatPeriod(atlas).dividedBy(STEPS_PER_HEARTBEAT);
     }
 }

@@ -7,8 +7,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
-import larkspur.directory.v1.Berth;
 import larkspur.directory.v1.Era;
+import larkspur.directory.v1.GroupPlacement;
 import larkspur.directory.v1.News;
 import larkspur.platform.StorageFailure;
 import larkspur.replication.GroupId;
@@ -27,11 +27,11 @@ final class ColdStarts {
     /** The latest of a group, in the table that services leave to it. So the next leader reports it, if this one could not. */
     private static final ByteString ROW = ByteString.copyFrom(new byte[] {0, 'c'});
 
-    private final Atlas atlas;
+    private final ClusterMap atlas;
     private final Stores stores;
     private final Map<GroupId, LogPosition> latest = new HashMap<>();
 
-    ColdStarts(Atlas atlas, Stores stores) {
+    ColdStarts(ClusterMap atlas, Stores stores) {
         this.atlas = atlas;
         this.stores = stores;
     }
@@ -50,8 +50,8 @@ final class ColdStarts {
         }
     }
 
-    Optional<LogPosition> unrecorded(Berth berth) {
-        return Optional.ofNullable(latest.get(Berths.idOf(berth)))
+    Optional<LogPosition> unrecorded(GroupPlacement berth) {
+        return Optional.ofNullable(latest.get(GroupPlacements.idOf(berth)))
                 .filter(start -> !berth.getColdStartsList().contains(start));
     }
 
@@ -74,8 +74,8 @@ final class ColdStarts {
                 .map(Era::getFirstEntry);
     }
 
-    private boolean contradict(Berth berth) {
-        GroupId group = Berths.idOf(berth);
+    private boolean contradict(GroupPlacement berth) {
+        GroupId group = GroupPlacements.idOf(berth);
         List<LogPosition> known = atlas.berth(group).getColdStartsList();
         return contradict(group, berth.getColdStartsList().stream().filter(start -> !known.contains(start)));
     }

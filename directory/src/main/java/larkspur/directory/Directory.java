@@ -9,13 +9,13 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
-import larkspur.directory.v1.Berth;
 import larkspur.directory.v1.Briefing;
 import larkspur.directory.v1.Command;
 import larkspur.directory.v1.DirectoryMessage;
+import larkspur.directory.v1.GroupPlacement;
 import larkspur.directory.v1.Heartbeat;
 import larkspur.directory.v1.News;
-import larkspur.directory.v1.Seat;
+import larkspur.directory.v1.NodeRecord;
 import larkspur.directory.v1.Stamp;
 import larkspur.directory.v1.Verdict;
 import larkspur.platform.Network;
@@ -45,14 +45,14 @@ public final class Directory {
     /** It may have been carried out. */
     public record NoAnswer() implements Outcome {}
 
-    private final Resident self;
+    private final LocalNode self;
     private final Stores stores;
-    private final Atlas atlas;
+    private final ClusterMap atlas;
     private final Vetting vetting;
     private final Addresses addresses;
     private boolean rebuilding;
-    private final Courier courier;
-    private final Petitions petitions;
+    private final HeartbeatSender courier;
+    private final CommandClient petitions;
     private final Inquiry inquiry;
     private final ColdStartWait wait;
     private final ColdStarts coldStarts;
@@ -68,24 +68,25 @@ public final class Directory {
         throw new IllegalStateException(reason);
     };
     private Runnable settingsListener = () -> {};
-    private @Nullable Keeper keeper;
+    private @Nullable DirectoryLeader keeper;
 
     /** Reads the node's last map. */
-    public Directory(Founding founding, Resident self, Stores stores) {
+    public Directory(Founding founding, LocalNode self, Stores stores) {
         this.self = self;
         this.stores = stores;
-        this.atlas = new Atlas(founding);
+        this.atlas = new ClusterMap(founding);
         News stored = MapFile.load(self.disk());
         atlas.identify(stored.getCluster());
         atlas.apply(stored);
         if (!atlas.hasCluster()) {
-            Mark.rebuilding(self.disk()).set();
+            FolderFlag.rebuilding(self.disk()).set();
         }
-        this.rebuilding = Mark.rebuilding(self.disk()).isSet();
+        this.rebuilding = FolderFlag.rebuilding(self.disk()).isSet();
         this.addresses = new Addresses(self.loop(), atlas);
         this.vetting = new Vetting(self.loop(), atlas, stores, self.node());
-        this.courier = new Courier(self.loop(), self.network(), self.random(), atlas, this::stamp, this::heartbeat);
-        this.petitions = new Petitions(self.loop(), self.random(), courier);
+        this.courier =
+                new HeartbeatSender(self.loop(), self.network(), self.random(), atlas, this::stamp, this::heartbeat);
+        this.petitions = new CommandClient(self.loop(), self.random(), courier);
         this.inquiry = new Inquiry(self, atlas, courier, petitions, vetting, stores, this::setGates);
         this.wait = new ColdStartWait(self.loop(), atlas, this::setGates);
         this.coldStarts = new ColdStarts(atlas, stores);
@@ -150,7 +151,7 @@ public final class Directory {
                         && !replica.ready()
                         && replica.leadership() == null
                         && replica.waitingFor().isEmpty()
-                        && Berths.isOnTarget(atlas.berth(replica.id())))
+                        && GroupPlacements.isOnTarget(atlas.berth(replica.id())))
                 .map(Stores.ReplicaStatus::id)
                 .toList();
         if (!lost.isEmpty()) {
@@ -169,7 +170,7 @@ public final class Directory {
     }
 
     /** This node's map, which changes in place. */
-    public Atlas atlas() {
+    public ClusterMap atlas() {
         return atlas;
     }
 
@@ -229,15 +230,15 @@ public final class Directory {
         }
         // Any node may be the one that gives the map to a trio with empty disks.
         boolean anyStarted = news.getBerthsList().stream()
-                .anyMatch(berth ->
-                        berth.getStarted() && !atlas.berth(Berths.idOf(berth)).getStarted());
+                .anyMatch(berth -> berth.getStarted()
+                        && !atlas.berth(GroupPlacements.idOf(berth)).getStarted());
         boolean applied = atlas.apply(news);
         // An id comes only with the whole of the sender's map.
         boolean identified = atlas.version() >= news.getVersion() && atlas.identify(news.getCluster());
         if (!applied && !identified) {
             return;
         }
-        List<Berth> changed = news.getBerthsList().stream()
+        List<GroupPlacement> changed = news.getBerthsList().stream()
                 .filter(berth -> berth.getVersion() > history.version())
                 .toList();
         // A replica may be deleted only once the map that says where it went will outlast a crash.
@@ -256,16 +257,16 @@ public final class Directory {
         follow(news.getSeatsList(), changed);
     }
 
-    private boolean concernsThisNode(Berth berth) {
-        GroupId group = Berths.idOf(berth);
+    private boolean concernsThisNode(GroupPlacement berth) {
+        GroupId group = GroupPlacements.idOf(berth);
         return group.equals(GROUP)
-                || Berths.assignmentOf(berth).names(self.node())
+                || GroupPlacements.assignmentOf(berth).names(self.node())
                 || stores.status().stream().anyMatch(replica -> replica.id().equals(group));
     }
 
-    private void follow(Collection<Seat> seats, Collection<Berth> berths) {
-        for (Seat seat : seats) {
-            if (seat.getState() == Seat.State.GONE) {
+    private void follow(Collection<NodeRecord> seats, Collection<GroupPlacement> berths) {
+        for (NodeRecord seat : seats) {
+            if (seat.getState() == NodeRecord.State.GONE) {
                 if (seat.getNode() == self.node()) {
                     throw new IllegalStateException("Node " + self.node() + " has been declared gone."
                             + " Empty its data folder, and start it with --join as a new node");
@@ -273,10 +274,12 @@ public final class Directory {
                 stores.declareGone(seat.getNode());
             }
         }
-        for (Berth berth : berths) {
-            GroupId group = Berths.idOf(berth);
+        for (GroupPlacement berth : berths) {
+            GroupId group = GroupPlacements.idOf(berth);
             stores.place(
-                    group, Berths.assignmentOf(berth), store -> group.equals(GROUP) ? lead(store) : lead(group, store));
+                    group,
+                    GroupPlacements.assignmentOf(berth),
+                    store -> group.equals(GROUP) ? lead(store) : lead(group, store));
         }
     }
 
@@ -287,7 +290,7 @@ public final class Directory {
     }
 
     private Store.Leader lead(Store store) {
-        Keeper.Audience audience = new Keeper.Audience() {
+        DirectoryLeader.Audience audience = new DirectoryLeader.Audience() {
             @Override
             public void confirm(News map) {
                 if (History.of(map).isApartFrom(atlas.history())) {
@@ -309,7 +312,7 @@ public final class Directory {
                 Directory.this.brief(node, since);
             }
         };
-        keeper = new Keeper(atlas, store, stores.committed(GROUP), self, audience);
+        keeper = new DirectoryLeader(atlas, store, stores.committed(GROUP), self, audience);
         return keeper;
     }
 
@@ -321,10 +324,10 @@ public final class Directory {
         List<Stores.ReplicaStatus> replicas = stores.status();
         if (rebuilding && isConfirmed() && replicas.stream().allMatch(Stores.ReplicaStatus::ready)) {
             rebuilding = false;
-            Mark.rebuilding(self.disk()).clear();
+            FolderFlag.rebuilding(self.disk()).clear();
         }
         for (Stores.ReplicaStatus replica : replicas) {
-            Berth berth = atlas.berth(replica.id());
+            GroupPlacement berth = atlas.berth(replica.id());
             boolean started = replica.commitIndex() > 0 && !replica.id().equals(GROUP);
             Optional<LogPosition> coldStart = coldStarts.unrecorded(berth);
             if (Memberships.isLater(replica.members(), berth.getRecorded())
@@ -344,9 +347,9 @@ public final class Directory {
 
     private void receive(int from, ByteString bytes) throws InvalidProtocolBufferException {
         DirectoryMessage message = DirectoryMessage.parseFrom(bytes);
-        if (message.getFormat() != Courier.FORMAT) {
+        if (message.getFormat() != HeartbeatSender.FORMAT) {
             throw new InvalidProtocolBufferException("Node %d speaks directory version %d, but this node only %d"
-                    .formatted(from, message.getFormat(), Courier.FORMAT));
+                    .formatted(from, message.getFormat(), HeartbeatSender.FORMAT));
         }
         Stamp stamp = message.getStamp();
         wait.hear(from, stamp);
@@ -410,7 +413,7 @@ public final class Directory {
                 courier.ask(from);
             }
             // The two may have no other reason to speak again.
-            self.loop().schedule(Courier.heartbeatPeriod(atlas), () -> courier.ask(from));
+            self.loop().schedule(HeartbeatSender.heartbeatPeriod(atlas), () -> courier.ask(from));
         }
         return true;
     }
@@ -460,7 +463,7 @@ public final class Directory {
     }
 
     private void act(int from, long version, DirectoryMessage message) {
-        Keeper leading = leading();
+        DirectoryLeader leading = leading();
         switch (message.getKindCase()) {
             case HEARTBEAT -> {
                 addresses.hear(from, message.getHeartbeat().getProfile().getPeer());
@@ -499,7 +502,7 @@ public final class Directory {
         }
     }
 
-    private @Nullable Keeper leading() {
+    private @Nullable DirectoryLeader leading() {
         return keeper != null && keeper.isCurrent() ? keeper : null;
     }
 

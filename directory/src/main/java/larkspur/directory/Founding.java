@@ -7,7 +7,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
-import larkspur.directory.v1.Berth;
+import larkspur.directory.v1.GroupPlacement;
 import larkspur.directory.v1.Profile;
 import larkspur.replication.Assignment;
 
@@ -41,11 +41,11 @@ public record Founding(
                 .toList();
     }
 
-    List<Berth> berths() {
+    List<GroupPlacement> berths() {
         List<Integer> all = IntStream.range(0, founders.size()).boxed().toList();
         Map<String, List<Integer>> pools = new TreeMap<>(serviceNodes);
         sharedGroups.forEach(name -> pools.put(name, all));
-        List<Berth> berths = new ArrayList<>(List.of(berth(Directory.GROUP.name(), 0, all)));
+        List<GroupPlacement> berths = new ArrayList<>(List.of(berth(Directory.GROUP.name(), 0, all)));
         pools.forEach((service, nodes) -> {
             for (int shard = 0; shard < shards; shard++) {
                 berths.add(berth(service, shard, nodes));
@@ -58,7 +58,7 @@ public record Founding(
      * Nodes form trios that hold the same shards, so each has two peers. The last takes in any that are left over. A node's
      * shards name its two peers in turn as the next leader, so that they share its load when it fails.
      */
-    private Berth berth(String service, int shard, List<Integer> nodes) {
+    private GroupPlacement berth(String service, int shard, List<Integer> nodes) {
         int leader = (int) ((long) shard * nodes.size() / shards);
         int lastCell = Math.max(1, nodes.size() / COPIES) - 1;
         int cell = Math.min(leader / COPIES, lastCell);
@@ -71,7 +71,7 @@ public record Founding(
         if (shards > nodes.size() && shard % 2 == 1) {
             Collections.reverse(target.subList(1, target.size()));
         }
-        return Berth.newBuilder()
+        return GroupPlacement.newBuilder()
                 .setService(service)
                 .setShard(shard)
                 .addAllTarget(target)

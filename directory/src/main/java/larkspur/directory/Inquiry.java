@@ -9,9 +9,9 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import larkspur.directory.v1.Berth;
 import larkspur.directory.v1.Command;
-import larkspur.directory.v1.Seat;
+import larkspur.directory.v1.GroupPlacement;
+import larkspur.directory.v1.NodeRecord;
 import larkspur.directory.v1.Stamp;
 import larkspur.replication.GroupId;
 import larkspur.replication.Memberships;
@@ -47,14 +47,14 @@ final class Inquiry {
                     + " cluster exists, start its other nodes, put this node's folder back, or give this node --join. To found a new"
                     + " cluster, run `larkspur init` on one founder's folder, once.";
 
-    private final Resident self;
-    private final Atlas atlas;
-    private final Courier courier;
-    private final Petitions petitions;
+    private final LocalNode self;
+    private final ClusterMap atlas;
+    private final HeartbeatSender courier;
+    private final CommandClient petitions;
     private final Vetting vetting;
     private final Stores stores;
     private final Runnable onEnd;
-    private final Mark mark;
+    private final FolderFlag mark;
     /** An operator's word that came too late for one hold says nothing about the next. */
     private final boolean hasOldWord;
 
@@ -69,10 +69,10 @@ final class Inquiry {
     private int stepsWithMap;
 
     Inquiry(
-            Resident self,
-            Atlas atlas,
-            Courier courier,
-            Petitions petitions,
+            LocalNode self,
+            ClusterMap atlas,
+            HeartbeatSender courier,
+            CommandClient petitions,
             Vetting vetting,
             Stores stores,
             Runnable onEnd) {
@@ -83,7 +83,7 @@ final class Inquiry {
         this.vetting = vetting;
         this.stores = stores;
         this.onEnd = onEnd;
-        this.mark = Mark.onHold(self.disk());
+        this.mark = FolderFlag.onHold(self.disk());
         this.hasOldWord = !mark.sweep();
         this.mapWasLost = MapFile.isLost(self.disk());
         this.holding = !atlas.hasCluster() || mapWasLost || mark.isSet();
@@ -160,18 +160,19 @@ final class Inquiry {
         Map<GroupId, Membership> committed = stores.status().stream()
                 .collect(Collectors.toMap(Stores.ReplicaStatus::id, Stores.ReplicaStatus::members));
         return atlas.berths().stream()
-                .map(berth -> votersOf(berth, committed.getOrDefault(Berths.idOf(berth), berth.getRecorded())))
+                .map(berth -> votersOf(berth, committed.getOrDefault(GroupPlacements.idOf(berth), berth.getRecorded())))
                 .filter(voters -> voters.contains(self.node()))
                 .flatMap(List::stream)
-                .filter(node ->
-                        node != self.node() && !heardOffHold.contains(node) && atlas.stateOf(node) != Seat.State.GONE);
+                .filter(node -> node != self.node()
+                        && !heardOffHold.contains(node)
+                        && atlas.stateOf(node) != NodeRecord.State.GONE);
     }
 
     /**
      * The map trails the group. If that has since only removed a voter, the one that is left beside this node has stored the change,
      * and so names it to any start gate. Any other change counts only once the map has it, since this node may forget it.
      */
-    private List<Integer> votersOf(Berth berth, Membership committed) {
+    private List<Integer> votersOf(GroupPlacement berth, Membership committed) {
         List<Integer> recorded = berth.getRecorded().getVotersList();
         List<Integer> left = committed.getVotersList();
         return (Memberships.isLater(committed, berth.getRecorded())

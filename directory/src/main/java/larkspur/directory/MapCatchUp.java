@@ -2,7 +2,7 @@ package larkspur.directory;
 
 import java.time.Duration;
 import java.util.List;
-import larkspur.directory.v1.Seat;
+import larkspur.directory.v1.NodeRecord;
 import larkspur.directory.v1.Stamp;
 import larkspur.replication.Stores;
 
@@ -16,15 +16,15 @@ final class MapCatchUp {
     /** So a node tries 16 others a second, and a fleet that starts together is not flooded. */
     private static final int ASKED_AT_ONCE = 4;
 
-    private final Resident self;
-    private final Atlas atlas;
-    private final Courier courier;
+    private final LocalNode self;
+    private final ClusterMap atlas;
+    private final HeartbeatSender courier;
     private final Stores stores;
     private final Runnable onDone;
     private boolean done;
     private int turn;
 
-    MapCatchUp(Resident self, Atlas atlas, Courier courier, Stores stores, Runnable onDone) {
+    MapCatchUp(LocalNode self, ClusterMap atlas, HeartbeatSender courier, Stores stores, Runnable onDone) {
         this.self = self;
         this.atlas = atlas;
         this.courier = courier;
@@ -74,7 +74,7 @@ final class MapCatchUp {
     /** A node without a cluster is left to {@link Inquiry}. */
     private void askOthers() {
         List<Integer> others = atlas.seats().stream()
-                .map(Seat::getNode)
+                .map(NodeRecord::getNode)
                 .filter(node -> atlas.hasCluster() && node != self.node() && !atlas.hasRetired(node))
                 .toList();
         for (int count = 0; count < Math.min(ASKED_AT_ONCE, others.size()); count++) {

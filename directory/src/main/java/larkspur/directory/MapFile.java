@@ -33,10 +33,10 @@ public final class MapFile {
     public static void saveWelcome(Disk disk, News map) {
         if (read(disk).isEmpty()) {
             if (ClusterId.load(disk).equals(ClusterId.NONE)) {
-                Mark.rebuilding(disk).set();
+                FolderFlag.rebuilding(disk).set();
             }
-            Mark.onHold(disk).sweep();
-            Mark.onHold(disk).set();
+            FolderFlag.onHold(disk).sweep();
+            FolderFlag.onHold(disk).set();
             save(disk, map);
         }
     }

@@ -9,8 +9,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
-import larkspur.directory.v1.Berth;
-import larkspur.directory.v1.Seat;
+import larkspur.directory.v1.GroupPlacement;
+import larkspur.directory.v1.NodeRecord;
 import larkspur.replication.GroupId;
 
 /** One round of steps toward the goals: repairs first, one replica of a group at a time, and only a few for each node. */
@@ -18,7 +18,7 @@ final class Mover {
     /** The second keeps a node's link busy while the first changes members. Other moves can take their time, and go singly. */
     private static final int MOST_REPAIRS_AT_ONCE = 2;
 
-    private final Atlas atlas;
+    private final ClusterMap atlas;
     private final Predicate<Integer> present;
     private final Predicate<Integer> overdue;
     private final Set<Integer> shortOfDisk;
@@ -30,7 +30,7 @@ final class Mover {
      * @param present the node has been heard from lately
      * @param overdue it has been silent for as long as makes an active node lost
      */
-    Mover(Atlas atlas, Predicate<Integer> present, Predicate<Integer> overdue, Set<Integer> shortOfDisk) {
+    Mover(ClusterMap atlas, Predicate<Integer> present, Predicate<Integer> overdue, Set<Integer> shortOfDisk) {
         this.atlas = atlas;
         this.present = present;
         this.overdue = overdue;
@@ -39,9 +39,9 @@ final class Mover {
 
     /** The groups whose target should change now, and to what. */
     Map<GroupId, List<Integer>> steps(Map<GroupId, List<Integer>> goals, boolean onlyRepairs) {
-        List<Berth> waiting = new ArrayList<>();
-        for (Berth berth : atlas.berths()) {
-            boolean settled = Berths.isOnTarget(berth);
+        List<GroupPlacement> waiting = new ArrayList<>();
+        for (GroupPlacement berth : atlas.berths()) {
+            boolean settled = GroupPlacements.isOnTarget(berth);
             if (!settled) {
                 count(berth, berth.getTargetList());
             }
@@ -54,39 +54,39 @@ final class Mover {
         // A node that is about to shed whole groups must not first be given its share of the leaders of those that
         // stay.
         boolean copying = waiting.stream()
-                .anyMatch(
-                        berth -> !berth.getTargetList().containsAll(goals.getOrDefault(Berths.idOf(berth), List.of())));
-        for (Berth berth : waiting) {
-            List<Integer> next = step(berth, goals.getOrDefault(Berths.idOf(berth), berth.getTargetList()));
+                .anyMatch(berth ->
+                        !berth.getTargetList().containsAll(goals.getOrDefault(GroupPlacements.idOf(berth), List.of())));
+        for (GroupPlacement berth : waiting) {
+            List<Integer> next = step(berth, goals.getOrDefault(GroupPlacements.idOf(berth), berth.getTargetList()));
             boolean mayWait =
                     copying && !needsRepair(berth) && berth.getTargetList().containsAll(next);
             if (!mayWait && mayStart(berth, next)) {
                 count(berth, next);
-                steps.put(Berths.idOf(berth), next);
+                steps.put(GroupPlacements.idOf(berth), next);
             }
         }
         return steps;
     }
 
     /** Or its target has become pointless, and may never be reached. */
-    private boolean needsRepair(Berth berth) {
-        return Berths.targetWithRoom(berth, shortOfDisk).size() < berth.getTargetCount()
+    private boolean needsRepair(GroupPlacement berth) {
+        return GroupPlacements.targetWithRoom(berth, shortOfDisk).size() < berth.getTargetCount()
                 || berth.getTargetList().stream()
                         .anyMatch(node -> isDead(node)
-                                || (atlas.stateOf(node) == Seat.State.DRAINING
+                                || (atlas.stateOf(node) == NodeRecord.State.DRAINING
                                         && !berth.getRecorded().getVotersList().contains(node)));
     }
 
     /** A draining node is never called lost, or it would be active again once it is heard. */
     private boolean isDead(int node) {
-        Seat.State state = atlas.stateOf(node);
-        return state == Seat.State.LOST
-                || state == Seat.State.GONE
-                || (state == Seat.State.DRAINING && overdue.test(node));
+        NodeRecord.State state = atlas.stateOf(node);
+        return state == NodeRecord.State.LOST
+                || state == NodeRecord.State.GONE
+                || (state == NodeRecord.State.DRAINING && overdue.test(node));
     }
 
     /** Replaces one node: a dead or silent one first and the leader last, and by one of its own zone if it can. */
-    private List<Integer> step(Berth berth, List<Integer> goal) {
+    private List<Integer> step(GroupPlacement berth, List<Integer> goal) {
         List<Integer> now = berth.getTargetList();
         List<Integer> voters = berth.getRecorded().getVotersList();
         List<Integer> leaving = now.reversed().stream()
@@ -112,7 +112,7 @@ final class Mover {
         return atlas.seats().get(node).getProfile().getZone();
     }
 
-    private boolean mayStart(Berth berth, List<Integer> next) {
+    private boolean mayStart(GroupPlacement berth, List<Integer> next) {
         List<Integer> coming = next.stream()
                 .filter(node -> !berth.getTargetList().contains(node))
                 .toList();
@@ -128,13 +128,13 @@ final class Mover {
     }
 
     /** A new replica's start gate waits for every member, and a voter that the target keeps is not removed first. */
-    private boolean awaitsAbsentVoter(Berth berth, List<Integer> target) {
+    private boolean awaitsAbsentVoter(GroupPlacement berth, List<Integer> target) {
         return berth.getRecorded().getVotersList().stream()
                 .anyMatch(node -> target.contains(node) && !present.test(node));
     }
 
     /** A move that can't go on, for want of a majority, a voter, its receiver or room, takes no turn from the others. */
-    private void count(Berth berth, List<Integer> target) {
+    private void count(GroupPlacement berth, List<Integer> target) {
         List<Integer> voters = berth.getRecorded().getVotersList();
         if (2 * voters.stream().filter(present).count() > voters.size() && !awaitsAbsentVoter(berth, target)) {
             target.stream()
@@ -146,7 +146,10 @@ final class Mover {
         }
     }
 
-    private int source(Berth berth) {
-        return Berths.nodesOf(berth).stream().filter(present).findFirst().orElse(berth.getTarget(0));
+    private int source(GroupPlacement berth) {
+        return GroupPlacements.nodesOf(berth).stream()
+                .filter(present)
+                .findFirst()
+                .orElse(berth.getTarget(0));
     }
 }

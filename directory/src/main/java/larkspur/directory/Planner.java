@@ -11,8 +11,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
-import larkspur.directory.v1.Berth;
-import larkspur.directory.v1.Seat;
+import larkspur.directory.v1.GroupPlacement;
+import larkspur.directory.v1.NodeRecord;
 import larkspur.replication.GroupId;
 
 /** Works out where every group should end up, given the nodes as they are now. */
@@ -24,16 +24,16 @@ final class Planner {
      *
      * @param stillDraining live nodes that have yet to give up their last replica
      */
-    static Map<GroupId, List<Integer>> goals(Atlas atlas, Set<Integer> shortOfDisk, Set<Integer> stillDraining) {
+    static Map<GroupId, List<Integer>> goals(ClusterMap atlas, Set<Integer> shortOfDisk, Set<Integer> stillDraining) {
         // The directory is the cheapest to move, so it comes first.
-        List<List<Berth>> services = List.copyOf(atlas.berths().stream()
-                .collect(groupingBy(Berth::getService, LinkedHashMap::new, toList()))
+        List<List<GroupPlacement>> services = List.copyOf(atlas.berths().stream()
+                .collect(groupingBy(GroupPlacement::getService, LinkedHashMap::new, toList()))
                 .values());
         int[] held = new int[atlas.seats().size()];
         List<ReplicaSpread> replicas = services.stream()
                 .map(berths -> ReplicaSpread.plan(
                         berths.stream()
-                                .map(berth -> Berths.targetWithRoom(berth, shortOfDisk))
+                                .map(berth -> GroupPlacements.targetWithRoom(berth, shortOfDisk))
                                 .toList(),
                         hosts(atlas, berths.getFirst().getService(), shortOfDisk, stillDraining),
                         held))
@@ -48,21 +48,22 @@ final class Planner {
         Map<GroupId, List<Integer>> goals = new HashMap<>();
         for (int service = 0; service < services.size(); service++) {
             Iterator<List<Integer>> spread = leaders.get(service).groups().iterator();
-            services.get(service).forEach(berth -> goals.put(Berths.idOf(berth), goal(atlas, berth, spread.next())));
+            services.get(service)
+                    .forEach(berth -> goals.put(GroupPlacements.idOf(berth), goal(atlas, berth, spread.next())));
         }
         return goals;
     }
 
     /** A drain waits while the active nodes are too few for every copy. */
     private static List<ReplicaSpread.Host> hosts(
-            Atlas atlas, String service, Set<Integer> shortOfDisk, Set<Integer> stillDraining) {
-        List<Seat> serving = atlas.seats().stream()
+            ClusterMap atlas, String service, Set<Integer> shortOfDisk, Set<Integer> stillDraining) {
+        List<NodeRecord> serving = atlas.seats().stream()
                 .filter(seat -> atlas.serves(seat, service))
                 .toList();
-        List<Seat> active = serving.stream()
-                .filter(seat -> seat.getState() == Seat.State.ACTIVE)
+        List<NodeRecord> active = serving.stream()
+                .filter(seat -> seat.getState() == NodeRecord.State.ACTIVE)
                 .toList();
-        Stream<Seat> standIns = serving.stream()
+        Stream<NodeRecord> standIns = serving.stream()
                 .filter(seat -> stillDraining.contains(seat.getNode()))
                 .limit(Math.max(0, Founding.COPIES - active.size()));
         return Stream.concat(active.stream(), standIns)
@@ -79,13 +80,14 @@ final class Planner {
         } while (moved);
     }
 
-    private static List<Integer> goal(Atlas atlas, Berth berth, List<Integer> spread) {
+    private static List<Integer> goal(ClusterMap atlas, GroupPlacement berth, List<Integer> spread) {
         // A lone founder that had lost its disk could not tell that its group had gained other members.
         if (berth.getTargetCount() == 1) {
             return berth.getTargetList();
         }
         // With nowhere else to go, a replica stays on a node that may come back.
-        Stream<Integer> kept = berth.getTargetList().stream().filter(node -> atlas.stateOf(node) != Seat.State.GONE);
+        Stream<Integer> kept =
+                berth.getTargetList().stream().filter(node -> atlas.stateOf(node) != NodeRecord.State.GONE);
         return Stream.concat(spread.stream(), kept)
                 .distinct()
                 .limit(Founding.COPIES)

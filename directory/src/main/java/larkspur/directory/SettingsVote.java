@@ -7,7 +7,7 @@ import java.util.stream.Stream;
 import larkspur.directory.v1.Declaration;
 import larkspur.directory.v1.Declaration.Option;
 import larkspur.directory.v1.NodeOption;
-import larkspur.directory.v1.Seat;
+import larkspur.directory.v1.NodeRecord;
 import larkspur.directory.v1.Setting;
 
 /**
@@ -16,24 +16,24 @@ import larkspur.directory.v1.Setting;
  * or mistyped option changes nothing, and neither do any number of nodes that come back as they once were.
  */
 final class SettingsVote {
-    private final Atlas atlas;
-    private final Seat declarer;
+    private final ClusterMap atlas;
+    private final NodeRecord declarer;
     /** The founders that are neither draining, drained nor gone. */
-    private final List<Seat> founders;
+    private final List<NodeRecord> founders;
 
-    private SettingsVote(Atlas atlas, Seat declarer) {
+    private SettingsVote(ClusterMap atlas, NodeRecord declarer) {
         this.atlas = atlas;
         this.declarer = declarer;
         this.founders = inService().filter(this::isFounder).toList();
     }
 
     /** @param version of the map that will show the outcome */
-    static Commands.Ruling judge(Atlas atlas, Declaration declaration, long version) {
+    static Commands.Ruling judge(ClusterMap atlas, Declaration declaration, long version) {
         if (declaration.getNode() >= atlas.seats().size()) {
             return new Commands.Refused("There is no node " + declaration.getNode() + ".");
         }
         SettingsVote before = new SettingsVote(atlas, atlas.seats().get(declaration.getNode()));
-        Seat seat = before.seatWith(declaration, version);
+        NodeRecord seat = before.seatWith(declaration, version);
         SettingsVote after = new SettingsVote(atlas, seat);
         Map<String, Setting> changed = new TreeMap<>();
         declaration.getOptionsList().stream()
@@ -42,8 +42,8 @@ final class SettingsVote {
         return new Commands.Declared(seat, changed);
     }
 
-    private Seat seatWith(Declaration declaration, long version) {
-        Seat.Builder seat = declarer.toBuilder().setDeclared(true).clearOptions();
+    private NodeRecord seatWith(Declaration declaration, long version) {
+        NodeRecord.Builder seat = declarer.toBuilder().setDeclared(true).clearOptions();
         for (Option option : declaration.getOptionsList()) {
             if (option.getOrigin() != Option.Origin.INHERITED) {
                 seat.putOptions(option.getName(), recordOf(option, version));
@@ -77,8 +77,9 @@ final class SettingsVote {
                 || current.getDigest() == option.getSetting().getDigest()) {
             return false;
         }
-        List<Seat> voters = votersOn(option);
-        List<Seat> inFavour = voters.stream().filter(seat -> has(seat, option)).toList();
+        List<NodeRecord> voters = votersOn(option);
+        List<NodeRecord> inFavour =
+                voters.stream().filter(seat -> has(seat, option)).toList();
         return 2 * inFavour.size() > voters.size()
                 && inFavour.stream().anyMatch(seat -> optionOf(seat, option).getEdited() >= current.getVersion());
     }
@@ -87,8 +88,8 @@ final class SettingsVote {
      * A founder that runs with {@code --join} may lack the option, and then has no vote. Once no founder is left, one that was drained decides
      * alone, or else the nodes that are given the option.
      */
-    private List<Seat> votersOn(Option option) {
-        List<Seat> voters = founders.stream()
+    private List<NodeRecord> votersOn(Option option) {
+        List<NodeRecord> voters = founders.stream()
                 .filter(seat -> seat.containsOptions(option.getName()) || !seat.getDeclared())
                 .toList();
         if (!voters.isEmpty()) {
@@ -101,22 +102,22 @@ final class SettingsVote {
                         .toList();
     }
 
-    private Stream<Seat> inService() {
+    private Stream<NodeRecord> inService() {
         return atlas.seats().stream()
                 .filter(seat -> !atlas.hasRetired(seat.getNode()))
                 .map(seat -> seat.getNode() == declarer.getNode() ? declarer : seat);
     }
 
-    private boolean isFounder(Seat seat) {
+    private boolean isFounder(NodeRecord seat) {
         return seat.getNode() < atlas.founding().founders().size();
     }
 
-    private static boolean has(Seat seat, Option option) {
+    private static boolean has(NodeRecord seat, Option option) {
         return seat.containsOptions(option.getName())
                 && optionOf(seat, option).getDigest() == option.getSetting().getDigest();
     }
 
-    private static NodeOption optionOf(Seat seat, Option option) {
+    private static NodeOption optionOf(NodeRecord seat, Option option) {
         return seat.getOptionsOrDefault(option.getName(), NodeOption.getDefaultInstance());
     }
 }

@@ -8,8 +8,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import larkspur.directory.v1.Berth;
 import larkspur.directory.v1.Era;
+import larkspur.directory.v1.GroupPlacement;
 import larkspur.directory.v1.News;
 import larkspur.directory.v1.Stamp;
 import larkspur.platform.Loop;
@@ -40,7 +40,7 @@ final class Vetting {
     private record Dissent(Era era, long atNanos) {}
 
     private final Loop loop;
-    private final Atlas atlas;
+    private final ClusterMap atlas;
     private final Stores stores;
     private final int self;
     private final long startedNanos;
@@ -51,7 +51,7 @@ final class Vetting {
     private @Nullable Long confirmedNanos;
     private @Nullable Long leaderHeardNanos;
 
-    Vetting(Loop loop, Atlas atlas, Stores stores, int self) {
+    Vetting(Loop loop, ClusterMap atlas, Stores stores, int self) {
         this.loop = loop;
         this.atlas = atlas;
         this.stores = stores;
@@ -98,7 +98,7 @@ final class Vetting {
     }
 
     private Duration recently() {
-        return Courier.heartbeatPeriod(atlas).multipliedBy(RECENT_HEARTBEATS);
+        return HeartbeatSender.heartbeatPeriod(atlas).multipliedBy(RECENT_HEARTBEATS);
     }
 
     /**
@@ -201,15 +201,16 @@ final class Vetting {
                 && (holder || loop.nanoTime() - startedNanos > PATIENCE.toNanos());
     }
 
-    private static boolean holdsAnything(int node, Stream<Berth> berths) {
-        return berths.anyMatch(berth -> Berths.nodesNeededBy(berth).contains(node));
+    private static boolean holdsAnything(int node, Stream<GroupPlacement> berths) {
+        return berths.anyMatch(berth -> GroupPlacements.nodesNeededBy(berth).contains(node));
     }
 
-    private Stream<Berth> berthsAfter(News news) {
-        Set<GroupId> changed = news.getBerthsList().stream().map(Berths::idOf).collect(Collectors.toSet());
+    private Stream<GroupPlacement> berthsAfter(News news) {
+        Set<GroupId> changed =
+                news.getBerthsList().stream().map(GroupPlacements::idOf).collect(Collectors.toSet());
         return Stream.concat(
                 news.getBerthsList().stream(),
-                atlas.berths().stream().filter(berth -> !changed.contains(Berths.idOf(berth))));
+                atlas.berths().stream().filter(berth -> !changed.contains(GroupPlacements.idOf(berth))));
     }
 
     /** Whether a node's map has gone on recording a change of members that a group under this node's lead never made. */
@@ -226,7 +227,7 @@ final class Vetting {
         return stores.status().stream()
                 .filter(replica -> replica.ready()
                         && news.getBerthsList().stream()
-                                .anyMatch(berth -> Berths.idOf(berth).equals(replica.id())
+                                .anyMatch(berth -> GroupPlacements.idOf(berth).equals(replica.id())
                                         && Memberships.isLater(berth.getRecorded(), replica.members())))
                 .flatMap(replica -> Stream.ofNullable(replica.leadership()));
     }

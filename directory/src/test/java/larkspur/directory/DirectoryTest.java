@@ -7,7 +7,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import larkspur.directory.v1.Command;
-import larkspur.directory.v1.Seat;
+import larkspur.directory.v1.NodeRecord;
 import larkspur.testkit.SimulatedDisk;
 import org.junit.jupiter.api.Test;
 
@@ -59,7 +59,7 @@ class DirectoryTest {
                                 .setJoin(town.atlas(0).seats().get(3).getProfile())))
                 .isEqualTo(DONE);
 
-        assertThat(town.atlas(0).stateOf(3)).isEqualTo(Seat.State.DRAINING);
+        assertThat(town.atlas(0).stateOf(3)).isEqualTo(NodeRecord.State.DRAINING);
         town.awaitSettledOn(0, 1, 2);
     }
 
@@ -84,7 +84,7 @@ class DirectoryTest {
         Town town = new Town(1, 4);
         town.destroy(0);
         town.awaitSettledOn(1, 2, 3);
-        assertThat(town.atlas(1).stateOf(0)).isEqualTo(Seat.State.LOST);
+        assertThat(town.atlas(1).stateOf(0)).isEqualTo(NodeRecord.State.LOST);
         town.cluster.start(0);
         town.run(5);
         town.awaitSettledOn(0, 1, 2, 3);

@@ -10,7 +10,7 @@ import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import larkspur.directory.v1.Command;
-import larkspur.directory.v1.Seat;
+import larkspur.directory.v1.NodeRecord;
 import larkspur.replication.Stores;
 import larkspur.testkit.KnownFailure;
 import larkspur.testkit.SimulatedDisk;
@@ -558,11 +558,11 @@ class IdentityTest {
     }
 
     /** The founders are drained, or gone, or were repaired away one by one. */
-    private static Town restoredFromBeforeAMove(long seed, Seat.State founders) {
+    private static Town restoredFromBeforeAMove(long seed, NodeRecord.State founders) {
         Town town = new Town(seed, 3);
         town.run(2);
         Map<Integer, SimulatedDisk> backup = town.backUp(0, 1, 2);
-        if (founders == Seat.State.LOST) {
+        if (founders == NodeRecord.State.LOST) {
             LATER.forEach(node -> town.join(0, node));
             for (int node : FOUNDERS) {
                 town.run(20);
@@ -575,7 +575,7 @@ class IdentityTest {
         FOUNDERS.forEach(town.cluster::kill);
         town.run(5);
         FOUNDERS.stream()
-                .filter(_ -> founders == Seat.State.GONE)
+                .filter(_ -> founders == NodeRecord.State.GONE)
                 .forEach(node -> town.submit(3, Command.newBuilder().setDeclareGone(node)));
         // Two clusters would count against each other.
         town.idle = true;
@@ -586,7 +586,7 @@ class IdentityTest {
 
     @ParameterizedTest
     @EnumSource(names = {"DRAINING", "LOST"})
-    void theRestoredNodesServeNothingBesideLaterOnesThatReachThem(Seat.State founders) {
+    void theRestoredNodesServeNothingBesideLaterOnesThatReachThem(NodeRecord.State founders) {
         for (int seed = 1; seed <= 3; seed++) {
             Town town = restoredFromBeforeAMove(seed, founders);
             town.leaders.clear();
@@ -604,7 +604,7 @@ class IdentityTest {
 
     @Test
     void norIfTheyWereDeclaredGone() {
-        Town town = restoredFromBeforeAMove(1, Seat.State.GONE);
+        Town town = restoredFromBeforeAMove(1, NodeRecord.State.GONE);
         town.leaders.clear();
         FOUNDERS.forEach(town.cluster::start);
         assertThatThrownBy(() -> town.run(4)).hasMessageContaining("has been declared gone");
@@ -614,7 +614,7 @@ class IdentityTest {
     @Test
     void andStopNoLaterNodeThatRestartsMeanwhile() {
         for (int seed = 1; seed <= 3; seed++) {
-            Town town = restoredFromBeforeAMove(seed, Seat.State.DRAINING);
+            Town town = restoredFromBeforeAMove(seed, NodeRecord.State.DRAINING);
             int follower = town.cluster.stores(3).leadership(Directory.GROUP).node() == 5 ? 4 : 5;
             town.cluster.kill(follower);
             FOUNDERS.forEach(town.cluster::start);
@@ -628,7 +628,7 @@ class IdentityTest {
     /** The later nodes start this many seconds after the restored ones. */
     @ParameterizedTest
     @CsvSource({"DRAINING, 0", "DRAINING, 2", "DRAINING, 10", "GONE, 0", "GONE, 10"})
-    void laterNodesThatStartWithThemOrAfterThemServeNothing(Seat.State founders, int delay) {
+    void laterNodesThatStartWithThemOrAfterThemServeNothing(NodeRecord.State founders, int delay) {
         Town town = restoredFromBeforeAMove(1, founders);
         LATER.forEach(town.cluster::kill);
         town.run(5);
@@ -643,7 +643,7 @@ class IdentityTest {
 
     @Test
     void restoredNodesThatWereOutOfReachStopAtTheFirstCall() {
-        Town town = restoredFromBeforeAMove(1, Seat.State.DRAINING);
+        Town town = restoredFromBeforeAMove(1, NodeRecord.State.DRAINING);
         town.apart.addAll(FOUNDERS);
         FOUNDERS.forEach(town.cluster::start);
         town.run(20);
@@ -704,7 +704,7 @@ class IdentityTest {
         town.cluster.start(drained);
         town.run(120);
         assertThat(town.stopped.keySet()).isSubsetOf(drained);
-        assertThat(others).allMatch(node -> town.atlas(node).stateOf(drained) != Seat.State.DRAINING);
+        assertThat(others).allMatch(node -> town.atlas(node).stateOf(drained) != NodeRecord.State.DRAINING);
         town.cluster.kill(drained);
         town.cluster.disk(drained).wipe();
         town.cluster.start(drained);

@@ -10,10 +10,10 @@ import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import larkspur.directory.v1.Berth;
 import larkspur.directory.v1.Command;
+import larkspur.directory.v1.GroupPlacement;
 import larkspur.directory.v1.News;
-import larkspur.directory.v1.Seat;
+import larkspur.directory.v1.NodeRecord;
 import larkspur.replication.Stores;
 import larkspur.testkit.SimulatedDisk;
 import org.junit.jupiter.api.Test;
@@ -23,15 +23,15 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** What seeds of the whole cluster's simulation once broke. */
 class MishapsTest {
     /** Its one group is on nodes 0 to 2. */
-    private static Atlas atlasOf(int nodes) {
-        Atlas atlas = new Atlas(
+    private static ClusterMap atlasOf(int nodes) {
+        ClusterMap atlas = new ClusterMap(
                 new Founding(IntStream.range(0, 3).mapToObj(Town::profile).toList(), 1, List.of(), Map.of()));
         IntStream.range(3, nodes)
-                .forEach(node -> atlas.put(Seat.newBuilder().setNode(node).build()));
+                .forEach(node -> atlas.put(NodeRecord.newBuilder().setNode(node).build()));
         return atlas;
     }
 
-    private static Commands.Ruling judge(Atlas atlas, Command.Builder command) {
+    private static Commands.Ruling judge(ClusterMap atlas, Command.Builder command) {
         return Commands.judge(atlas, command.build(), atlas.version() + 1);
     }
 
@@ -69,30 +69,32 @@ class MishapsTest {
 
     @Test
     void anEmptyNodeThatAnEarlierDrainNeedsIsNotDrained() {
-        Atlas atlas = atlasOf(4);
+        ClusterMap atlas = atlasOf(4);
         assertThat(judge(atlas, Command.newBuilder().setDrain(3))).isInstanceOf(Commands.Granted.class);
 
-        atlas.put(atlas.seats().get(0).toBuilder().setState(Seat.State.DRAINING).build());
+        atlas.put(atlas.seats().get(0).toBuilder()
+                .setState(NodeRecord.State.DRAINING)
+                .build());
         assertThat(judge(atlas, Command.newBuilder().setDrain(3))).isInstanceOf(Commands.Refused.class);
     }
 
     @Test
     void aNodeThatAnOldPlanMayStillAddIsNeededUntilTheGroupFollowsANewOne() {
-        Berth berth = atlasOf(5).berth(Directory.GROUP);
-        berth = Berths.retarget(berth, List.of(0, 1, 3), 1).build();
-        Berth.Builder moved = Berths.retarget(berth, List.of(0, 1, 4), 2);
-        assertThat(Berths.nodesNeededBy(moved.build())).contains(3);
+        GroupPlacement berth = atlasOf(5).berth(Directory.GROUP);
+        berth = GroupPlacements.retarget(berth, List.of(0, 1, 3), 1).build();
+        GroupPlacement.Builder moved = GroupPlacements.retarget(berth, List.of(0, 1, 4), 2);
+        assertThat(GroupPlacements.nodesNeededBy(moved.build())).contains(3);
 
         moved.getRecordedBuilder().addLearners(4).setPlan(2);
-        assertThat(Berths.nodesNeededBy(moved.build())).containsExactlyInAnyOrder(0, 1, 2, 4);
+        assertThat(GroupPlacements.nodesNeededBy(moved.build())).containsExactlyInAnyOrder(0, 1, 2, 4);
     }
 
     @Test
     void aNodeThatAMoveWasCalledOffToIsNeededUntilTheGroupHasSaidSo() {
-        Berth berth = Berths.retarget(atlasOf(4).berth(Directory.GROUP), List.of(0, 1, 3), 1)
+        GroupPlacement berth = GroupPlacements.retarget(atlasOf(4).berth(Directory.GROUP), List.of(0, 1, 3), 1)
                 .build();
-        assertThat(Berths.nodesNeededBy(
-                        Berths.retarget(berth, List.of(0, 1, 2), 2).build()))
+        assertThat(GroupPlacements.nodesNeededBy(
+                        GroupPlacements.retarget(berth, List.of(0, 1, 2), 2).build()))
                 .contains(3);
 
         Town town = new Town(1, 3);
@@ -106,7 +108,7 @@ class MishapsTest {
         town.awaitSettledOn(0, 1, 2);
         town.run(5);
         assertThat(town.atlas(0).berths())
-                .noneMatch(each -> Berths.nodesNeededBy(each).contains(3));
+                .noneMatch(each -> GroupPlacements.nodesNeededBy(each).contains(3));
     }
 
     @Test
@@ -214,7 +216,7 @@ class MishapsTest {
 
     @Test
     void aVoterIsNotDeclaredGoneWhileAnotherMayHaveBeenRemoved() {
-        Atlas atlas = atlasOf(4);
+        ClusterMap atlas = atlasOf(4);
         assertThat(judge(atlas, Command.newBuilder().setDeclareGone(1))).isInstanceOf(Commands.Granted.class);
 
         atlas.put(atlas.berth(Directory.GROUP).toBuilder().setTarget(0, 3).build());

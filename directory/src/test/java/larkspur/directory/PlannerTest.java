@@ -11,20 +11,20 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
-import larkspur.directory.v1.Berth;
+import larkspur.directory.v1.GroupPlacement;
+import larkspur.directory.v1.NodeRecord;
 import larkspur.directory.v1.Profile;
-import larkspur.directory.v1.Seat;
 import org.junit.jupiter.api.Test;
 
 class PlannerTest {
-    private static Atlas founded(int nodes, int shards) {
-        return new Atlas(new Founding(
+    private static ClusterMap founded(int nodes, int shards) {
+        return new ClusterMap(new Founding(
                 Collections.nCopies(nodes, Profile.getDefaultInstance()), shards, List.of("orders"), Map.of()));
     }
 
-    private static void seat(Atlas atlas, int from, int to, Seat.State state, IntFunction<String> zone) {
+    private static void seat(ClusterMap atlas, int from, int to, NodeRecord.State state, IntFunction<String> zone) {
         for (int node = from; node < to; node++) {
-            atlas.put(Seat.newBuilder()
+            atlas.put(NodeRecord.newBuilder()
                     .setNode(node)
                     .setState(state)
                     .setProfile(Profile.newBuilder().setZone(zone.apply(node)))
@@ -33,10 +33,10 @@ class PlannerTest {
     }
 
     /** Moves everything to its goal, and returns how many replicas that copied. */
-    private static long settle(Atlas atlas) {
+    private static long settle(ClusterMap atlas) {
         long copies = 0;
         for (var goal : Planner.goals(atlas, Set.of(), Set.of()).entrySet()) {
-            Berth berth = atlas.berth(goal.getKey());
+            GroupPlacement berth = atlas.berth(goal.getKey());
             if (!goal.getKey().equals(Directory.GROUP)) {
                 copies += goal.getValue().stream()
                         .filter(node -> !berth.getTargetList().contains(node))
@@ -50,27 +50,27 @@ class PlannerTest {
         return copies;
     }
 
-    private static List<List<Integer>> targets(Atlas atlas) {
+    private static List<List<Integer>> targets(ClusterMap atlas) {
         return atlas.berths().stream()
                 .filter(berth -> berth.getService().equals("orders"))
-                .map(Berth::getTargetList)
+                .map(GroupPlacement::getTargetList)
                 .toList();
     }
 
-    private static List<List<Integer>> allTargets(Atlas atlas) {
-        return atlas.berths().stream().map(Berth::getTargetList).toList();
+    private static List<List<Integer>> allTargets(ClusterMap atlas) {
+        return atlas.berths().stream().map(GroupPlacement::getTargetList).toList();
     }
 
     /** The shards by themselves, and together with the directory. */
-    private static void assertEven(Atlas atlas) {
+    private static void assertEven(ClusterMap atlas) {
         assertEven(atlas, targets(atlas));
         assertEven(atlas, allTargets(atlas));
     }
 
-    private static void assertEven(Atlas atlas, List<List<Integer>> groups) {
+    private static void assertEven(ClusterMap atlas, List<List<Integer>> groups) {
         var active = atlas.seats().stream()
-                .filter(seat -> seat.getState() == Seat.State.ACTIVE)
-                .map(Seat::getNode)
+                .filter(seat -> seat.getState() == NodeRecord.State.ACTIVE)
+                .map(NodeRecord::getNode)
                 .toList();
         var replicas = active.stream()
                 .mapToLong(node ->
@@ -92,7 +92,7 @@ class PlannerTest {
                         assertThat(nodes).hasSize(3).doesNotHaveDuplicates().isSubsetOf(active));
     }
 
-    private static int mostPeers(Atlas atlas) {
+    private static int mostPeers(ClusterMap atlas) {
         Map<Integer, Set<Integer>> peers = new HashMap<>();
         targets(atlas)
                 .forEach(nodes -> nodes.forEach(node ->
@@ -111,7 +111,7 @@ class PlannerTest {
     @Test
     void anEvenClusterIsLeftAlone() {
         for (int nodes : List.of(1, 2, 3, 6, 12, 24)) {
-            Atlas atlas = founded(nodes, 24);
+            ClusterMap atlas = founded(nodes, 24);
             var before = targets(atlas);
             settle(atlas);
             assertThat(targets(atlas)).isEqualTo(before);
@@ -120,8 +120,8 @@ class PlannerTest {
 
     @Test
     void growingCopiesOnlyWhatTheNewNodesHoldAndKeepsTrios() {
-        Atlas atlas = founded(3, 24);
-        seat(atlas, 3, 12, Seat.State.ACTIVE, _ -> "");
+        ClusterMap atlas = founded(3, 24);
+        seat(atlas, 3, 12, NodeRecord.State.ACTIVE, _ -> "");
         assertThat(settle(atlas)).isEqualTo(9 * 6);
         assertEven(atlas);
         assertThat(mostPeers(atlas)).isEqualTo(2);
@@ -129,28 +129,28 @@ class PlannerTest {
 
     @Test
     void aRepairCopiesOnlyWhatWasLost() {
-        Atlas atlas = founded(12, 24);
-        seat(atlas, 4, 5, Seat.State.LOST, _ -> "");
+        ClusterMap atlas = founded(12, 24);
+        seat(atlas, 4, 5, NodeRecord.State.LOST, _ -> "");
         assertThat(settle(atlas)).isEqualTo(6);
         assertEven(atlas);
     }
 
     @Test
     void withNowhereToGoALostNodeKeepsItsPlaceAndAGoneOneDoesNot() {
-        Atlas atlas = founded(3, 24);
-        seat(atlas, 0, 1, Seat.State.LOST, _ -> "");
+        ClusterMap atlas = founded(3, 24);
+        seat(atlas, 0, 1, NodeRecord.State.LOST, _ -> "");
         settle(atlas);
         assertThat(targets(atlas))
                 .allSatisfy(nodes -> assertThat(nodes).hasSize(3).endsWith(0));
-        seat(atlas, 0, 1, Seat.State.GONE, _ -> "");
+        seat(atlas, 0, 1, NodeRecord.State.GONE, _ -> "");
         settle(atlas);
         assertThat(targets(atlas)).allSatisfy(nodes -> assertThat(nodes).containsExactlyInAnyOrder(1, 2));
     }
 
     @Test
     void aNodeThatIsShortOfDiskIsGivenNothing() {
-        Atlas atlas = founded(3, 24);
-        seat(atlas, 3, 5, Seat.State.ACTIVE, _ -> "");
+        ClusterMap atlas = founded(3, 24);
+        seat(atlas, 3, 5, NodeRecord.State.ACTIVE, _ -> "");
         assertThat(Planner.goals(atlas, Set.of(3), Set.of()).values())
                 .noneMatch(nodes -> nodes.contains(3))
                 .anyMatch(nodes -> nodes.contains(4));
@@ -158,20 +158,20 @@ class PlannerTest {
 
     @Test
     void replicasTakeDifferentZonesAndShareOneOnlyWhileTheThirdIsLost() {
-        Atlas atlas = founded(12, 24);
+        ClusterMap atlas = founded(12, 24);
         IntFunction<String> zone = node -> "zone" + node / 4;
         Runnable distinct = () -> assertThat(targets(atlas))
                 .allSatisfy(nodes -> assertThat(nodes.stream().map(zone::apply)).doesNotHaveDuplicates());
-        seat(atlas, 0, 12, Seat.State.ACTIVE, zone);
+        seat(atlas, 0, 12, NodeRecord.State.ACTIVE, zone);
         settle(atlas);
         assertEven(atlas);
         distinct.run();
 
-        seat(atlas, 0, 4, Seat.State.LOST, zone);
+        seat(atlas, 0, 4, NodeRecord.State.LOST, zone);
         assertThat(settle(atlas)).isBetween(24L, 26L);
         assertEven(atlas);
 
-        seat(atlas, 0, 4, Seat.State.ACTIVE, zone);
+        seat(atlas, 0, 4, NodeRecord.State.ACTIVE, zone);
         settle(atlas);
         assertEven(atlas);
         distinct.run();
@@ -181,10 +181,10 @@ class PlannerTest {
     void aDrainFromSixLeavesEvenTotalsWhicheverNodeGoes() {
         for (int node = 0; node < 6; node++) {
             for (int zones : List.of(1, 6)) {
-                Atlas atlas = founded(3, 24);
-                seat(atlas, 0, 6, Seat.State.ACTIVE, each -> "zone" + each % zones);
+                ClusterMap atlas = founded(3, 24);
+                seat(atlas, 0, 6, NodeRecord.State.ACTIVE, each -> "zone" + each % zones);
                 settle(atlas);
-                seat(atlas, node, node + 1, Seat.State.DRAINING, _ -> "");
+                seat(atlas, node, node + 1, NodeRecord.State.DRAINING, _ -> "");
                 assertThat(settle(atlas))
                         .as("its own 12, and two for each of its peers")
                         .isEqualTo(16);
@@ -197,7 +197,7 @@ class PlannerTest {
     void totalsAreEvenWhenEachServiceHasGroupsOfItsOwn() {
         for (int nodes = 3; nodes < 20; nodes++) {
             List<Integer> all = IntStream.range(0, nodes).boxed().toList();
-            Atlas atlas = new Atlas(new Founding(
+            ClusterMap atlas = new ClusterMap(new Founding(
                     Collections.nCopies(nodes, Profile.getDefaultInstance()),
                     24,
                     List.of("orders"),
@@ -211,9 +211,9 @@ class PlannerTest {
     void totalsAreEvenOverZonesOfEqualSize() {
         for (int zones = 2; zones <= 5; zones++) {
             for (int nodes = 2 * zones; nodes <= 30; nodes += zones) {
-                Atlas atlas = founded(3, 24);
+                ClusterMap atlas = founded(3, 24);
                 int count = zones;
-                seat(atlas, 0, nodes, Seat.State.ACTIVE, node -> "zone" + node % count);
+                seat(atlas, 0, nodes, NodeRecord.State.ACTIVE, node -> "zone" + node % count);
                 settle(atlas);
                 assertEven(atlas);
             }
@@ -224,13 +224,13 @@ class PlannerTest {
     void anyRunOfJoinsAndDrainsEndsEvenAndAtRest() {
         SplittableRandom random = new SplittableRandom(1);
         for (int run = 0; run < 300; run++) {
-            Atlas atlas = founded(random.nextInt(3, 9), run % 2 == 0 ? 24 : random.nextInt(1, 40));
+            ClusterMap atlas = founded(random.nextInt(3, 9), run % 2 == 0 ? 24 : random.nextInt(1, 40));
             for (int change = 0; change < 6; change++) {
                 int size = atlas.seats().size();
-                seat(atlas, size, size + random.nextInt(4), Seat.State.ACTIVE, _ -> "");
+                seat(atlas, size, size + random.nextInt(4), NodeRecord.State.ACTIVE, _ -> "");
                 IntStream.range(3, size)
                         .filter(_ -> random.nextInt(5) == 0)
-                        .forEach(node -> seat(atlas, node, node + 1, Seat.State.DRAINING, _ -> ""));
+                        .forEach(node -> seat(atlas, node, node + 1, NodeRecord.State.DRAINING, _ -> ""));
                 settle(atlas);
                 assertEven(atlas);
                 var settled = allTargets(atlas);

@@ -17,8 +17,8 @@ import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import larkspur.directory.v1.Berth;
 import larkspur.directory.v1.Command;
+import larkspur.directory.v1.GroupPlacement;
 import larkspur.directory.v1.Profile;
 import larkspur.platform.Network;
 import larkspur.replication.GroupId;
@@ -168,7 +168,7 @@ final class Town {
         int node = process.node();
         Directory directory = new Directory(
                 founding,
-                new Resident(
+                new LocalNode(
                         node,
                         ownProfile(node),
                         process.loop(),
@@ -232,7 +232,7 @@ final class Town {
         return directories.get(node);
     }
 
-    Atlas atlas(int node) {
+    ClusterMap atlas(int node) {
         return directories.get(node).atlas();
     }
 
@@ -251,13 +251,13 @@ final class Town {
         var berths = atlas(node).berths();
         var replicas = cluster.stores(node).status();
         return berths.stream()
-                        .allMatch(berth -> Berths.isOnTarget(berth)
+                        .allMatch(berth -> GroupPlacements.isOnTarget(berth)
                                 && !berth.getUnfinished()
                                 && hosts.containsAll(berth.getTargetList()))
                 && !replicas.isEmpty()
                 && replicas.size()
                         == berths.stream()
-                                .map(Berth::getTargetList)
+                                .map(GroupPlacement::getTargetList)
                                 .filter(target -> target.contains(node))
                                 .count()
                 && replicas.stream()

@@ -13,10 +13,10 @@ import java.util.concurrent.Executors;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import larkspur.archive.Archive;
-import larkspur.archive.FolderVault;
-import larkspur.archive.S3Vault;
+import larkspur.archive.FolderObjectStore;
+import larkspur.archive.ObjectStore;
+import larkspur.archive.S3ObjectStore;
 import larkspur.archive.Sizes;
-import larkspur.archive.Vault;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -99,22 +99,22 @@ final class ArchiveOptions {
         return OptionalLong.of(bytes);
     }
 
-    private Vault bucket(String location) {
+    private ObjectStore bucket(String location) {
         require(BUCKET.matcher(location).matches(), "--archive must be a folder's path, or like s3://BUCKET/PREFIX");
         if (endpoint == null || accessKey.isBlank() || secretKey.isBlank()) {
             throw new IllegalArgumentException(
                     "--archive s3://... needs --archive-endpoint, --archive-access-key and --archive-secret-key");
         }
         Checks.requireHttp("--archive-endpoint", endpoint);
-        return new S3Vault(URI.create(location), endpoint, region.strip(), accessKey.strip(), secretKey.strip());
+        return new S3ObjectStore(URI.create(location), endpoint, region.strip(), accessKey.strip(), secretKey.strip());
     }
 
-    private static Vault folder(String path, Path dataDir) {
+    private static ObjectStore folder(String path, Path dataDir) {
         Path folder = Path.of(path).toAbsolutePath().normalize();
         require(
                 !folder.startsWith(dataDir.toAbsolutePath().normalize()),
                 "--archive must be outside --data-dir, which is lost with this node");
-        return new FolderVault(folder);
+        return new FolderObjectStore(folder);
     }
 
     private static Executor threads(String name, int count) {

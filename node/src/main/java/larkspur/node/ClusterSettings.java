@@ -13,7 +13,7 @@ import java.util.stream.Stream;
 import larkspur.api.Keys;
 import larkspur.directory.Founding;
 import larkspur.directory.v1.Profile;
-import larkspur.node.v1.Welcome;
+import larkspur.node.v1.JoinResponse;
 import larkspur.platform.Buckets;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.json.JsonMapper;
@@ -85,7 +85,7 @@ public record ClusterSettings(
     }
 
     /** A member of a later version may know more settings, and one of an earlier version fewer. */
-    static ClusterSettings of(Welcome welcome) {
+    static ClusterSettings of(JoinResponse welcome) {
         return JsonMapper.shared()
                 .readerFor(ClusterSettings.class)
                 .without(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)

@@ -1,12 +1,12 @@
 package larkspur.node;
 
 import java.util.Optional;
-import larkspur.directory.Atlas;
 import larkspur.directory.ClusterId;
+import larkspur.directory.ClusterMap;
 import larkspur.transport.Terms;
 
 /** The id of a node's cluster, as its peers are told it. A node on an empty folder learns it while it runs. */
-record ClusterTerms(Atlas atlas) implements Terms {
+record ClusterTerms(ClusterMap atlas) implements Terms {
     @Override
     public String text() {
         return atlas.history().cluster();

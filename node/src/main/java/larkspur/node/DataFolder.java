@@ -15,7 +15,7 @@ import larkspur.directory.ClusterId;
 import larkspur.directory.History;
 import larkspur.directory.MapFile;
 import larkspur.directory.RestoreCount;
-import larkspur.directory.v1.Seat;
+import larkspur.directory.v1.NodeRecord;
 import larkspur.directory.v1.Settings;
 import larkspur.platform.Disk;
 import larkspur.platform.Folders;
@@ -124,7 +124,7 @@ public final class DataFolder {
     static List<URI> joinedNodes(Path folder, int founders) {
         try (FileDisk disk = new FileDisk(folder)) {
             return MapFile.load(disk).getSeatsList().stream()
-                    .filter(seat -> seat.getNode() >= founders && seat.getState() != Seat.State.GONE)
+                    .filter(seat -> seat.getNode() >= founders && seat.getState() != NodeRecord.State.GONE)
                     .map(seat -> URI.create(seat.getProfile().getUrl()))
                     .toList();
         }

@@ -6,14 +6,14 @@ import java.util.function.BooleanSupplier;
 import java.util.function.IntFunction;
 import larkspur.platform.Network.Topic;
 import larkspur.saga.routing.ShardGossip;
-import larkspur.saga.transactions.Surroundings;
+import larkspur.saga.transactions.NodeContext;
 
 /** Knows which shards are short of disk, by one measure. An order is written to every replica, so any running node's shortage counts. */
 final class DiskWatch {
     private final ShardGossip shortages;
 
     DiskWatch(
-            Surroundings world,
+            NodeContext world,
             Topic topic,
             int shards,
             IntFunction<List<Integer>> nodesOfShard,

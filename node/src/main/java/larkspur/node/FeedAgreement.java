@@ -9,7 +9,7 @@ import larkspur.feed.Peers;
 import larkspur.intake.feed.FeedMode;
 import larkspur.platform.Network.Topic;
 import larkspur.saga.routing.ShardGossip;
-import larkspur.saga.transactions.Surroundings;
+import larkspur.saga.transactions.NodeContext;
 
 /**
  * Compares the feed's options among the nodes of each shard. Events that are discarded, or sent to another topic, can't be sent
@@ -25,7 +25,7 @@ final class FeedAgreement implements Peers {
     private final ShardGossip words;
     private Destination own;
 
-    FeedAgreement(Surroundings world, MapPlacement placement, Feed.Setup setup, DiskWatch disks) {
+    FeedAgreement(NodeContext world, MapPlacement placement, Feed.Setup setup, DiskWatch disks) {
         this.placement = placement;
         this.mode = setup.mode();
         this.disks = disks;

@@ -8,18 +8,18 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import larkspur.api.v1.NodeReport;
-import larkspur.directory.Atlas;
-import larkspur.directory.Berths;
+import larkspur.directory.ClusterMap;
 import larkspur.directory.Directory;
-import larkspur.directory.v1.Berth;
-import larkspur.directory.v1.Seat;
+import larkspur.directory.GroupPlacements;
+import larkspur.directory.v1.GroupPlacement;
+import larkspur.directory.v1.NodeRecord;
 
 /**
  * What the map can't say about declaring a node gone. A write is on two of three disks, so it outlasts that node only if the
  * group's other disks have lost nothing. An old backup looks like any restart, and the third node may have missed the write. So
  * only a replica that is ready is known to be whole: its start gate has heard from all its peers, this node among them.
  */
-record GoneCheck(Atlas atlas, Reports reports, int node) {
+record GoneCheck(ClusterMap atlas, Reports reports, int node) {
     /** Asks for the node, also through each of its peers, and for those peers. It calls back with the reason to refuse, if there is one. */
     void run(Consumer<Optional<String>> callback) {
         if (isGone(node)) {
@@ -27,8 +27,8 @@ record GoneCheck(Atlas atlas, Reports reports, int node) {
             return;
         }
         // The map trails the groups, so any node that it names may be a voter by now.
-        List<Berth> berths = atlas.berths().stream()
-                .filter(berth -> Berths.nodesNeededBy(berth).contains(node))
+        List<GroupPlacement> berths = atlas.berths().stream()
+                .filter(berth -> GroupPlacements.nodesNeededBy(berth).contains(node))
                 .toList();
         List<Integer> peers =
                 berths.stream().flatMap(this::survivors).distinct().toList();
@@ -54,7 +54,7 @@ record GoneCheck(Atlas atlas, Reports reports, int node) {
         }
     }
 
-    private Optional<String> refusal(List<Berth> berths, Map<Integer, Optional<NodeReport>> answers) {
+    private Optional<String> refusal(List<GroupPlacement> berths, Map<Integer, Optional<NodeReport>> answers) {
         return berths.stream()
                 .flatMap(berth -> survivors(berth)
                         .flatMap(other -> doubt(berth, other, answers.getOrDefault(other, Optional.empty())).stream()
@@ -62,13 +62,13 @@ record GoneCheck(Atlas atlas, Reports reports, int node) {
                 .findFirst();
     }
 
-    private String refusal(Berth berth, int survivor, String doubt) {
+    private String refusal(GroupPlacement berth, int survivor, String doubt) {
         return ("Node %d may have the last copy of some of %s, since node %d %s. Start node %1$d on its disk. If that is lost for"
                         + " good, start node %1$d on an empty folder, on any machine, which gives up what only that disk held.")
-                .formatted(node, Berths.idOf(berth), survivor, doubt);
+                .formatted(node, GroupPlacements.idOf(berth), survivor, doubt);
     }
 
-    private static Optional<String> doubt(Berth berth, int survivor, Optional<NodeReport> report) {
+    private static Optional<String> doubt(GroupPlacement berth, int survivor, Optional<NodeReport> report) {
         if (report.isEmpty()) {
             return Optional.of("doesn't answer");
         }
@@ -88,11 +88,11 @@ record GoneCheck(Atlas atlas, Reports reports, int node) {
                 waits ? "has restarted, and can't tell whether its disk is an old copy" : "has not caught up");
     }
 
-    private Stream<Integer> survivors(Berth berth) {
-        return Berths.nodesNeededBy(berth).stream().filter(other -> other != node && !isGone(other));
+    private Stream<Integer> survivors(GroupPlacement berth) {
+        return GroupPlacements.nodesNeededBy(berth).stream().filter(other -> other != node && !isGone(other));
     }
 
     private boolean isGone(int number) {
-        return atlas.seats().get(number).getState() == Seat.State.GONE;
+        return atlas.seats().get(number).getState() == NodeRecord.State.GONE;
     }
 }

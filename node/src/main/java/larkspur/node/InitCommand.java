@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import larkspur.archive.Archive;
-import larkspur.archive.Vault;
+import larkspur.archive.ObjectStore;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
@@ -56,7 +56,7 @@ public final class InitCommand implements Callable<Integer> {
         return ExitCode.OK;
     }
 
-    static void requireUnused(Vault archive) throws IOException {
+    static void requireUnused(ObjectStore archive) throws IOException {
         List<String> ids;
         try {
             ids = Archive.idsIn(archive);

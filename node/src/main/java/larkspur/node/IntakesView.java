@@ -7,7 +7,7 @@ import java.util.function.Consumer;
 import larkspur.archive.Intakes;
 import larkspur.feed.Outboxes;
 import larkspur.intake.Intake;
-import larkspur.intake.v1.Chore;
+import larkspur.intake.v1.ArchiveRequest;
 import larkspur.intake.v1.FeedPage;
 import larkspur.intake.v1.ReadFeed;
 import larkspur.intake.v1.Reply;
@@ -47,7 +47,7 @@ record IntakesView(
     }
 
     @Override
-    public void ask(int shard, Chore.Builder chore, Consumer<Optional<Reply>> then) {
+    public void ask(int shard, ArchiveRequest.Builder chore, Consumer<Optional<Reply>> then) {
         ask(shard, Request.newBuilder().setChore(chore), then);
     }
 

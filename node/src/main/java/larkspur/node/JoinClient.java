@@ -14,12 +14,12 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Predicate;
-import larkspur.directory.Atlas;
+import larkspur.directory.ClusterMap;
 import larkspur.node.v1.Application;
-import larkspur.node.v1.Welcome;
+import larkspur.node.v1.JoinResponse;
 import larkspur.transport.Trust;
 
-/** Calls the {@link Reception} of other nodes. That takes the cluster's secret and no key, so a node answers as soon as it listens. */
+/** Calls the {@link JoinEndpoint} of other nodes. That takes the cluster's secret and no key, so a node answers as soon as it listens. */
 public final class JoinClient {
     private static final Duration CONNECTING = Duration.ofSeconds(2);
     private static final Duration DECIDING = Duration.ofSeconds(15);
@@ -35,9 +35,9 @@ public final class JoinClient {
     }
 
     /** Empty if no node of this cluster answers there. */
-    public Optional<Atlas> mapOf(URI node) throws InterruptedException {
+    public Optional<ClusterMap> mapOf(URI node) throws InterruptedException {
         return firstAnswer(List.of(node), enquiry().build(), _ -> true)
-                .map(welcome -> Atlas.of(ClusterSettings.of(welcome).founding(), welcome.getMap()));
+                .map(welcome -> ClusterMap.of(ClusterSettings.of(welcome).founding(), welcome.getMap()));
     }
 
     /** A member gives no seat to an applicant that names a number. */
@@ -46,13 +46,13 @@ public final class JoinClient {
     }
 
     /** The first wanted welcome from a few of these nodes, chosen at random. */
-    Optional<Welcome> firstAnswer(List<URI> asked, Application application, Predicate<Welcome> wanted)
+    Optional<JoinResponse> firstAnswer(List<URI> asked, Application application, Predicate<JoinResponse> wanted)
             throws InterruptedException {
         List<URI> shuffled = new ArrayList<>(asked);
         Collections.shuffle(shuffled);
-        List<Callable<Welcome>> questions = shuffled.stream()
+        List<Callable<JoinResponse>> questions = shuffled.stream()
                 .limit(MOST_ASKED_AT_ONCE)
-                .<Callable<Welcome>>map(member ->
+                .<Callable<JoinResponse>>map(member ->
                         () -> open(ask(member, application).body(), secret)
                                 .filter(wanted)
                                 .orElseThrow())
@@ -67,7 +67,7 @@ public final class JoinClient {
     HttpResponse<byte[]> ask(URI member, Application application) throws IOException, InterruptedException {
         return trust.blockingClient()
                 .send(
-                        HttpRequest.newBuilder(member.resolve(Reception.PATH))
+                        HttpRequest.newBuilder(member.resolve(JoinEndpoint.PATH))
                                 .timeout(application.hasNode() ? CONNECTING : DECIDING)
                                 .POST(HttpRequest.BodyPublishers.ofByteArray(
                                         Seal.ofApplications(secret).close(application.toByteArray())))
@@ -76,8 +76,8 @@ public final class JoinClient {
     }
 
     /** Empty if it is damaged or of another secret. */
-    static Optional<Welcome> open(byte[] sealed, String secret) throws IOException {
+    static Optional<JoinResponse> open(byte[] sealed, String secret) throws IOException {
         Optional<byte[]> plain = Seal.ofWelcomes(secret).open(sealed);
-        return plain.isEmpty() ? Optional.empty() : Optional.of(Welcome.parseFrom(plain.get()));
+        return plain.isEmpty() ? Optional.empty() : Optional.of(JoinResponse.parseFrom(plain.get()));
     }
 }

@@ -2,8 +2,8 @@ package larkspur.node;
 
 import java.util.Optional;
 import larkspur.directory.v1.Settings;
+import larkspur.node.v1.JoinResponse;
 import larkspur.node.v1.Regions;
-import larkspur.node.v1.Welcome;
 import larkspur.transport.PeerNetwork;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -19,12 +19,13 @@ final class JoinedAddresses {
 
     private final PeerNetwork network;
     private final ProviderClients providers;
-    private final Reception reception;
-    private Welcome current;
+    private final JoinEndpoint reception;
+    private JoinResponse current;
     private Optional<Regions> lastSetting;
     private boolean needsRestart;
 
-    JoinedAddresses(Welcome welcome, Node node, PeerNetwork network, ProviderClients providers, Reception reception) {
+    JoinedAddresses(
+            JoinResponse welcome, Node node, PeerNetwork network, ProviderClients providers, JoinEndpoint reception) {
         this.terms = ProviderRegions.ofJoined(welcome);
         this.network = network;
         this.providers = providers;
@@ -40,7 +41,7 @@ final class JoinedAddresses {
         });
     }
 
-    void take(Welcome welcome) {
+    void take(JoinResponse welcome) {
         ClusterSettings next = ClusterSettings.of(welcome);
         String shape = ClusterSettings.of(current).founding().fingerprint();
         // The two would not connect, and this node may hold calls that it made at other records.

@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import larkspur.directory.v1.Seat;
+import larkspur.directory.v1.NodeRecord;
 import larkspur.node.v1.ListStanding;
 import larkspur.platform.Loop;
 import larkspur.platform.Network;
@@ -50,7 +50,7 @@ final class ListConfirmation {
         network.listen(Topic.PROVIDER_LIST, (from, message) -> hear(from, ListStanding.parseFrom(message)));
     }
 
-    void start(Supplier<List<Seat>> seats) {
+    void start(Supplier<List<NodeRecord>> seats) {
         if (!confirmed) {
             LOG.warn("Calling no provider until a founder has confirmed their addresses. Start one. If none is left,"
                     + " drain them or declare them gone");
@@ -81,8 +81,8 @@ final class ListConfirmation {
         };
     }
 
-    private void ask(Supplier<List<Seat>> seats) {
-        List<Seat> all = seats.get();
+    private void ask(Supplier<List<NodeRecord>> seats) {
+        List<NodeRecord> all = seats.get();
         if (all.stream().limit(founders).noneMatch(this::mayHaveAnotherList)) {
             confirm();
         }
@@ -91,8 +91,8 @@ final class ListConfirmation {
         }
         for (int count = 0; count < Math.min(ASKED_AT_ONCE, all.size()); count++) {
             asked %= all.size();
-            Seat seat = all.get(asked++);
-            if (seat.getNode() != node && seat.getState() != Seat.State.GONE) {
+            NodeRecord seat = all.get(asked++);
+            if (seat.getNode() != node && seat.getState() != NodeRecord.State.GONE) {
                 tell(seat.getNode(), true);
             }
         }
@@ -100,10 +100,10 @@ final class ListConfirmation {
     }
 
     /** A founder that has left may never run again, so it is not waited for. */
-    private boolean mayHaveAnotherList(Seat founder) {
+    private boolean mayHaveAnotherList(NodeRecord founder) {
         return !joined.contains(founder.getNode())
-                && founder.getState() != Seat.State.DRAINING
-                && founder.getState() != Seat.State.GONE;
+                && founder.getState() != NodeRecord.State.DRAINING
+                && founder.getState() != NodeRecord.State.GONE;
     }
 
     private void hear(int from, ListStanding standing) {

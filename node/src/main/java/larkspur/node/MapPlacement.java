@@ -3,8 +3,8 @@ package larkspur.node;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import larkspur.directory.Atlas;
-import larkspur.directory.Berths;
+import larkspur.directory.ClusterMap;
+import larkspur.directory.GroupPlacements;
 import larkspur.replication.GroupId;
 import larkspur.saga.routing.Placement;
 import larkspur.saga.transactions.StoreId;
@@ -14,11 +14,11 @@ final class MapPlacement implements Placement {
     static final String SHARED = "orders";
 
     private final ClusterSettings settings;
-    private final Atlas atlas;
+    private final ClusterMap atlas;
     private final Map<GroupId, List<Integer>> nodes = new HashMap<>();
     private long version;
 
-    MapPlacement(ClusterSettings settings, Atlas atlas) {
+    MapPlacement(ClusterSettings settings, ClusterMap atlas) {
         this.settings = settings;
         this.atlas = atlas;
     }
@@ -40,7 +40,7 @@ final class MapPlacement implements Placement {
             version = atlas.version();
             nodes.clear();
         }
-        return nodes.computeIfAbsent(group, id -> Berths.nodesOf(atlas.berth(id)));
+        return nodes.computeIfAbsent(group, id -> GroupPlacements.nodesOf(atlas.berth(id)));
     }
 
     /** The nodes that hold any of a shard's stores. */

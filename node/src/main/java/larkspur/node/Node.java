@@ -13,8 +13,8 @@ import java.util.function.Supplier;
 import larkspur.api.Cluster;
 import larkspur.archive.Archive;
 import larkspur.directory.Directory;
-import larkspur.directory.Resident;
-import larkspur.directory.v1.Seat;
+import larkspur.directory.LocalNode;
+import larkspur.directory.v1.NodeRecord;
 import larkspur.events.OrderRef;
 import larkspur.events.Steps;
 import larkspur.events.v1.Step;
@@ -35,7 +35,7 @@ import larkspur.saga.calls.LedgerSource;
 import larkspur.saga.gate.AdaptiveGate;
 import larkspur.saga.gate.Gate;
 import larkspur.saga.routing.Requests;
-import larkspur.saga.transactions.Surroundings;
+import larkspur.saga.transactions.NodeContext;
 import larkspur.shipping.Shipping;
 import larkspur.step.StepService;
 import larkspur.stock.Stock;
@@ -75,12 +75,12 @@ public record Node(
     /** Opens the node's stores and sets to work. Call it on the loop. */
     public static Node start(
             NodeSettings own,
-            Surroundings world,
+            NodeContext world,
             Stores stores,
             Disk disk,
             List<HttpClient> paymentRegions,
             List<HttpClient> warehouseRegions,
-            Strain strain,
+            LoadSignals strain,
             Optional<Archive.Setup> archiveSetup,
             Feed.Setup feedSetup) {
         ClusterSettings settings = own.cluster();
@@ -88,7 +88,7 @@ public record Node(
         PaymentClocks clocks = new PaymentClocks(world.loop(), world.wallClock(), paymentRegions, warehouseRegions);
         Directory directory = new Directory(
                 settings.founding(),
-                new Resident(
+                new LocalNode(
                         own.id(),
                         own.profile(),
                         world.loop(),
@@ -99,7 +99,7 @@ public record Node(
                         () -> requireNonNull(repairAfter.get())),
                 stores);
         if (directory.atlas().seats().stream()
-                .anyMatch(seat -> seat.getNode() == own.id() && seat.getState() == Seat.State.GONE)) {
+                .anyMatch(seat -> seat.getNode() == own.id() && seat.getState() == NodeRecord.State.GONE)) {
             throw WrongFolder.ofGoneNode(own.id());
         }
         LiveSettings live = new LiveSettings(own, world.loop(), directory, stores);
@@ -188,7 +188,7 @@ public record Node(
     }
 
     /** Lets operators rehearse poison: payment throws on one customer's events. */
-    private static Surroundings poisoned(Surroundings world, String customer) {
+    private static NodeContext poisoned(NodeContext world, String customer) {
         return world.with(world.drill().andOnEvent((service, order) -> {
             if (service.equals(Steps.service(Step.PAYMENT))
                     && new OrderRef(order).customer().equals(customer)) {

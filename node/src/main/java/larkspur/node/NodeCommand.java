@@ -16,7 +16,7 @@ import java.util.function.Supplier;
 import larkspur.archive.Archive;
 import larkspur.directory.v1.Profile;
 import larkspur.feed.Feed;
-import larkspur.node.v1.Welcome;
+import larkspur.node.v1.JoinResponse;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -111,7 +111,7 @@ public final class NodeCommand implements Callable<Integer> {
         if (joining.members.isEmpty()) {
             NodeSettings settings = settings();
             Security security = checked(() -> tls.open(settings));
-            Optional<Welcome> running = claimAsFounder(settings, security);
+            Optional<JoinResponse> running = claimAsFounder(settings, security);
             DiskRoom room = new DiskRoom(dataDir, diskLimitBytes);
             boolean clusterWorks = showsClusterAtWork(running);
             WarmUp begun = WarmUp.begin(
@@ -124,8 +124,8 @@ public final class NodeCommand implements Callable<Integer> {
         } else {
             Profile profile = checked(() -> joining.profile(tls, listen, zone()));
             Security security = checked(() -> tls.open(profile));
-            Applicant applicant =
-                    new Applicant(joining.members, profile, dataDir, clusterSecret, DataFolder.identify(dataDir));
+            JoinProcedure applicant =
+                    new JoinProcedure(joining.members, profile, dataDir, clusterSecret, DataFolder.identify(dataDir));
             // Callers learn of a node as soon as it has entered, so it must be ready to listen by then.
             applicant.knock(security.members());
             DiskRoom room = new DiskRoom(dataDir, diskLimitBytes);
@@ -133,14 +133,14 @@ public final class NodeCommand implements Callable<Integer> {
                     && !DataFolder.isEmpty(dataDir)
                     && showsClusterAtWork(applicant.enquire(security.members()));
             WarmUp begun = WarmUp.begin(dataDir, room, warmUp, true, returns);
-            Welcome welcome = applicant.enter(security.members());
+            JoinResponse welcome = applicant.enter(security.members());
             NodeSettings settings = checked(() -> settingsOfJoined(welcome, profile));
             claim(settings, false);
             applicant.remember(welcome);
             NodeProcess.run(
                     settings,
                     security,
-                    Optional.of(new Admission(applicant, welcome, security.members())),
+                    Optional.of(new JoinState(applicant, welcome, security.members())),
                     archive,
                     feed,
                     room,
@@ -156,17 +156,17 @@ public final class NodeCommand implements Callable<Integer> {
         return archive;
     }
 
-    private static boolean showsClusterAtWork(Optional<Welcome> answer) {
-        return answer.filter(Welcome::getConfirmed).isPresent();
+    private static boolean showsClusterAtWork(Optional<JoinResponse> answer) {
+        return answer.filter(JoinResponse::getConfirmed).isPresent();
     }
 
     /** Ties the data folder to the cluster, unless the folder or the other founders speak against it. Returns what a running node said. */
-    private Optional<Welcome> claimAsFounder(NodeSettings settings, Security security)
+    private Optional<JoinResponse> claimAsFounder(NodeSettings settings, Security security)
             throws IOException, InterruptedException {
         List<URI> others = new ArrayList<>(settings.cluster().nodes());
         others.remove(settings.id());
-        Applicant asker =
-                new Applicant(others, settings.profile(), dataDir, clusterSecret, DataFolder.identify(dataDir));
+        JoinProcedure asker =
+                new JoinProcedure(others, settings.profile(), dataDir, clusterSecret, DataFolder.identify(dataDir));
         // A folder that has been used knows its number. On a new one nothing else shows a mistyped --id.
         if (LayoutFile.nodeOf(dataDir).isEmpty() && asker.isAnsweredFor(security.members())) {
             throw new WrongFolder(
@@ -174,7 +174,7 @@ public final class NodeCommand implements Callable<Integer> {
                                     + " Give this founder its own --id, or stop the other first")
                             .formatted(settings.profile().getUrl(), settings.id()));
         }
-        Optional<Welcome> running = asker.enquire(security.members());
+        Optional<JoinResponse> running = asker.enquire(security.members());
         running.ifPresent(asker::requireSameHistory);
         claim(settings, running.isEmpty() && LayoutFile.nodeOf(dataDir).isEmpty());
         if (running.isEmpty()) {
@@ -215,7 +215,7 @@ public final class NodeCommand implements Callable<Integer> {
         });
     }
 
-    private NodeSettings settingsOfJoined(Welcome welcome, Profile profile) {
+    private NodeSettings settingsOfJoined(JoinResponse welcome, Profile profile) {
         ClusterSettings members = ClusterSettings.of(welcome);
         List<String> unused =
                 founding.unlike(members).stream().filter(this::isGiven).toList();

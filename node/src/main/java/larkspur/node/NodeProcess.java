@@ -28,8 +28,8 @@ import larkspur.platform.Folders;
 import larkspur.platform.MemoryBudget;
 import larkspur.replication.DiskStores;
 import larkspur.replication.Stores;
-import larkspur.saga.transactions.Drill;
-import larkspur.saga.transactions.Surroundings;
+import larkspur.saga.transactions.FaultHook;
+import larkspur.saga.transactions.NodeContext;
 import larkspur.transport.Halt;
 import larkspur.transport.HttpServer;
 import larkspur.transport.NettyLoop;
@@ -65,7 +65,7 @@ final class NodeProcess {
             Node node,
             Disk disk,
             Optional<JoinedAddresses> addresses,
-            Reception reception,
+            JoinEndpoint reception,
             AtomicReference<@Nullable HttpServer> server,
             AtomicBoolean warmingUp) {}
 
@@ -90,7 +90,7 @@ final class NodeProcess {
     static void run(
             NodeSettings settings,
             Security security,
-            Optional<Admission> admission,
+            Optional<JoinState> admission,
             Optional<Archive.Setup> archive,
             Feed.Setup feed,
             DiskRoom room,
@@ -179,7 +179,7 @@ final class NodeProcess {
     private static Running start(
             NodeSettings settings,
             Security security,
-            Optional<Admission> admission,
+            Optional<JoinState> admission,
             Optional<Archive.Setup> archive,
             Feed.Setup feed,
             DiskRoom room,
@@ -200,7 +200,7 @@ final class NodeProcess {
                 room::isShortWith);
         room.reserve(folder::reservedBytes);
         Stores stores = folder.stores();
-        admission.flatMap(Admission::map).ifPresent(map -> MapFile.saveWelcome(folder.disk(), map));
+        admission.flatMap(JoinState::map).ifPresent(map -> MapFile.saveWelcome(folder.disk(), map));
         ListConfirmation list = new ListConfirmation(
                 loop,
                 network,
@@ -210,7 +210,7 @@ final class NodeProcess {
         ProviderClients providers = new ProviderClients(settings, regions, list, security.providers(), loop, network);
         Node node = Node.start(
                 settings,
-                new Surroundings(
+                new NodeContext(
                         settings.id(),
                         loop,
                         loop.ticker(),
@@ -218,12 +218,12 @@ final class NodeProcess {
                         InstantSource.system(),
                         random,
                         new MemoryBudget(Runtime.getRuntime().maxMemory()),
-                        Drill.NONE),
+                        FaultHook.NONE),
                 stores,
                 folder.disk(),
                 providers.of(ProviderKind.PAYMENT),
                 providers.of(ProviderKind.WAREHOUSE),
-                new Strain(
+                new LoadSignals(
                         () -> loop.lagNanos() > OVERLOAD_LAG.toNanos(),
                         FLOOR_PER_SECOND,
                         room::isShort,
@@ -234,7 +234,7 @@ final class NodeProcess {
         network.belongTo(new ClusterTerms(node.directory().atlas()));
         node.directory().onAbandoned(reason -> halt(reason, WrongFolder.EXIT_CODE));
         admission
-                .flatMap(Admission::map)
+                .flatMap(JoinState::map)
                 .ifPresent(map -> loop.execute(() -> node.directory().takeWelcome(map)));
         new FolderWatch(settings.dataDir()).start(reason -> halt(reason, NettyLoop.EXIT_INTERNAL_ERROR));
 
@@ -250,7 +250,7 @@ final class NodeProcess {
         HttpApi api =
                 new HttpApi(loop, node.cluster(), settings.cluster().keys(), InstantSource.system(), random, registry);
         node.settings().govern(api);
-        Reception reception = new Reception(
+        JoinEndpoint reception = new JoinEndpoint(
                 settings, admission.isEmpty(), regions.regions(), list, node.directory(), pace, new Pages(api));
         Optional<JoinedAddresses> addresses =
                 admission.map(given -> new JoinedAddresses(given.welcome(), node, network, providers, reception));

@@ -5,14 +5,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import larkspur.directory.Atlas;
+import larkspur.directory.ClusterMap;
 import larkspur.directory.Directory;
 import larkspur.directory.v1.Command;
 import larkspur.directory.v1.Declaration;
 import larkspur.directory.v1.Declaration.Option;
 import larkspur.directory.v1.Declaration.Option.Origin;
 import larkspur.directory.v1.NodeOption;
-import larkspur.directory.v1.Seat;
+import larkspur.directory.v1.NodeRecord;
 import larkspur.directory.v1.Setting;
 import larkspur.platform.Loop;
 
@@ -24,7 +24,7 @@ final class OwnOptions {
     private final Directory directory;
     private final int node;
     /** The node's seat in the map that its folder had. A later map would take a return to old options for an edit. */
-    private final Seat lastStart;
+    private final NodeRecord lastStart;
 
     private final SortedMap<String, Option> options = new TreeMap<>();
     private boolean declared;
@@ -90,13 +90,13 @@ final class OwnOptions {
         List<Option> given = options.values().stream()
                 .filter(option -> option.getOrigin() != Origin.INHERITED)
                 .toList();
-        Seat seat = seat();
+        NodeRecord seat = seat();
         return seat.getDeclared()
                 && seat.getOptionsCount() == given.size()
                 && given.stream().allMatch(option -> has(seat, option.getName(), option.getSetting()));
     }
 
-    private static boolean has(Seat seat, String name, Setting setting) {
+    private static boolean has(NodeRecord seat, String name, Setting setting) {
         NodeOption recorded = seat.getOptionsMap().get(name);
         return recorded != null && recorded.getDigest() == setting.getDigest();
     }
@@ -114,8 +114,8 @@ final class OwnOptions {
         return directory.atlas().settings().getByNameMap();
     }
 
-    private Seat seat() {
-        Atlas atlas = directory.atlas();
-        return node < atlas.seats().size() ? atlas.seats().get(node) : Seat.getDefaultInstance();
+    private NodeRecord seat() {
+        ClusterMap atlas = directory.atlas();
+        return node < atlas.seats().size() ? atlas.seats().get(node) : NodeRecord.getDefaultInstance();
     }
 }

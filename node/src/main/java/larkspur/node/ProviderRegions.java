@@ -7,9 +7,9 @@ import java.util.Locale;
 import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import larkspur.node.v1.JoinResponse;
 import larkspur.node.v1.Region;
 import larkspur.node.v1.Regions;
-import larkspur.node.v1.Welcome;
 import larkspur.transport.Terms;
 import larkspur.transport.Urls;
 
@@ -32,7 +32,7 @@ record ProviderRegions(Regions regions, boolean founder) implements Terms {
         return new ProviderRegions(new RegionsFile(settings.dataDir()).read(own).orElse(own), true);
     }
 
-    static ProviderRegions ofJoined(Welcome welcome) {
+    static ProviderRegions ofJoined(JoinResponse welcome) {
         if (welcome.hasRegions()) {
             return new ProviderRegions(welcome.getRegions(), false);
         }

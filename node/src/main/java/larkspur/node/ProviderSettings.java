@@ -8,9 +8,9 @@ import java.util.List;
 import java.util.Optional;
 import larkspur.directory.v1.Setting;
 import larkspur.directory.v1.Settings;
+import larkspur.node.v1.JoinResponse;
 import larkspur.node.v1.Region;
 import larkspur.node.v1.Regions;
-import larkspur.node.v1.Welcome;
 import larkspur.platform.StorageFailure;
 
 /**
@@ -58,7 +58,7 @@ final class ProviderSettings {
         return Optional.of(regions.build());
     }
 
-    static Welcome replaceIn(Welcome welcome, Regions regions) {
+    static JoinResponse replaceIn(JoinResponse welcome, Regions regions) {
         ClusterSettings settings = ClusterSettings.of(welcome)
                 .withProviders(urlsOf(regions.getPaymentList()), urlsOf(regions.getWarehouseList()));
         return welcome.toBuilder()

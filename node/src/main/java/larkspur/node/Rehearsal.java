@@ -24,7 +24,7 @@ import larkspur.feed.Feed;
 import larkspur.platform.Disk;
 import larkspur.replication.DiskStores;
 import larkspur.replication.Limits;
-import larkspur.saga.transactions.Surroundings;
+import larkspur.saga.transactions.NodeContext;
 import larkspur.transport.Http2Client;
 import larkspur.transport.HttpClient;
 import larkspur.transport.HttpHandler;
@@ -54,7 +54,7 @@ final class Rehearsal {
     private final NettyLoop loop = new NettyLoop("rehearsal", new Pace());
     private final RandomGenerator random = new SplittableRandom();
     private final String secret = UUID.randomUUID().toString();
-    private final Extras extras = new Extras(loop, random);
+    private final WarmUpTraffic extras = new WarmUpTraffic(loop, random);
     private final List<PeerNetwork> networks = new ArrayList<>();
     private final List<DiskStores> folders = new ArrayList<>();
 
@@ -102,7 +102,7 @@ final class Rehearsal {
                 Map.of(),
                 List.of(providers),
                 List.of(providers),
-                new Keys(List.of(Extras.KEY), List.of(UUID.randomUUID().toString()), List.of()),
+                new Keys(List.of(WarmUpTraffic.KEY), List.of(UUID.randomUUID().toString()), List.of()),
                 ENOUGH_ORDERS,
                 hour,
                 hour,
@@ -136,12 +136,12 @@ final class Rehearsal {
         MapFile.found(stores.disk(), FOLDER);
         Node node = Node.start(
                 settings,
-                new Surroundings(settings.id(), loop, loop.ticker(), network, InstantSource.system(), random),
+                new NodeContext(settings.id(), loop, loop.ticker(), network, InstantSource.system(), random),
                 stores.stores(),
                 stores.disk(),
                 List.of(client(providers)),
                 List.of(client(providers)),
-                new Strain(() -> false, 0, () -> false, () -> false),
+                new LoadSignals(() -> false, 0, () -> false, () -> false),
                 Optional.empty(),
                 Feed.Setup.NONE);
         PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);

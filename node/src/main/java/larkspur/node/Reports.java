@@ -14,13 +14,13 @@ import larkspur.platform.Network.Topic;
 import larkspur.providers.RegionGates;
 import larkspur.replication.Stores;
 import larkspur.saga.gate.Gate;
-import larkspur.saga.transactions.Surroundings;
+import larkspur.saga.transactions.NodeContext;
 
 /** Describes this node to operators, and asks other nodes to describe themselves. */
 final class Reports {
     private static final Duration PATIENCE = Duration.ofSeconds(1);
 
-    private final Surroundings world;
+    private final NodeContext world;
     private final Stores stores;
     private final Elections elections;
     private final Map<String, RegionGates> gates;
@@ -29,7 +29,7 @@ final class Reports {
     private Consumer<NodeReport.Builder> addition = _ -> {};
 
     Reports(
-            Surroundings world,
+            NodeContext world,
             Stores stores,
             Elections elections,
             Map<String, RegionGates> gates,

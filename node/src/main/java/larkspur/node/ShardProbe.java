@@ -10,8 +10,8 @@ import larkspur.intake.Intake;
 import larkspur.replication.GroupId;
 import larkspur.replication.Stores;
 import larkspur.saga.routing.Placement;
+import larkspur.saga.transactions.NodeContext;
 import larkspur.saga.transactions.StoreId;
-import larkspur.saga.transactions.Surroundings;
 import org.jspecify.annotations.Nullable;
 
 /** Finds out whether any shard is served through this node. If no replica of intake here has a leader, it looks for one elsewhere. */
@@ -21,7 +21,7 @@ final class ShardProbe {
 
     private record Found(int leader, long atNanos) {}
 
-    private final Surroundings world;
+    private final NodeContext world;
     private final Stores stores;
     private final Elections elections;
     private final Placement placement;
@@ -29,7 +29,7 @@ final class ShardProbe {
     private final List<GroupId> groups;
     private @Nullable Found found;
 
-    ShardProbe(Surroundings world, Stores stores, Elections elections, Placement placement, Reports reports) {
+    ShardProbe(NodeContext world, Stores stores, Elections elections, Placement placement, Reports reports) {
         this.elections = elections;
         this.world = world;
         this.stores = stores;

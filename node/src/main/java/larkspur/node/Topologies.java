@@ -4,17 +4,17 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 import larkspur.api.Topology;
-import larkspur.directory.Atlas;
-import larkspur.directory.Berths;
-import larkspur.directory.v1.Berth;
-import larkspur.directory.v1.Seat;
+import larkspur.directory.ClusterMap;
+import larkspur.directory.GroupPlacements;
+import larkspur.directory.v1.GroupPlacement;
+import larkspur.directory.v1.NodeRecord;
 
 /** The directory's map in the API's terms. */
 final class Topologies {
-    private final Atlas atlas;
+    private final ClusterMap atlas;
     private Topology latest;
 
-    Topologies(Atlas atlas) {
+    Topologies(ClusterMap atlas) {
         this.atlas = atlas;
         this.latest = of(atlas);
     }
@@ -26,9 +26,9 @@ final class Topologies {
         return latest;
     }
 
-    private static Topology of(Atlas atlas) {
+    private static Topology of(ClusterMap atlas) {
         Set<Integer> holders = atlas.berths().stream()
-                .map(Berths::nodesNeededBy)
+                .map(GroupPlacements::nodesNeededBy)
                 .flatMap(List::stream)
                 .collect(Collectors.toSet());
         return new Topology(
@@ -39,7 +39,7 @@ final class Topologies {
                 atlas.berths().stream().map(Topologies::group).toList());
     }
 
-    private static Topology.Node node(Seat seat, boolean holdsAnything) {
+    private static Topology.Node node(NodeRecord seat, boolean holdsAnything) {
         Topology.State state = switch (seat.getState()) {
             case ACTIVE, UNRECOGNIZED -> Topology.State.ACTIVE;
             case LOST -> Topology.State.LOST;
@@ -50,13 +50,13 @@ final class Topologies {
                 seat.getNode(), seat.getProfile().getUrl(), seat.getProfile().getZone(), state);
     }
 
-    private static Topology.Group group(Berth berth) {
+    private static Topology.Group group(GroupPlacement berth) {
         return new Topology.Group(
                 berth.getService(),
                 berth.getShard(),
                 berth.getTargetList(),
                 berth.getRecorded().getVotersList(),
                 berth.getRecorded().getLearnersList(),
-                berth.getUnfinished() || !Berths.isOnTarget(berth));
+                berth.getUnfinished() || !GroupPlacements.isOnTarget(berth));
     }
 }

@@ -12,10 +12,10 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import larkspur.archive.Archive;
-import larkspur.archive.FolderVault;
+import larkspur.archive.FolderObjectStore;
 import larkspur.archive.Intakes;
 import larkspur.archive.Sizes;
-import larkspur.intake.v1.Chore;
+import larkspur.intake.v1.ArchiveRequest;
 import larkspur.intake.v1.Reply;
 import larkspur.platform.MemoryBudget;
 import larkspur.testkit.Simulation;
@@ -30,8 +30,8 @@ class ArchiveStartTest {
         Files.setPosixFilePermissions(old, PosixFilePermissions.fromString("rwxr-xr-x"));
         Simulation simulation = new Simulation(1);
         List<Runnable> writes = new ArrayList<>();
-        var setup =
-                new Archive.Setup(new FolderVault(root), Duration.ofDays(1), Sizes.PRODUCTION, writes::add, _ -> {});
+        var setup = new Archive.Setup(
+                new FolderObjectStore(root), Duration.ofDays(1), Sizes.PRODUCTION, writes::add, _ -> {});
 
         var _ = new Archive(
                 simulation.loop(),
@@ -82,6 +82,6 @@ class ArchiveStartTest {
         }
 
         @Override
-        public void ask(int shard, Chore.Builder chore, Consumer<Optional<Reply>> then) {}
+        public void ask(int shard, ArchiveRequest.Builder chore, Consumer<Optional<Reply>> then) {}
     }
 }

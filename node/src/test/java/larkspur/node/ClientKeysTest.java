@@ -13,8 +13,8 @@ import larkspur.events.OrderRef;
 import larkspur.events.v1.Reason;
 import larkspur.events.v1.Step;
 import larkspur.intake.archive.Recalled;
-import larkspur.intake.v1.Chore;
-import larkspur.intake.v1.ChoreResult;
+import larkspur.intake.v1.ArchiveRequest;
+import larkspur.intake.v1.ArchiveResult;
 import larkspur.intake.v1.Copies;
 import larkspur.intake.v1.Copy;
 import larkspur.intake.v1.Gather;
@@ -130,7 +130,7 @@ class ClientKeysTest {
         bench.stock.publish(new Message(
                 bench.stock.subject(keyOf(order)), 0, new FollowUpParked(Step.STOCK, Reason.PROVIDER_REFUSED, "400")));
         bench.deliverAll();
-        assertThat(chore(Chore.newBuilder()
+        assertThat(chore(ArchiveRequest.newBuilder()
                                 .setRestore(Restore.newBuilder().setEdition(1).setCopy(copy)))
                         .getDone())
                 .isTrue();
@@ -298,14 +298,14 @@ class ClientKeysTest {
     @Test
     void anOrderInASlotIsNotReleasedOnTheStrengthOfItsOldRow() {
         Order order = finish("key");
-        Gathered gathered = chore(
-                        Chore.newBuilder().setGather(Gather.newBuilder().setFrom(keyOf(order))))
+        Gathered gathered = chore(ArchiveRequest.newBuilder()
+                        .setGather(Gather.newBuilder().setFrom(keyOf(order))))
                 .getGathered();
         bench.intake.holdInSlots();
         bench.stock.publish(new Message(
                 bench.stock.subject(keyOf(order)), 0, new FollowUpParked(Step.STOCK, Reason.PROVIDER_REFUSED, "400")));
         bench.deliverAll();
-        chore(Chore.newBuilder().setRelease(Copies.newBuilder().addCopies(gathered.getCopies(0))));
+        chore(ArchiveRequest.newBuilder().setRelease(Copies.newBuilder().addCopies(gathered.getCopies(0))));
 
         assertThat(ORDERS.get(bench.intake, keyOf(order))).isNotNull();
         assertThat(rowsOf('k')).isOne();
@@ -337,19 +337,19 @@ class ClientKeysTest {
     }
 
     private Copy archive(Order order, Duration usualAge) {
-        Gathered gathered = chore(
-                        Chore.newBuilder().setGather(Gather.newBuilder().setFrom(keyOf(order))))
+        Gathered gathered = chore(ArchiveRequest.newBuilder()
+                        .setGather(Gather.newBuilder().setFrom(keyOf(order))))
                 .getGathered();
-        chore(Chore.newBuilder()
+        chore(ArchiveRequest.newBuilder()
                 .setShelve(Shelve.newBuilder().setEdition(gathered.getEdition()).setNewestStamp(Long.MAX_VALUE)));
-        chore(Chore.newBuilder()
+        chore(ArchiveRequest.newBuilder()
                 .setRelease(
                         Copies.newBuilder().addCopies(gathered.getCopies(0)).setUsualAgeMillis(usualAge.toMillis())));
         assertThat(ORDERS.get(bench.intake, keyOf(order))).isNull();
         return gathered.getCopies(0);
     }
 
-    private ChoreResult chore(Chore.Builder chore) {
+    private ArchiveResult chore(ArchiveRequest.Builder chore) {
         return bench.ask(Request.newBuilder().setChore(chore)).getChore();
     }
 

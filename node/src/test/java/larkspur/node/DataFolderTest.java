@@ -10,7 +10,7 @@ import java.nio.file.Path;
 import java.util.List;
 import jdk.jfr.Recording;
 import jdk.jfr.consumer.RecordingFile;
-import larkspur.archive.FolderVault;
+import larkspur.archive.FolderObjectStore;
 import larkspur.directory.ClusterId;
 import larkspur.directory.History;
 import larkspur.directory.MapFile;
@@ -142,11 +142,12 @@ class DataFolderTest {
     @Test
     void anArchiveThatIsUsedOrCannotBeListedForbidsANewCluster() throws IOException {
         Files.createDirectory(folder.resolve("lost+found"));
-        assertThatCode(() -> InitCommand.requireUnused(new FolderVault(folder))).doesNotThrowAnyException();
+        assertThatCode(() -> InitCommand.requireUnused(new FolderObjectStore(folder)))
+                .doesNotThrowAnyException();
         Files.createDirectory(folder.resolve("0123456789abcdef"));
-        assertThatThrownBy(() -> InitCommand.requireUnused(new FolderVault(folder)))
+        assertThatThrownBy(() -> InitCommand.requireUnused(new FolderObjectStore(folder)))
                 .hasMessageContainingAll("0123456789abcdef", "backup", "empty folder or prefix");
-        assertThatThrownBy(() -> InitCommand.requireUnused(new FolderVault(folder.resolve("unmounted"))))
+        assertThatThrownBy(() -> InitCommand.requireUnused(new FolderObjectStore(folder.resolve("unmounted"))))
                 .hasMessageContaining("can't be listed");
     }
 }

@@ -12,7 +12,7 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import larkspur.platform.Network.Topic;
-import larkspur.saga.transactions.Surroundings;
+import larkspur.saga.transactions.NodeContext;
 import larkspur.testkit.SimulatedProcess;
 import larkspur.testkit.Simulation;
 import org.junit.jupiter.api.Test;
@@ -48,7 +48,7 @@ class DiskWatchTest {
     private void start(List<Integer> inEveryShard) {
         for (int node = 0; node < NODES; node++) {
             SimulatedProcess process = simulation.start(node);
-            Surroundings world = new Surroundings(
+            NodeContext world = new NodeContext(
                     node,
                     process.loop(),
                     process.ticker(),

@@ -19,14 +19,14 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import larkspur.api.HttpApi;
 import larkspur.api.Keys;
-import larkspur.directory.Atlas;
+import larkspur.directory.ClusterMap;
 import larkspur.directory.Directory;
 import larkspur.directory.MapFile;
 import larkspur.directory.v1.Command;
 import larkspur.directory.v1.Profile;
 import larkspur.feed.Feed;
 import larkspur.replication.Stores;
-import larkspur.saga.transactions.Surroundings;
+import larkspur.saga.transactions.NodeContext;
 import larkspur.testkit.SimulatedCluster;
 import larkspur.testkit.SimulatedDisk;
 import larkspur.testkit.SimulatedProcess;
@@ -98,7 +98,7 @@ final class KeyedCluster {
         run(5);
     }
 
-    Atlas atlas(int node) {
+    ClusterMap atlas(int node) {
         return nodes.get(node).directory().atlas();
     }
 
@@ -169,13 +169,13 @@ final class KeyedCluster {
                         Optional.empty(),
                         settings,
                         given),
-                new Surroundings(
+                new NodeContext(
                         number, process.loop(), process.ticker(), process.network(), wallClock, simulation.newRandom()),
                 stores,
                 cluster.disk(number),
                 List.of(silent),
                 List.of(silent),
-                new Strain(() -> false, 0, () -> false, () -> false),
+                new LoadSignals(() -> false, 0, () -> false, () -> false),
                 Optional.empty(),
                 Feed.Setup.NONE);
         HttpApi api = new HttpApi(

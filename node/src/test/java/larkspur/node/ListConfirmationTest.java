@@ -6,7 +6,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
-import larkspur.directory.v1.Seat;
+import larkspur.directory.v1.NodeRecord;
 import larkspur.testkit.SimulatedProcess;
 import larkspur.testkit.Simulation;
 import larkspur.transport.Headers;
@@ -18,8 +18,8 @@ import org.junit.jupiter.api.Test;
 /** Nodes 0 to 2 are founders, and 3 to 7 have joined. */
 class ListConfirmationTest {
     private final Simulation simulation = new Simulation(1);
-    private final List<Seat> seats = new ArrayList<>(IntStream.range(0, 8)
-            .mapToObj(node -> Seat.newBuilder().setNode(node).build())
+    private final List<NodeRecord> seats = new ArrayList<>(IntStream.range(0, 8)
+            .mapToObj(node -> NodeRecord.newBuilder().setNode(node).build())
             .toList());
 
     @Test
@@ -38,8 +38,9 @@ class ListConfirmationTest {
 
     @Test
     void foundersThatHaveLeftOrComeBackAsJoinersAreNotWaitedFor() {
-        seats.set(0, seats.get(0).toBuilder().setState(Seat.State.GONE).build());
-        seats.set(1, seats.get(1).toBuilder().setState(Seat.State.DRAINING).build());
+        seats.set(0, seats.get(0).toBuilder().setState(NodeRecord.State.GONE).build());
+        seats.set(
+                1, seats.get(1).toBuilder().setState(NodeRecord.State.DRAINING).build());
         ListConfirmation joined = start(3, false);
         assertThat(calls(joined)).isFalse();
         assertThat(List.of(start(2, false), joined)).allMatch(this::calls);

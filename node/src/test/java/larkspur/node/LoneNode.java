@@ -27,8 +27,8 @@ import larkspur.replication.GroupId;
 import larkspur.replication.Store;
 import larkspur.replication.Stores;
 import larkspur.rules.Bytes;
+import larkspur.saga.transactions.NodeContext;
 import larkspur.saga.transactions.Slots;
-import larkspur.saga.transactions.Surroundings;
 import larkspur.saga.transactions.TableByte;
 import larkspur.testkit.SimulatedCluster;
 import larkspur.testkit.SimulatedDisk;
@@ -90,7 +90,7 @@ final class LoneNode {
                                     foundedDisk(),
                                     List.of(client),
                                     List.of(client),
-                                    new Strain(() -> false, 0, () -> false, () -> false),
+                                    new LoadSignals(() -> false, 0, () -> false, () -> false),
                                     Optional.empty(),
                                     Feed.Setup.NONE)
                             .cluster();
@@ -184,9 +184,9 @@ final class LoneNode {
         };
     }
 
-    private Surroundings surroundings(SimulatedProcess process) {
+    private NodeContext surroundings(SimulatedProcess process) {
         InstantSource clock = () -> START.plusNanos(simulation.loop().nanoTime());
-        return new Surroundings(0, process.loop(), process.ticker(), process.network(), clock, simulation.newRandom());
+        return new NodeContext(0, process.loop(), process.ticker(), process.network(), clock, simulation.newRandom());
     }
 
     /** The addresses and the folder are only labels: nothing opens them. */

@@ -17,8 +17,8 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import larkspur.events.OrderRef;
 import larkspur.node.v1.AnsweredCall;
+import larkspur.node.v1.JoinResponse;
 import larkspur.node.v1.Regions;
-import larkspur.node.v1.Welcome;
 import larkspur.providers.Records;
 import larkspur.rules.Fence;
 import larkspur.transport.HttpClient;
@@ -155,7 +155,8 @@ class RegionMovesTest {
 
     @Test
     void twoNodesThatJoinedMayBeOneMoveApart() throws Exception {
-        Welcome moved = Welcome.newBuilder().setRegions(start("a2", "a")).build();
+        JoinResponse moved =
+                JoinResponse.newBuilder().setRegions(start("a2", "a")).build();
         assertThat(ProviderRegions.ofJoined(moved).objectionTo(new ProviderRegions(regions("a"), false).text()))
                 .isEmpty();
     }

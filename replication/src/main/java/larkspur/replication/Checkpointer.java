@@ -6,14 +6,14 @@ import larkspur.storage.Rows;
 /** Decides when one replica's rows are checkpointed. */
 final class Checkpointer {
     /** Long enough for the orders that were in flight at the freeze to finish and delete their rows. */
-    private static final int RIPENING_PULSES = 5 * Pulse.PER_SECOND / 2;
+    private static final int RIPENING_PULSES = 5 * RaftClock.PER_SECOND / 2;
 
     private static final int MOST_ENTRIES = 50_000;
 
     /** While writes are stalled, a checkpoint of this part of a segment is worth its file. */
     private static final int HURRIED_IN_A_SEGMENT = 32;
 
-    private static final int RETRY_PULSES = 2 * Pulse.PER_SECOND;
+    private static final int RETRY_PULSES = 2 * RaftClock.PER_SECOND;
 
     private final Host host;
     private final Rows rows;
@@ -47,7 +47,7 @@ final class Checkpointer {
         double memory = (double) rows.recentBytes() / host.recentRowsBytes();
         double segments = log.pinnedSegments() / (host.limits.keptSegments() / 2.0);
         double age = (double) (host.pulse.now() - cleanAt)
-                / host.limits.checkpointAge().dividedBy(Pulse.PERIOD);
+                / host.limits.checkpointAge().dividedBy(RaftClock.PERIOD);
         double usual = haste * Math.max(Math.max(memory, (double) entries / MOST_ENTRIES), Math.max(segments, age));
         boolean demanded = rows.checkpoint().index() < demandedIndex;
         return demanded || (host.pressure.stallsWrites() && canMakeRoom()) ? 1 + usual : usual;

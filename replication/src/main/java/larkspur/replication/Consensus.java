@@ -49,7 +49,7 @@ final class Consensus {
      */
     private static final int ENTRIES_PER_EMPTY_SNAPSHOT = 16;
 
-    private static final int WINNER_PULSES = 3 * Pulse.PER_SECOND / 4;
+    private static final int WINNER_PULSES = 3 * RaftClock.PER_SECOND / 4;
 
     private static final RaftConfig CONFIG = RaftExecutor.timeouts()
             .setCommitCountToTakeSnapshot(ENTRIES_PER_EMPTY_SNAPSHOT)
@@ -63,7 +63,7 @@ final class Consensus {
     private final Group group;
     private final String store;
     private final GroupLog log;
-    private final Pulse pulse;
+    private final RaftClock pulse;
     private final BiConsumer<Integer, Raft.Builder> send;
     private final RaftExecutor executor;
     private final Appender appender;
@@ -79,7 +79,7 @@ final class Consensus {
             Group group,
             GroupLog log,
             long committed,
-            Pulse pulse,
+            RaftClock pulse,
             RandomGenerator random,
             BiConsumer<Integer, Raft.Builder> send) {
         this.group = group;
@@ -293,7 +293,7 @@ final class Consensus {
         next.getLearnersList().stream().filter(node -> !isFollower(node)).forEach(appender::forget);
         // First, so that a node never holds its own removal: it could then have the best log and yet not stand.
         show(placed);
-        ByteString entry = Roster.entryOf(placed);
+        ByteString entry = MembershipLog.entryOf(placed);
         append(entry);
         return entry;
     }

@@ -21,10 +21,10 @@ final class DiskPressure {
     /** A write goes to the log and to the rows, and a leader may hear of a stall two pulses after it. */
     private static final int PULSES_OF_HEADROOM = 4;
 
-    private static final int WARNING_PULSES = 60 * Pulse.PER_SECOND;
+    private static final int WARNING_PULSES = 60 * RaftClock.PER_SECOND;
 
     private final Machine machine;
-    private final Pulse pulse;
+    private final RaftClock pulse;
     private final SharedLog log;
     private final long marginBytes;
     private final boolean logIsApart;
@@ -34,7 +34,7 @@ final class DiskPressure {
     private boolean isShort;
     private long nextWarningAt;
 
-    DiskPressure(Machine machine, Limits limits, Pulse pulse, SharedLog log) {
+    DiskPressure(Machine machine, Limits limits, RaftClock pulse, SharedLog log) {
         this.log = log;
         this.machine = machine;
         this.pulse = pulse;

@@ -13,8 +13,8 @@ final class Followers {
     /** A follower this close to the leader can close the gap within one append. */
     static final int NEAR_ENTRIES = 64;
 
-    private static final int FRESH_PULSES = Pulse.PER_SECOND / 2;
-    private static final int SILENT_PULSES = 2 * Pulse.PER_SECOND;
+    private static final int FRESH_PULSES = RaftClock.PER_SECOND / 2;
+    private static final int SILENT_PULSES = 2 * RaftClock.PER_SECOND;
 
     private static final class Follower {
         long heardAt;
@@ -27,11 +27,11 @@ final class Followers {
 
     private final Group group;
     private final Consensus consensus;
-    private final Pulse pulse;
+    private final RaftClock pulse;
     private final long startedAt;
     private final Map<Integer, Follower> followers = new HashMap<>();
 
-    Followers(Group group, Consensus consensus, Pulse pulse) {
+    Followers(Group group, Consensus consensus, RaftClock pulse) {
         this.group = group;
         this.consensus = consensus;
         this.pulse = pulse;
@@ -114,7 +114,7 @@ final class Followers {
         return follower != null && follower.notYet;
     }
 
-    /** Its {@link Handicap}, as it last said. */
+    /** Its {@link LeaderPenalty}, as it last said. */
     int handicapMillis(int node) {
         Follower follower = followers.get(node);
         return follower == null ? 0 : follower.handicapMillis;

@@ -8,7 +8,7 @@ final class Group {
     private final GroupId id;
     private final String name;
     private final int self;
-    private final Roster roster;
+    private final MembershipLog roster;
     private Assignment assignment;
 
     Group(GroupId id, Assignment assignment, int self) {
@@ -16,7 +16,7 @@ final class Group {
         this.name = id.toString();
         this.self = self;
         this.assignment = assignment;
-        this.roster = new Roster(assignment.recorded());
+        this.roster = new MembershipLog(assignment.recorded());
     }
 
     void assign(Assignment latest) {
@@ -52,7 +52,7 @@ final class Group {
         return self;
     }
 
-    Roster roster() {
+    MembershipLog roster() {
         return roster;
     }
 

@@ -24,7 +24,7 @@ final class GroupCommit {
 
     private final Loop loop;
     private final Network network;
-    private final Handicap handicap;
+    private final LeaderPenalty handicap;
     private final SharedLog log;
     private final Ticker ticker;
     private final Ticker.Job sealing;
@@ -35,7 +35,7 @@ final class GroupCommit {
     private List<Replica> sealed = List.of();
     private Supplier<ByteString> stamp = ByteString::empty;
 
-    GroupCommit(Machine machine, SharedLog log, Handicap handicap) {
+    GroupCommit(Machine machine, SharedLog log, LeaderPenalty handicap) {
         this.loop = machine.loop();
         this.network = machine.network();
         this.handicap = handicap;

@@ -15,9 +15,9 @@ final class Host {
     final Machine machine;
     final Limits limits;
     final SharedLog log;
-    final Pulse pulse = new Pulse();
-    final Uptake uptake = new Uptake(pulse);
-    final Handicap handicap = new Handicap();
+    final RaftClock pulse = new RaftClock();
+    final LeadershipPacer uptake = new LeadershipPacer(pulse);
+    final LeaderPenalty handicap = new LeaderPenalty();
     final DiskPressure pressure;
     final GroupCommit commit;
     /** Writes, exports and closes databases. Being one thread, it keeps those apart. */

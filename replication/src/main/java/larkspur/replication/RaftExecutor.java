@@ -34,14 +34,14 @@ final class RaftExecutor implements RaftNodeExecutor {
     /** A node whose loop keeps running late gives its elections this many times as long. */
     private static final int STRAINED_SLOWNESS = 3;
 
-    private final Pulse pulse;
+    private final RaftClock pulse;
     private final RandomGenerator random;
     private final Queue<Runnable> tasks = new ArrayDeque<>();
     private final NavigableMap<Long, List<Runnable>> timers = new TreeMap<>();
     /** It starts late, because MicroRaft dates a heartbeat that never came at zero. */
     private long clockAheadPulses = 1000;
 
-    RaftExecutor(Pulse pulse, RandomGenerator random) {
+    RaftExecutor(RaftClock pulse, RandomGenerator random) {
         this.pulse = pulse;
         this.random = random;
     }

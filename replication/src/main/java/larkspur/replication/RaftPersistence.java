@@ -25,10 +25,10 @@ import larkspur.storage.Position;
  */
 final class RaftPersistence implements RaftStore, StateMachine {
     private final GroupLog log;
-    private final Roster roster;
+    private final MembershipLog roster;
     private final LongSupplier commitIndex;
 
-    RaftPersistence(GroupLog log, Roster roster, LongSupplier commitIndex) {
+    RaftPersistence(GroupLog log, MembershipLog roster, LongSupplier commitIndex) {
         this.log = log;
         this.roster = roster;
         this.commitIndex = commitIndex;

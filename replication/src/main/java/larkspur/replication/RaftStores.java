@@ -35,8 +35,8 @@ import org.slf4j.LoggerFactory;
 /** A node's replicas, on whatever {@link Machine} it is given. {@link DiskStores} puts them on a real one. */
 public final class RaftStores implements Stores {
     private static final Logger LOG = LoggerFactory.getLogger(RaftStores.class);
-    private static final int HAND_OVER_PULSES = 3 * Pulse.PER_SECOND;
-    private static final int WARNING_PULSES = 30 * Pulse.PER_SECOND;
+    private static final int HAND_OVER_PULSES = 3 * RaftClock.PER_SECOND;
+    private static final int WARNING_PULSES = 30 * RaftClock.PER_SECOND;
 
     private record HandOver(long deadline, Runnable done) {}
 

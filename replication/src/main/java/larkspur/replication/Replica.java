@@ -65,7 +65,7 @@ final class Replica {
     /** Null until the gate opens, and while a snapshot is installed. */
     private @Nullable Consensus consensus;
 
-    private @Nullable Reign reign;
+    private @Nullable LeaderTerm reign;
 
     Replica(Host host, Group group, SnapshotFetcher fetcher, Function<Store, Store.Leader> onLeading) {
         this.host = host;
@@ -330,13 +330,13 @@ final class Replica {
     /** Must follow every call that can change Raft's role, before anybody else runs. */
     private void followRole() {
         if (reign != null && reign.isOver()) {
-            Reign over = reign;
+            LeaderTerm over = reign;
             reign = null;
             over.end();
         }
         if (reign == null && consensus != null && consensus.leads()) {
             LOG.info("Leading {} in term {}", group.name(), consensus.term());
-            reign = new Reign(group, consensus, gate, log, host.pulse, host.handicap);
+            reign = new LeaderTerm(group, consensus, gate, log, host.pulse, host.handicap);
         }
     }
 
@@ -395,7 +395,7 @@ final class Replica {
                 break;
             }
             Position entry = log.positionOf(rows.applied().index() + 1);
-            if (!gate.hasStayedUp() && Roster.isWrite(log.read(entry.index()))) {
+            if (!gate.hasStayedUp() && MembershipLog.isWrite(log.read(entry.index()))) {
                 gate.appliedWrite(entry);
             }
             if (store != null) {

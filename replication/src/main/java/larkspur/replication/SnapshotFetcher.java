@@ -31,22 +31,22 @@ import org.slf4j.LoggerFactory;
  * their own through.
  */
 final class SnapshotFetcher {
-    static final int PATIENCE_PULSES = 5 * Pulse.PER_SECOND;
+    static final int PATIENCE_PULSES = 5 * RaftClock.PER_SECOND;
 
     private static final Logger LOG = LoggerFactory.getLogger(SnapshotFetcher.class);
-    private static final int SHORT_ROUND_PULSES = 2 * Pulse.PER_SECOND;
+    private static final int SHORT_ROUND_PULSES = 2 * RaftClock.PER_SECOND;
     private static final int MOST_ROUNDS = 6;
 
     /** Lets another replica have its turn. */
-    private static final int REST_PULSES = Pulse.PER_SECOND / 2;
+    private static final int REST_PULSES = RaftClock.PER_SECOND / 2;
 
     /** Each try has the source read the whole store, and room is not made in a moment. */
-    private static final int REST_FOR_ROOM_PULSES = 30 * Pulse.PER_SECOND;
+    private static final int REST_FOR_ROOM_PULSES = 30 * RaftClock.PER_SECOND;
 
-    private static final int KEPT_ASIDE_PULSES = 300 * Pulse.PER_SECOND;
+    private static final int KEPT_ASIDE_PULSES = 300 * RaftClock.PER_SECOND;
 
     /** Stores also shrink, which only a new offer shows. */
-    private static final int REFUSAL_PULSES = 120 * Pulse.PER_SECOND;
+    private static final int REFUSAL_PULSES = 120 * RaftClock.PER_SECOND;
 
     private record Aside(Transfer transfer, long since, int restPulses) {}
 
@@ -192,12 +192,12 @@ final class SnapshotFetcher {
         void onPulse() {
             if (unanswered == null) {
                 // The source keeps its export, and its log, only for a reader that it hears from.
-                if (host.pulse.isSecond() && host.pulse.now() - heardAt > Pulse.PER_SECOND) {
+                if (host.pulse.isSecond() && host.pulse.now() - heardAt > RaftClock.PER_SECOND) {
                     replica.send(source, requestForRound());
                 }
             } else if (host.pulse.now() - heardAt > PATIENCE_PULSES) {
                 giveUpSource();
-            } else if (host.pulse.now() - askedAt > Pulse.PER_SECOND / 4) {
+            } else if (host.pulse.now() - askedAt > RaftClock.PER_SECOND / 4) {
                 askedAt = host.pulse.now();
                 replica.send(source, unanswered);
             }
@@ -371,7 +371,7 @@ final class SnapshotFetcher {
                     manifest.getPosition().getIndex(),
                     fetchedBytes >> 20,
                     round.getNumber(),
-                    (host.pulse.now() - startedAt) / Pulse.PER_SECOND);
+                    (host.pulse.now() - startedAt) / RaftClock.PER_SECOND);
             transfer = null;
         }
 

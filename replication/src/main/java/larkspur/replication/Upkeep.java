@@ -13,13 +13,13 @@ import larkspur.storage.Rows;
 /** Looks after the files of a node's replicas: it scrubs them one after another, and retries the merges that were put off. */
 final class Upkeep {
     /** A pulse's share of 2 MiB a second, which reads 170 GiB a day. */
-    private static final int SCRUB_BYTES = (2 << 20) / Pulse.PER_SECOND;
+    private static final int SCRUB_BYTES = (2 << 20) / RaftClock.PER_SECOND;
 
     /** A node that has just started has more pressing work. */
-    private static final int FIRST_PASS_PULSES = 60 * Pulse.PER_SECOND;
+    private static final int FIRST_PASS_PULSES = 60 * RaftClock.PER_SECOND;
 
-    private static final int LEAST_PULSES_BETWEEN_PASSES = 600 * Pulse.PER_SECOND;
-    private static final int RETRY_PULSES = 10 * Pulse.PER_SECOND;
+    private static final int LEAST_PULSES_BETWEEN_PASSES = 600 * RaftClock.PER_SECOND;
+    private static final int RETRY_PULSES = 10 * RaftClock.PER_SECOND;
 
     private record Step(boolean last, Optional<Corruption> damage) {}
 

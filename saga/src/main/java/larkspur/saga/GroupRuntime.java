@@ -7,8 +7,8 @@ import java.util.stream.Collectors;
 import larkspur.replication.GroupId;
 import larkspur.replication.Store;
 import larkspur.saga.calls.Dispatcher;
-import larkspur.saga.calls.Outlet;
 import larkspur.saga.calls.Provider;
+import larkspur.saga.calls.ProviderBinding;
 import larkspur.saga.fence.GroupFence;
 import larkspur.saga.fence.Region;
 import larkspur.saga.messaging.Inbox;
@@ -18,8 +18,8 @@ import larkspur.saga.recovery.GroupRecovery;
 import larkspur.saga.routing.LeaderRouter;
 import larkspur.saga.transactions.GroupStore;
 import larkspur.saga.transactions.Header;
+import larkspur.saga.transactions.NodeContext;
 import larkspur.saga.transactions.StoreId;
-import larkspur.saga.transactions.Surroundings;
 
 /**
  * One term of leadership of a Raft group, and the services that work on the group during it. They share its log, so one may
@@ -33,7 +33,7 @@ final class GroupRuntime implements Store.Leader {
 
     /** The others are the first store of each of the shard's other groups. */
     GroupRuntime(
-            Surroundings world,
+            NodeContext world,
             LeaderRouter router,
             GroupId id,
             Store store,
@@ -45,7 +45,7 @@ final class GroupRuntime implements Store.Leader {
                         Header.isIn(store, setup.participant().service().number()));
         List<Provider> providers = setups.stream()
                 .flatMap(setup -> setup.participant().outlet().stream())
-                .map(Outlet::provider)
+                .map(ProviderBinding::provider)
                 .distinct()
                 .toList();
         GroupFence fence =

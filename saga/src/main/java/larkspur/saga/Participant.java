@@ -7,8 +7,8 @@ import java.util.function.Supplier;
 import larkspur.rules.Caller;
 import larkspur.rules.Service;
 import larkspur.saga.calls.LedgerSource;
-import larkspur.saga.calls.Outlet;
 import larkspur.saga.calls.Provider;
+import larkspur.saga.calls.ProviderBinding;
 import larkspur.saga.gate.Gate;
 
 /**
@@ -16,7 +16,7 @@ import larkspur.saga.gate.Gate;
  *
  * @param ledgers the providers at which recovery looks its subjects up
  */
-public record Participant(Service service, Optional<Outlet> outlet, List<LedgerSource> ledgers) {
+public record Participant(Service service, Optional<ProviderBinding> outlet, List<LedgerSource> ledgers) {
     public static Participant of(Service service) {
         return new Participant(service, Optional.empty(), List.of());
     }
@@ -27,7 +27,8 @@ public record Participant(Service service, Optional<Outlet> outlet, List<LedgerS
 
     /** Likewise, with a budget that may change. */
     public static Participant calling(Caller caller, Provider provider, Gate gate, Supplier<Duration> retryBudget) {
-        return new Participant(caller, Optional.of(new Outlet(caller, provider, gate, retryBudget)), List.of());
+        return new Participant(
+                caller, Optional.of(new ProviderBinding(caller, provider, gate, retryBudget)), List.of());
     }
 
     public Participant consulting(LedgerSource... sources) {

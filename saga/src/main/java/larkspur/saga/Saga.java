@@ -12,48 +12,45 @@ import java.util.function.IntFunction;
 import larkspur.replication.GroupId;
 import larkspur.replication.Store;
 import larkspur.replication.Stores;
-import larkspur.rules.Answerer;
+import larkspur.rules.RequestHandler;
 import larkspur.rules.Service;
 import larkspur.saga.calls.InheritedVerdicts;
 import larkspur.saga.fence.GroupFence;
 import larkspur.saga.flow.Admission;
 import larkspur.saga.flow.Share;
 import larkspur.saga.messaging.Inbox;
-import larkspur.saga.messaging.Roster;
+import larkspur.saga.messaging.ServiceRoster;
 import larkspur.saga.routing.LeaderRouter;
 import larkspur.saga.routing.Placement;
 import larkspur.saga.routing.RequestServer;
 import larkspur.saga.routing.Requests;
+import larkspur.saga.transactions.NodeContext;
 import larkspur.saga.transactions.ServiceStore;
 import larkspur.saga.transactions.StoreId;
-import larkspur.saga.transactions.Surroundings;
 import larkspur.saga.v1.GroupStatement;
 import larkspur.saga.v1.SagaMessage;
 import org.jspecify.annotations.Nullable;
 
 /** One node's part in running the services: it works on the stores that it leads, and reaches the others. Use it on the loop. */
 public final class Saga {
-    private final Surroundings world;
+    private final NodeContext world;
     private final Placement placement;
     private final IntFunction<List<Participant>> participantsOfShard;
     private final LeaderRouter router;
-    private final Roster roster;
+    private final ServiceRoster roster;
     private final Map<StoreId, ServiceRuntime> runtimes = new HashMap<>();
     private final Map<GroupId, GroupRuntime> groups = new HashMap<>();
     private final Map<String, Share> shares = new HashMap<>();
     private final Map<StoreId, InheritedVerdicts> inheritances = new HashMap<>();
     private final Map<String, Requests<?, ?>> requestsByService = new HashMap<>();
 
-    public Saga(Surroundings world, Stores stores, Placement placement, List<Participant> participants) {
+    public Saga(NodeContext world, Stores stores, Placement placement, List<Participant> participants) {
         this(world, stores, placement, _ -> participants);
     }
 
     /** @param participantsOfShard the same services for every shard, each with that shard's way to its provider */
     public Saga(
-            Surroundings world,
-            Stores stores,
-            Placement placement,
-            IntFunction<List<Participant>> participantsOfShard) {
+            NodeContext world, Stores stores, Placement placement, IntFunction<List<Participant>> participantsOfShard) {
         List<Participant> participants = participantsOfShard.apply(0);
         if (participants.stream()
                         .map(each -> each.service().number())
@@ -66,7 +63,7 @@ public final class Saga {
         this.placement = placement;
         this.participantsOfShard = participantsOfShard;
         this.router = new LeaderRouter(world, stores, placement, this::receive);
-        this.roster = new Roster(
+        this.roster = new ServiceRoster(
                 world,
                 placement,
                 participants.stream().map(Participant::service).toList());
@@ -79,7 +76,7 @@ public final class Saga {
      * @param floorPerSecond how much it takes all the same
      */
     public <Q extends MessageLite, R extends MessageLite> Requests<Q, R> requestsTo(
-            Answerer<Q, R> service, BooleanSupplier overloaded, int floorPerSecond) {
+            RequestHandler<Q, R> service, BooleanSupplier overloaded, int floorPerSecond) {
         Admission admission = new Admission(world.loop(), overloaded, floorPerSecond);
         Requests<Q, R> requests = new Requests<>(
                 world, router, service, new RequestServer<>(world, service, this::storeOf, admission), admission);

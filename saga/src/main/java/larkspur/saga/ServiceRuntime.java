@@ -17,15 +17,15 @@ import larkspur.saga.flow.Share;
 import larkspur.saga.messaging.Inbox;
 import larkspur.saga.messaging.LocalDelivery;
 import larkspur.saga.messaging.Outbox;
-import larkspur.saga.messaging.Roster;
+import larkspur.saga.messaging.ServiceRoster;
 import larkspur.saga.recovery.DroppedWork;
 import larkspur.saga.recovery.ShardRecovery;
 import larkspur.saga.routing.LeaderRouter;
 import larkspur.saga.transactions.GroupStore;
+import larkspur.saga.transactions.NodeContext;
 import larkspur.saga.transactions.ServiceStore;
 import larkspur.saga.transactions.Slot;
 import larkspur.saga.transactions.StoreId;
-import larkspur.saga.transactions.Surroundings;
 import larkspur.saga.v1.RecoveryReply;
 import org.jspecify.annotations.Nullable;
 
@@ -44,7 +44,7 @@ final class ServiceRuntime implements ServiceStore.Outputs {
             StoreId id,
             Participant participant,
             List<Service> subscribers,
-            Roster roster,
+            ServiceRoster roster,
             Share share,
             InheritedVerdicts inherited) {}
 
@@ -56,7 +56,7 @@ final class ServiceRuntime implements ServiceStore.Outputs {
     private @Nullable ShardRecovery recovery;
 
     ServiceRuntime(
-            Surroundings world,
+            NodeContext world,
             LeaderRouter router,
             GroupStore group,
             LocalDelivery local,

@@ -7,9 +7,9 @@ import com.google.protobuf.StringValue;
 import com.google.protobuf.UInt64Value;
 import java.util.Set;
 import java.util.function.LongConsumer;
-import larkspur.rules.Answerer;
 import larkspur.rules.Bytes;
 import larkspur.rules.Message;
+import larkspur.rules.RequestHandler;
 import larkspur.rules.Table;
 import larkspur.rules.Transaction;
 import larkspur.rules.v1.Envelope;
@@ -20,7 +20,7 @@ import larkspur.saga.transactions.OpenTransaction;
  * A request is a word: {@code emit} publishes the next number, {@code tick} a 1 about no subject,
  * {@code replay} redelivers what is parked, and any other reads the counter of that name.
  */
-final class Counters implements Answerer<StringValue, UInt64Value> {
+final class Counters implements RequestHandler<StringValue, UInt64Value> {
     static final int PAYLOAD_BYTES = 2000;
     private static final Table<UInt64Value> COUNTS = new Table<>('c', UInt64Value.getDefaultInstance());
     private static final ByteString SUBJECT = ByteString.copyFromUtf8("numbers");

@@ -23,8 +23,8 @@ import larkspur.rules.UnreadableException;
 import larkspur.saga.fence.GroupFence;
 import larkspur.saga.routing.Placement;
 import larkspur.saga.routing.Requests;
+import larkspur.saga.transactions.NodeContext;
 import larkspur.saga.transactions.StoreId;
-import larkspur.saga.transactions.Surroundings;
 import larkspur.saga.v1.SagaMessage;
 import larkspur.testkit.SimulatedCluster;
 import larkspur.testkit.SimulatedDisk;
@@ -550,7 +550,7 @@ class SagaTest {
     private void start(long seed) {
         simulation = new Simulation(seed);
         cluster = new SimulatedCluster(simulation, (process, stores) -> {
-            Surroundings world = new Surroundings(
+            NodeContext world = new NodeContext(
                     process.node(),
                     process.loop(),
                     process.ticker(),

@@ -12,8 +12,8 @@ import java.util.TreeMap;
 import larkspur.api.Topology;
 import larkspur.directory.Directory;
 import larkspur.directory.v1.Command;
+import larkspur.directory.v1.NodeRecord;
 import larkspur.directory.v1.Profile;
-import larkspur.directory.v1.Seat;
 import larkspur.platform.Loop;
 
 /**
@@ -83,15 +83,15 @@ final class Caretaker {
         List<String> left = new ArrayList<>();
         applicants.keySet().forEach(profile -> left.add(profile.getUrl() + " has not joined"));
         awaited.keySet().forEach(_ -> left.add("a command is on its way"));
-        List<Seat> seats = fleet.newestMap().seats();
+        List<NodeRecord> seats = fleet.newestMap().seats();
         wishes.forEach((node, wish) -> {
-            Seat.State state = seats.get(node).getState();
+            NodeRecord.State state = seats.get(node).getState();
             boolean granted = switch (wish) {
-                case ACTIVE -> state == Seat.State.ACTIVE;
-                case DRAINED -> state == Seat.State.DRAINING;
-                case SWITCHED_OFF -> state == Seat.State.DRAINING && !fleet.isInService(node);
-                case FORGOTTEN -> state == Seat.State.LOST || state == Seat.State.DRAINING;
-                case GONE -> state == Seat.State.GONE;
+                case ACTIVE -> state == NodeRecord.State.ACTIVE;
+                case DRAINED -> state == NodeRecord.State.DRAINING;
+                case SWITCHED_OFF -> state == NodeRecord.State.DRAINING && !fleet.isInService(node);
+                case FORGOTTEN -> state == NodeRecord.State.LOST || state == NodeRecord.State.DRAINING;
+                case GONE -> state == NodeRecord.State.GONE;
             };
             if (!granted) {
                 left.add("node " + node + " is " + state + ", and should be " + wish);
@@ -124,7 +124,7 @@ final class Caretaker {
     /** As a node's reception does: a URL that its map knows is given its number and that map. */
     private void apply(Profile profile, int anyMember) {
         int member = awaited.containsKey(profile) ? Objects.requireNonNull(applicants.get(profile)) : anyMember;
-        Optional<Seat> seat = fleet.map(member).seatAt(profile.getUrl());
+        Optional<NodeRecord> seat = fleet.map(member).seatAt(profile.getUrl());
         if (seat.isPresent()) {
             applicants.remove(profile);
             story.tell("node " + seat.get().getNode() + " joins, in zone '" + profile.getZone() + "'");

@@ -1,6 +1,6 @@
 package larkspur.simulation;
 
-/** The kinds of trouble in a schedule. {@link Storm} plays them. */
+/** The kinds of trouble in a schedule. {@link FaultSchedule} plays them. */
 enum Fault {
     KILL,
     /** SIGTERM: it hands its leaderships on first. */

@@ -16,22 +16,22 @@ import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import larkspur.api.HttpApi;
 import larkspur.api.Keys;
-import larkspur.directory.Atlas;
+import larkspur.directory.ClusterMap;
 import larkspur.directory.MapFile;
 import larkspur.directory.RestoreCount;
 import larkspur.directory.v1.News;
+import larkspur.directory.v1.NodeRecord;
 import larkspur.directory.v1.Profile;
-import larkspur.directory.v1.Seat;
 import larkspur.load.history.Micros;
 import larkspur.node.ClusterSettings;
+import larkspur.node.LoadSignals;
 import larkspur.node.Node;
 import larkspur.node.NodeSettings;
-import larkspur.node.Strain;
 import larkspur.platform.Loop;
 import larkspur.platform.Network;
 import larkspur.replication.Machine;
 import larkspur.replication.Stores;
-import larkspur.saga.transactions.Surroundings;
+import larkspur.saga.transactions.NodeContext;
 import larkspur.simulators.Provider;
 import larkspur.testkit.SimulatedCluster;
 import larkspur.testkit.SimulatedDisk;
@@ -83,7 +83,7 @@ final class Fleet {
     private final Wire wire;
     private final Cues cues;
     private final Providers providers;
-    private final Vaults vaults;
+    private final ObjectStores vaults;
     private final SimulatedCluster cluster;
     private final SortedMap<Integer, Host> hosts = new TreeMap<>();
     private final Poison poison;
@@ -100,7 +100,7 @@ final class Fleet {
             Wire wire,
             Cues cues,
             Providers providers,
-            Vaults vaults) {
+            ObjectStores vaults) {
         this.vaults = vaults;
         this.plan = plan;
         this.plant = plant;
@@ -186,14 +186,14 @@ final class Fleet {
         return Objects.requireNonNull(host(node).node);
     }
 
-    Atlas map(int node) {
+    ClusterMap map(int node) {
         return node(node).directory().atlas();
     }
 
-    Atlas newestMap() {
+    ClusterMap newestMap() {
         return hosts.keySet().stream()
                 .map(this::map)
-                .max(Comparator.comparingLong(Atlas::version))
+                .max(Comparator.comparingLong(ClusterMap::version))
                 .orElseThrow();
     }
 
@@ -343,13 +343,13 @@ final class Fleet {
                         "cluster",
                         Optional.of(POISONED_CUSTOMER).filter(_ -> host.poisoned),
                         settings),
-                new Surroundings(node, loop, process.ticker(), network, clock, random).with(poison),
+                new NodeContext(node, loop, process.ticker(), network, clock, random).with(poison),
                 leaders.watch(process, plant.stores(stores)),
                 cluster.disk(node),
                 clients(process, Provider.PAYMENT),
                 clients(process, Provider.WAREHOUSE),
                 // A real node's floor is above the rates here, so with it no order would be turned away.
-                new Strain(() -> host.overloaded, 1, () -> host.shortOfDisk, () -> host.shortOfDisk),
+                new LoadSignals(() -> host.overloaded, 1, () -> host.shortOfDisk, () -> host.shortOfDisk),
                 vaults.setup(node, loop),
                 plant.feed(node, loop));
         host.node.directory().onAbandoned(reason -> simulation.loop().execute(() -> leaveOut(node, reason)));
@@ -376,7 +376,7 @@ final class Fleet {
 
     /** A node that learns that it has been declared gone throws, which ends a real process. */
     private void haltIfGone(int node, IllegalStateException halt) {
-        if (map(node).seats().get(node).getState() != Seat.State.GONE
+        if (map(node).seats().get(node).getState() != NodeRecord.State.GONE
                 || !String.valueOf(halt.getMessage()).contains("has been declared gone")) {
             throw halt;
         }

@@ -12,10 +12,10 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import larkspur.directory.Atlas;
-import larkspur.directory.Berths;
-import larkspur.directory.v1.Berth;
-import larkspur.directory.v1.Seat;
+import larkspur.directory.ClusterMap;
+import larkspur.directory.GroupPlacements;
+import larkspur.directory.v1.GroupPlacement;
+import larkspur.directory.v1.NodeRecord;
 import larkspur.replication.GroupId;
 import larkspur.replication.Stores;
 import larkspur.storage.StoreFolder;
@@ -26,7 +26,7 @@ final class Layout {
 
     private final Plan plan;
     private final Fleet fleet;
-    private final Atlas map;
+    private final ClusterMap map;
     private final Map<GroupId, Set<Integer>> holders = new HashMap<>();
     private final List<String> flaws = new ArrayList<>();
 
@@ -41,7 +41,7 @@ final class Layout {
         Layout layout = new Layout(plan, fleet);
         fleet.inService().forEach(layout::visit);
         layout.map.berths().stream()
-                .collect(groupingBy(Berth::getService, TreeMap::new, toList()))
+                .collect(groupingBy(GroupPlacement::getService, TreeMap::new, toList()))
                 .forEach(layout::judgeService);
         layout.judgeTotals();
         return layout.flaws;
@@ -66,12 +66,12 @@ final class Layout {
         folders.forEach(folder -> flaws.add("node " + node + " still has the folder of " + folder));
     }
 
-    private void judgeService(String service, List<Berth> berths) {
+    private void judgeService(String service, List<GroupPlacement> berths) {
         List<Integer> pool = map.seats().stream()
-                .filter(seat -> seat.getState() == Seat.State.ACTIVE
+                .filter(seat -> seat.getState() == NodeRecord.State.ACTIVE
                         && (!plan.serviceNodes().containsKey(service)
                                 || seat.getProfile().getServicesList().contains(service)))
-                .map(Seat::getNode)
+                .map(NodeRecord::getNode)
                 .toList();
         List<Integer> silent =
                 pool.stream().filter(node -> !fleet.isInService(node)).toList();
@@ -88,7 +88,7 @@ final class Layout {
 
         Map<Integer, Integer> replicas = new HashMap<>();
         Map<Integer, Integer> leaders = new TreeMap<>();
-        for (Berth berth : berths) {
+        for (GroupPlacement berth : berths) {
             berth.getTargetList().forEach(node -> replicas.merge(node, 1, Integer::sum));
             leaders.merge(berth.getTarget(0), 1, Integer::sum);
         }
@@ -111,12 +111,12 @@ final class Layout {
 
     /** Over all groups, the directory's too. Nodes are compared that have the same zone and services. */
     private void judgeTotals() {
-        List<Seat> active = map.seats().stream()
-                .filter(seat -> seat.getState() == Seat.State.ACTIVE)
+        List<NodeRecord> active = map.seats().stream()
+                .filter(seat -> seat.getState() == NodeRecord.State.ACTIVE)
                 .toList();
         int[] held = new int[map.seats().size()];
         int[] led = new int[held.length];
-        for (Berth berth : map.berths()) {
+        for (GroupPlacement berth : map.berths()) {
             berth.getTargetList().forEach(node -> held[node]++);
             berth.getTargetList().stream().limit(1).forEach(node -> led[node]++);
         }
@@ -135,16 +135,16 @@ final class Layout {
         }
     }
 
-    private static boolean isEven(List<Seat> seats, int[] counts) {
+    private static boolean isEven(List<NodeRecord> seats, int[] counts) {
         var range = seats.stream().mapToInt(seat -> counts[seat.getNode()]).summaryStatistics();
         return seats.isEmpty() || range.getMax() <= range.getMin() + 1;
     }
 
-    private void judgeGroup(Berth berth, List<Integer> pool, long zones) {
-        GroupId group = Berths.idOf(berth);
+    private void judgeGroup(GroupPlacement berth, List<Integer> pool, long zones) {
+        GroupId group = GroupPlacements.idOf(berth);
         List<Integer> target = berth.getTargetList();
         Set<Integer> held = holders.getOrDefault(group, Set.of());
-        if (berth.getUnfinished() || !Berths.isOnTarget(berth) || !held.equals(Set.copyOf(target))) {
+        if (berth.getUnfinished() || !GroupPlacements.isOnTarget(berth) || !held.equals(Set.copyOf(target))) {
             flaws.add("%s is held by %s with voters %s, and its target%s is %s"
                     .formatted(
                             group,

@@ -3,9 +3,9 @@ package larkspur.simulation;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
-import larkspur.directory.Berths;
-import larkspur.directory.v1.Berth;
-import larkspur.directory.v1.Seat;
+import larkspur.directory.GroupPlacements;
+import larkspur.directory.v1.GroupPlacement;
+import larkspur.directory.v1.NodeRecord;
 import larkspur.platform.Disk;
 import larkspur.replication.GroupId;
 import larkspur.replication.Memberships;
@@ -113,18 +113,18 @@ final class LostDisks {
 
     private boolean isDeclaredGone() {
         return fleet.newestMap().seats().stream()
-                .anyMatch(seat -> seat.getNode() == last && seat.getState() == Seat.State.GONE);
+                .anyMatch(seat -> seat.getNode() == last && seat.getState() == NodeRecord.State.GONE);
     }
 
     private Stream<GroupId> groupsThatCountIt() {
-        return fleet.newestMap().berths().stream().filter(this::counts).map(Berths::idOf);
+        return fleet.newestMap().berths().stream().filter(this::counts).map(GroupPlacements::idOf);
     }
 
-    private boolean counts(Berth berth) {
-        return Berths.nodesOf(berth).contains(last)
+    private boolean counts(GroupPlacement berth) {
+        return GroupPlacements.nodesOf(berth).contains(last)
                 || fleet.inService().stream()
                         .flatMap(node -> fleet.replicas(node).stream())
-                        .filter(replica -> replica.id().equals(Berths.idOf(berth)))
+                        .filter(replica -> replica.id().equals(GroupPlacements.idOf(berth)))
                         .map(Stores.ReplicaStatus::members)
                         .anyMatch(members -> Memberships.isLater(members, berth.getRecorded())
                                 && Memberships.includes(members, last));

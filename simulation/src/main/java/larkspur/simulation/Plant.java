@@ -1,6 +1,6 @@
 package larkspur.simulation;
 
-import larkspur.archive.Vault;
+import larkspur.archive.ObjectStore;
 import larkspur.feed.Feed;
 import larkspur.platform.Disk;
 import larkspur.platform.Loop;
@@ -40,7 +40,7 @@ interface Plant {
         return store;
     }
 
-    default Vault vault(Vault vault) {
+    default ObjectStore vault(ObjectStore vault) {
         return vault;
     }
 

@@ -7,7 +7,7 @@ import java.util.Map;
 import java.util.Set;
 import larkspur.events.OrderRef;
 import larkspur.replication.Store;
-import larkspur.saga.transactions.Drill;
+import larkspur.saga.transactions.FaultHook;
 import larkspur.saga.transactions.TableByte;
 import org.jspecify.annotations.Nullable;
 
@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * A bug in any service's rules, which throw when they load one customer's orders. A node's own drill reaches only payment's
  * events. This reaches verdicts, requests, bulk jobs and the reporting of a parked event too, always or now and then.
  */
-final class Poison implements Drill {
+final class Poison implements FaultHook {
     private static final ByteString CUSTOMER = OrderRef.prefixOf(Fleet.POISONED_CUSTOMER);
 
     /** Intake's orders, and a step's rows. */

@@ -123,7 +123,7 @@ final class Rollbacks {
         }
         if (dice.chance(0.5)) {
             // The copy may have caught a node that was still making a lost disk good, so no other may be lost.
-            Run.storm(world, new Storm(world, LostDisks.none(world.fleet)), time);
+            Run.storm(world, new FaultSchedule(world, LostDisks.none(world.fleet)), time);
         } else {
             world.simulation.runFor(time);
         }

@@ -50,7 +50,7 @@ record Run(long seed, Plan plan, Story story, List<String> failures, long finger
 
     static void weather(World world) {
         Operators operators = new Operators(world);
-        Storm storm = new Storm(world);
+        FaultSchedule storm = new FaultSchedule(world);
         world.providers.drawSettings(world.plan.retryBudget());
         Duration tickPeriod = Duration.ofMillis(world.dice().oneOf(0, 1, 4, 12));
         world.story.tell("ticks are " + tickPeriod.toMillis() + " ms apart");
@@ -65,7 +65,7 @@ record Run(long seed, Plan plan, Story story, List<String> failures, long finger
     }
 
     /** A further storm, with operators at work but no new shoppers. */
-    static void storm(World world, Storm storm, Duration length) {
+    static void storm(World world, FaultSchedule storm, Duration length) {
         Operators operators = new Operators(world);
         operators.start();
         storm.start();

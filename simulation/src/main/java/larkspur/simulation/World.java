@@ -17,7 +17,7 @@ final class World {
     final Cues cues;
     final Wire wire;
     final Providers providers;
-    final Vaults vaults;
+    final ObjectStores vaults;
     final Fleet fleet;
     final Backups backups;
     final Caretaker caretaker;
@@ -35,7 +35,7 @@ final class World {
         cues = new Cues(simulation.loop());
         wire = new Wire(simulation.loop(), dice());
         providers = new Providers(simulation, story, plan.regions());
-        vaults = new Vaults(plan, plant, story, dice());
+        vaults = new ObjectStores(plan, plant, story, dice());
         fleet = new Fleet(plan, plant, simulation, simulation.network(), story, wire, cues, providers, vaults);
         fleet.found();
         backups = new Backups(this);

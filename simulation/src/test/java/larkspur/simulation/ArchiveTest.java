@@ -18,7 +18,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import larkspur.api.Cluster;
-import larkspur.archive.Vault;
+import larkspur.archive.ObjectStore;
 import larkspur.intake.v1.ListOrders;
 import larkspur.intake.v1.ReadOrder;
 import larkspur.intake.v1.Reply;
@@ -98,7 +98,7 @@ class ArchiveTest {
     @Test
     void whileItIsDownOrdersAreAcceptedAndStayAndOldOnesAreUnavailable() {
         withArchivedOrder((shop, old) -> {
-            shop.world.plan.founders().forEach(node -> shop.world.vaults.begin(node, Vaults.Trouble.DOWN));
+            shop.world.plan.founders().forEach(node -> shop.world.vaults.begin(node, ObjectStores.Trouble.DOWN));
             List<Exchange> recent = placeOrders(shop, 5);
             shop.idle(20);
 
@@ -113,7 +113,7 @@ class ArchiveTest {
     @Test
     void whileItIsDownAListShowsNewOrdersAndOnlyItsNextPageIsUnavailable() {
         withArchivedOrder((shop, old) -> {
-            shop.world.plan.founders().forEach(node -> shop.world.vaults.begin(node, Vaults.Trouble.DOWN));
+            shop.world.plan.founders().forEach(node -> shop.world.vaults.begin(node, ObjectStores.Trouble.DOWN));
             List<Exchange> recent = placeOrders(shop, 3);
             shop.awaitRest();
 
@@ -129,7 +129,7 @@ class ArchiveTest {
     void whileLookUpsFillTheBudgetAListStillShowsNewOrders() {
         withArchivedOrder((shop, _) -> {
             archiveAfter(shop, Optional.of(Duration.ofHours(1)));
-            shop.world.plan.founders().forEach(node -> shop.world.vaults.begin(node, Vaults.Trouble.SLOW));
+            shop.world.plan.founders().forEach(node -> shop.world.vaults.begin(node, ObjectStores.Trouble.SLOW));
             placeOrders(shop, 1);
             List<Cluster.Outcome> answers = new ArrayList<>();
             Request list = Request.newBuilder()
@@ -159,7 +159,7 @@ class ArchiveTest {
             shop.heal();
             placeOrders(shop, 1);
             awaitOrdersOnNodes(shop, 1);
-            shop.world.plan.founders().forEach(node -> shop.world.vaults.begin(node, Vaults.Trouble.DOWN));
+            shop.world.plan.founders().forEach(node -> shop.world.vaults.begin(node, ObjectStores.Trouble.DOWN));
 
             assertThat(answer(shop, page("")).getProblem()).isEqualTo("unavailable");
             shop.world.plan.founders().forEach(shop.world.vaults::end);
@@ -174,7 +174,7 @@ class ArchiveTest {
             List<SeenOrder> before = shop.read(placed);
             archiveAfter(shop, Optional.of(AGE));
             awaitOrdersOnNodes(shop, 0);
-            shop.world.plan.founders().forEach(node -> shop.world.vaults.begin(node, Vaults.Trouble.SLOW));
+            shop.world.plan.founders().forEach(node -> shop.world.vaults.begin(node, ObjectStores.Trouble.SLOW));
 
             Exchange page = shop.ask(page(""));
             assertThat(page.getOrdersCount()).isLessThan(before.size());
@@ -234,7 +234,7 @@ class ArchiveTest {
             List<Cluster.Outcome> answers = awaitChange(shop, 0, order);
             placeOrders(shop, 3);
             shop.idle(20);
-            shop.world.plan.founders().forEach(node -> shop.world.vaults.begin(node, Vaults.Trouble.DOWN));
+            shop.world.plan.founders().forEach(node -> shop.world.vaults.begin(node, ObjectStores.Trouble.DOWN));
             shop.idle(35);
             assertThat(answers).isEmpty();
 
@@ -317,7 +317,7 @@ class ArchiveTest {
     @Test
     void aFolderThatOnlyOneNodeSeesGetsNoOrder() {
         Shop.run(shop -> {
-            shop.world.plan.founders().forEach(node -> shop.world.vaults.begin(node, Vaults.Trouble.UNMOUNTED));
+            shop.world.plan.founders().forEach(node -> shop.world.vaults.begin(node, ObjectStores.Trouble.UNMOUNTED));
             archiveAfter(shop, Optional.of(AGE));
             placeOrders(shop, 5);
             shop.idle(30);
@@ -350,7 +350,7 @@ class ArchiveTest {
             int sold = shop.sell(1).size();
             shop.idle(90);
             assertThat(ordersOnNodes(shop)).isGreaterThanOrEqualTo(sold);
-            shop.world.vaults.begin(2, Vaults.Trouble.DOWN);
+            shop.world.vaults.begin(2, ObjectStores.Trouble.DOWN);
             shop.idle(20);
             assertThat(ordersOnNodes(shop)).isGreaterThanOrEqualTo(sold);
 
@@ -450,7 +450,7 @@ class ArchiveTest {
     void aSeedSoonCatchesADeleteBeforeTheReadBack() {
         Plant bug = new Plant() {
             @Override
-            public Vault vault(Vault vault) {
+            public ObjectStore vault(ObjectStore vault) {
                 return new Trusting(vault);
             }
         };
@@ -465,11 +465,11 @@ class ArchiveTest {
     }
 
     /** Answers the read that follows a write from what was written, so nothing is really read back. */
-    private static final class Trusting implements Vault {
-        private final Vault vault;
+    private static final class Trusting implements ObjectStore {
+        private final ObjectStore vault;
         private byte[] written;
 
-        Trusting(Vault vault) {
+        Trusting(ObjectStore vault) {
             this.vault = vault;
         }
 
@@ -522,7 +522,7 @@ class ArchiveTest {
 
     /** The archive is back on return, and the news still waits for its orders. */
     private static void refuseReleasesWhileTheArchiveIsDown(Shop shop) {
-        shop.world.plan.founders().forEach(node -> shop.world.vaults.begin(node, Vaults.Trouble.DOWN));
+        shop.world.plan.founders().forEach(node -> shop.world.vaults.begin(node, ObjectStores.Trouble.DOWN));
         shop.world.providers.setLosingKeys(Provider.WAREHOUSE, true);
         shop.world.providers.put(Provider.WAREHOUSE, "faults", "[]");
         shop.world.simulation.runUntil(

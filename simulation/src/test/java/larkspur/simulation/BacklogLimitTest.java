@@ -9,8 +9,8 @@ import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
-import larkspur.directory.Berths;
 import larkspur.directory.Directory;
+import larkspur.directory.GroupPlacements;
 import larkspur.load.v1.Exchange;
 import larkspur.platform.Buckets;
 import larkspur.testkit.SimulatedNetwork.Conditions;
@@ -80,7 +80,7 @@ class BacklogLimitTest {
     @Test
     void lendingNeedsNoDirectoryAndGoesRoundShardsThatAreDown() {
         run(12, world -> {
-            List<Integer> down = Berths.nodesOf(world.fleet.newestMap().berth(Directory.GROUP));
+            List<Integer> down = GroupPlacements.nodesOf(world.fleet.newestMap().berth(Directory.GROUP));
             down.forEach(world.fleet.cluster()::kill);
             List<Exchange> placings = sell(world, SECONDS_TO_FILL + 6, 1);
             long reachable = LIMIT * (12L - down.size()) / 12;
@@ -106,7 +106,8 @@ class BacklogLimitTest {
             world.simulation.runFor(Duration.ofMinutes(2));
             world.providers.put(PAYMENT, "faults", "[{'fault':'refuse'}]");
             int borrower = Buckets.shardOf(Buckets.of(world.shoppers.customers().getFirst()), SHARDS);
-            List<Integer> down = Berths.nodesOf(world.fleet.newestMap().berth(world.plan.groupOf("intake", borrower)));
+            List<Integer> down =
+                    GroupPlacements.nodesOf(world.fleet.newestMap().berth(world.plan.groupOf("intake", borrower)));
             down.forEach(world.fleet.cluster()::kill);
 
             assertThat(beforeTheFirstRefusal(sell(world, 4 * SECONDS_TO_FILL, 0)))

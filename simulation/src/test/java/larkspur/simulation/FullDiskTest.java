@@ -15,7 +15,7 @@ import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import java.util.function.ToLongFunction;
 import java.util.stream.LongStream;
-import larkspur.directory.Berths;
+import larkspur.directory.GroupPlacements;
 import larkspur.load.v1.Exchange;
 import larkspur.load.v1.SeenOrder;
 import larkspur.platform.Loop;
@@ -364,7 +364,7 @@ class FullDiskTest {
             }
             shop.idle(90);
             assertThat(fleet.newestMap().berths()).allSatisfy(berth -> {
-                assertThat(Berths.isOnTarget(berth)).isTrue();
+                assertThat(GroupPlacements.isOnTarget(berth)).isTrue();
                 assertThat(berth.getTargetList()).hasSize(3).allMatch(fleet::isAlive);
             });
             NODES.forEach(node -> disk(shop, node).setCapacity(Long.MAX_VALUE));

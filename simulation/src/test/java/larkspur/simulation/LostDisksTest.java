@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import java.util.List;
 import larkspur.api.Topology;
-import larkspur.directory.v1.Seat;
+import larkspur.directory.v1.NodeRecord;
 import larkspur.testkit.SimulatedCluster;
 import org.junit.jupiter.api.Test;
 
@@ -31,7 +31,7 @@ class LostDisksTest {
                 .loop()
                 .execute(() -> fleet.node(1).cluster().act(0, Topology.Action.DECLARE_GONE, _ -> {}));
         shop.world.simulation.runUntil(
-                () -> fleet.newestMap().seats().get(0).getState() == Seat.State.GONE, Duration.ofMinutes(1));
+                () -> fleet.newestMap().seats().get(0).getState() == NodeRecord.State.GONE, Duration.ofMinutes(1));
         assertThat(disks.take(1)).isFalse();
 
         fleet.retire(0);

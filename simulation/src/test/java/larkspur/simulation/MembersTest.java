@@ -10,7 +10,7 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import larkspur.api.Topology;
 import larkspur.directory.Directory;
-import larkspur.directory.v1.Seat;
+import larkspur.directory.v1.NodeRecord;
 import larkspur.load.v1.Exchange;
 import larkspur.testkit.SimulatedCluster;
 import larkspur.testkit.SimulatedDisk;
@@ -192,7 +192,7 @@ class MembersTest {
                 shop.idle(20);
                 shop.world.caretaker.wish(node, Caretaker.Wish.GONE);
             }
-            assertThat(fleet.map(4).seats().get(1).getState()).isEqualTo(Seat.State.ACTIVE);
+            assertThat(fleet.map(4).seats().get(1).getState()).isEqualTo(NodeRecord.State.ACTIVE);
             // Later than it takes to find nodes silent, so no heartbeat brings the map in time.
             shop.world.simulation.loop().schedule(Duration.ofMillis(1200), () -> fleet.setKeptFromNews(4, false));
             assertThat(gone(shop, 4, 1)).isEqualTo(new Topology.Done());

@@ -33,7 +33,7 @@ public final class Simulator implements HttpHandler {
     private final Provider provider;
     private final Regions regions;
     private final Peers peers;
-    private final Desk desk;
+    private final CallHandler desk;
     private final SteadyClock steadyClock;
     private final Map<String, Operation> operations = new HashMap<>();
     private final Map<String, Consumer<Exchange>> routes = new HashMap<>();
@@ -73,7 +73,7 @@ public final class Simulator implements HttpHandler {
         routes.put(CLOCK, steadyClock::serve);
         Callers callers = new Callers(books);
         OpenCalls open = new OpenCalls();
-        desk = new Desk(loop, steadyClock, random, books, conditions, keys, capacity, stockroom, callers, open);
+        desk = new CallHandler(loop, steadyClock, random, books, conditions, keys, capacity, stockroom, callers, open);
         FenceRoutes fences =
                 new FenceRoutes(loop, random, books, conditions, capacity, callers, new CallLists(books, open));
         routes.put("/v1/" + Operation.FENCE, fences::fence);

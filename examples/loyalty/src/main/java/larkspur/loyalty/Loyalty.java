@@ -8,13 +8,13 @@ import larkspur.events.OrderEvent.OrderConfirmed;
 import larkspur.events.OrderRef;
 import larkspur.events.OrderWork;
 import larkspur.events.Reactions;
-import larkspur.rules.Answerer;
 import larkspur.rules.Message;
+import larkspur.rules.RequestHandler;
 import larkspur.rules.Table;
 import larkspur.rules.Transaction;
 
 /** Gives a customer ten points for each confirmed order. Asked for a customer's id, it answers with the points. */
-public final class Loyalty implements Answerer<StringValue, UInt64Value> {
+public final class Loyalty implements RequestHandler<StringValue, UInt64Value> {
     private static final int POINTS_AN_ORDER = 10;
     private static final Table<UInt64Value> POINTS = new Table<>('p', UInt64Value.getDefaultInstance());
 

@@ -40,8 +40,8 @@ import larkspur.saga.fence.Witness;
 import larkspur.saga.gate.AdaptiveGate;
 import larkspur.saga.routing.Placement;
 import larkspur.saga.routing.Requests;
+import larkspur.saga.transactions.NodeContext;
 import larkspur.saga.transactions.StoreId;
-import larkspur.saga.transactions.Surroundings;
 import larkspur.shipping.Shipping;
 import larkspur.step.StepService;
 import larkspur.stock.Stock;
@@ -201,7 +201,7 @@ class LoyaltyTest {
 
     private void boot(SimulatedProcess process, Stores stores) {
         Loop loop = process.loop();
-        var world = new Surroundings(
+        var world = new NodeContext(
                 process.node(),
                 loop,
                 process.ticker(),

@@ -19,13 +19,13 @@ import org.jspecify.annotations.Nullable;
 /** Tells a service how its calls end, and asks the {@link RetryPolicy} what becomes of those that go on. */
 final class CallOutcomes {
     private final ServiceStore store;
-    private final Outlet outlet;
+    private final ProviderBinding outlet;
     private final Caller caller;
     private final OutageTimer outage;
     private final Scouting scouting;
     private long parkedBytes;
 
-    CallOutcomes(ServiceStore store, Outlet outlet, OutageTimer outage, Scouting scouting) {
+    CallOutcomes(ServiceStore store, ProviderBinding outlet, OutageTimer outage, Scouting scouting) {
         this.store = store;
         this.outlet = outlet;
         this.caller = outlet.caller();

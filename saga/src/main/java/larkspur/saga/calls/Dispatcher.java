@@ -30,7 +30,7 @@ public final class Dispatcher {
     private static final int SET_ASIDE_AT_A_TIME = 50;
 
     private final ServiceStore store;
-    private final Outlet outlet;
+    private final ProviderBinding outlet;
     private final Caller caller;
     private final OutageTimer outage;
     private final CatchUp catchUp;
@@ -51,7 +51,7 @@ public final class Dispatcher {
     /** The providers are all those that the group calls. */
     public Dispatcher(
             ServiceStore store,
-            Outlet outlet,
+            ProviderBinding outlet,
             List<Provider> providers,
             LeaderRouter router,
             InheritedVerdicts inherited) {

@@ -27,7 +27,7 @@ final class Lanes {
     private final Provider provider;
     private final boolean forward;
 
-    Lanes(ServiceStore store, Outlet outlet, CallFences fences, Call.Operation operation) {
+    Lanes(ServiceStore store, ProviderBinding outlet, CallFences fences, Call.Operation operation) {
         this.operation = operation;
         this.provider = outlet.provider();
         this.circuit = new FencedCircuit(outlet.gate().circuit(operation.word()), fences, operation);

@@ -16,7 +16,7 @@ final class OutageTimer {
     private static final long INHERITED_GAP_MILLIS = 100;
 
     private final ServiceStore store;
-    private final Outlet outlet;
+    private final ProviderBinding outlet;
     private final FencedCircuit circuit;
     private long beganMillis;
     private OutageClock clock;
@@ -29,7 +29,7 @@ final class OutageTimer {
     private boolean pinging;
     private long pingedMillis;
 
-    OutageTimer(ServiceStore store, Outlet outlet, FencedCircuit circuit) {
+    OutageTimer(ServiceStore store, ProviderBinding outlet, FencedCircuit circuit) {
         this.store = store;
         this.outlet = outlet;
         this.circuit = circuit;

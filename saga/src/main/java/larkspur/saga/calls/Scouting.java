@@ -13,7 +13,7 @@ final class Scouting {
     private static final long CHECK_GAP_MILLIS = 1000;
 
     private final ServiceStore store;
-    private final Outlet outlet;
+    private final ProviderBinding outlet;
     private long idleAtMillis;
     private long extraAtMillis;
     private long extraPauseMillis = FIRST_EXTRA_PAUSE_MILLIS;
@@ -25,7 +25,7 @@ final class Scouting {
     private boolean extraWanted;
     private boolean extraAwaited;
 
-    Scouting(ServiceStore store, Outlet outlet) {
+    Scouting(ServiceStore store, ProviderBinding outlet) {
         this.store = store;
         this.outlet = outlet;
     }

@@ -11,7 +11,7 @@ import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A gate that learns from how its own calls end. A call needs an operation that is not {@linkplain Silence silent} (or else one of
+ * A gate that learns from how its own calls end. A call needs an operation that is not {@linkplain OutageDetector silent} (or else one of
  * the {@link Probes}), a place in the {@link RetryShare} if it keeps failing, and its {@link Turns turn} at the provider's {@link
  * Rate}. Some orders' trouble must not pass for the provider's: the {@link HealthCheck} tells the two apart for failures, and {@link
  * Throttling} for 429s. Where the calls in trouble have a {@link Likeness}, limits fall on that kind of call and spare the others.
@@ -80,7 +80,7 @@ public final class AdaptiveGate implements Gate {
 
     private final class Operation implements Circuit {
         private final HealthCheck health;
-        private final Silence silence;
+        private final OutageDetector silence;
         private final Throttling throttling = new Throttling();
         private final FailingKind failingKind = new FailingKind();
         private final ThrottledKind throttledKind = new ThrottledKind(rate);
@@ -103,7 +103,7 @@ public final class AdaptiveGate implements Gate {
 
         Operation(String name) {
             this.health = new HealthCheck(then -> endpoint.checkHealth(name, then), clock, this::passedCheck);
-            this.silence = new Silence(health::vouches, probes::hurry);
+            this.silence = new OutageDetector(health::vouches, probes::hurry);
         }
 
         @Override
@@ -202,7 +202,7 @@ public final class AdaptiveGate implements Gate {
 
         @Override
         public Optional<Duration> lastFoundHopeless() {
-            return failedInARow >= (isDown() ? 1 : Silence.RUN)
+            return failedInARow >= (isDown() ? 1 : OutageDetector.RUN)
                     ? Optional.of(Duration.ofNanos(clock.getAsLong() - lastFailedSentAt))
                     : Optional.empty();
         }
@@ -220,7 +220,7 @@ public final class AdaptiveGate implements Gate {
             private final long slot;
             private int requests = 1;
             private boolean finished;
-            private Silence.Watch watch;
+            private OutageDetector.Watch watch;
             private boolean sent;
             private long sentAt;
 
@@ -312,7 +312,7 @@ public final class AdaptiveGate implements Gate {
                         }
                         silence.unsent(watch);
                     }
-                    // It stays unanswered, which is all that Silence asks.
+                    // It stays unanswered, which is all that OutageDetector asks.
                     case FAILED -> {
                         if (traits.hashes().length > 0) {
                             failingKind.failed(traits, now);

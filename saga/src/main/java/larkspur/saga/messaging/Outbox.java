@@ -29,7 +29,7 @@ public final class Outbox {
     private final Header header;
     private final LeaderRouter router;
     private final LocalDelivery local;
-    private final Roster roster;
+    private final ServiceRoster roster;
     private final List<Service> subscribers;
     private final List<Relay> relays = new ArrayList<>();
     private final List<Message> unpacked = new ArrayList<>();
@@ -40,7 +40,11 @@ public final class Outbox {
     private long committed;
 
     public Outbox(
-            ServiceStore store, LeaderRouter router, LocalDelivery local, List<Service> subscribers, Roster roster) {
+            ServiceStore store,
+            LeaderRouter router,
+            LocalDelivery local,
+            List<Service> subscribers,
+            ServiceRoster roster) {
         this.roster = roster;
         this.local = local;
         this.store = store;

@@ -9,8 +9,8 @@ import larkspur.platform.Network.Topic;
 import larkspur.replication.GroupId;
 import larkspur.replication.Stores;
 import larkspur.replication.Stores.Leadership;
+import larkspur.saga.transactions.NodeContext;
 import larkspur.saga.transactions.StoreId;
-import larkspur.saga.transactions.Surroundings;
 import larkspur.saga.v1.Leader;
 import larkspur.saga.v1.SagaMessage;
 
@@ -21,7 +21,7 @@ public final class LeaderRouter {
         void receive(int fromNode, StoreId store, SagaMessage message);
     }
 
-    private final Surroundings world;
+    private final NodeContext world;
     private final Stores stores;
     private final Placement placement;
     private final Receiver receiver;
@@ -30,7 +30,7 @@ public final class LeaderRouter {
     private final Set<GroupId> unanswered = new HashSet<>();
     private final Map<Integer, Long> silentSinceNanos = new HashMap<>();
 
-    public LeaderRouter(Surroundings world, Stores stores, Placement placement, Receiver receiver) {
+    public LeaderRouter(NodeContext world, Stores stores, Placement placement, Receiver receiver) {
         this.world = world;
         this.stores = stores;
         this.placement = placement;

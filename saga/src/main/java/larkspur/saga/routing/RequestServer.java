@@ -11,13 +11,13 @@ import java.util.function.Function;
 import larkspur.platform.Loop;
 import larkspur.platform.MemoryBudget;
 import larkspur.platform.ReadRate;
-import larkspur.rules.Answerer;
+import larkspur.rules.RequestHandler;
 import larkspur.saga.flow.Admission;
 import larkspur.saga.flow.Backpressure;
+import larkspur.saga.transactions.NodeContext;
 import larkspur.saga.transactions.OpenTransaction;
 import larkspur.saga.transactions.ServiceStore;
 import larkspur.saga.transactions.StoreId;
-import larkspur.saga.transactions.Surroundings;
 import larkspur.saga.v1.Question;
 import larkspur.saga.v1.Response.Trouble;
 import org.jspecify.annotations.Nullable;
@@ -60,7 +60,7 @@ public final class RequestServer<Q extends MessageLite, R extends MessageLite> {
     /** Those with a large reply that is not confirmed, oldest first. A deposed store never calls back, so they are looked at. */
     private final Queue<Visit> holding = new ArrayDeque<>();
 
-    private final Answerer<Q, R> service;
+    private final RequestHandler<Q, R> service;
     private final Function<StoreId, @Nullable ServiceStore> stores;
     private final Admission admission;
     private final Map<ServiceStore, ForwardedWrites> forwarded = new HashMap<>();
@@ -70,8 +70,8 @@ public final class RequestServer<Q extends MessageLite, R extends MessageLite> {
     private int waitingCount;
 
     public RequestServer(
-            Surroundings world,
-            Answerer<Q, R> service,
+            NodeContext world,
+            RequestHandler<Q, R> service,
             Function<StoreId, @Nullable ServiceStore> stores,
             Admission admission) {
         this.loop = world.loop();

@@ -14,11 +14,11 @@ import larkspur.platform.Loop;
 import larkspur.platform.MemoryBudget;
 import larkspur.platform.Pauses;
 import larkspur.replication.Stores.Leadership;
-import larkspur.rules.Answerer;
 import larkspur.rules.Bytes;
+import larkspur.rules.RequestHandler;
 import larkspur.saga.flow.Admission;
+import larkspur.saga.transactions.NodeContext;
 import larkspur.saga.transactions.StoreId;
-import larkspur.saga.transactions.Surroundings;
 import larkspur.saga.v1.Question;
 import larkspur.saga.v1.Response;
 import larkspur.saga.v1.Response.Trouble;
@@ -60,10 +60,10 @@ public final class Requests<Q extends MessageLite, R extends MessageLite> {
         CLOSED
     }
 
-    private final Surroundings world;
+    private final NodeContext world;
     private final Loop loop;
     private final LeaderRouter router;
-    private final Answerer<Q, R> service;
+    private final RequestHandler<Q, R> service;
     private final RequestServer<Q, R> server;
     private final Admission admission;
     private final Pauses pauses;
@@ -79,9 +79,9 @@ public final class Requests<Q extends MessageLite, R extends MessageLite> {
     private boolean stopping;
 
     public Requests(
-            Surroundings world,
+            NodeContext world,
             LeaderRouter router,
-            Answerer<Q, R> service,
+            RequestHandler<Q, R> service,
             RequestServer<Q, R> server,
             Admission admission) {
         this.world = world;

@@ -11,7 +11,7 @@ import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import larkspur.platform.Network.Topic;
-import larkspur.saga.transactions.Surroundings;
+import larkspur.saga.transactions.NodeContext;
 
 /**
  * What the nodes of each shard say on one topic. A node repeats its word to itself and to those that it shares a shard with, for as
@@ -23,7 +23,7 @@ public final class ShardGossip {
 
     private record Word(String text, long heardNanos) {}
 
-    private final Surroundings world;
+    private final NodeContext world;
     private final Topic topic;
     private final int shards;
     private final IntFunction<List<Integer>> nodesOfShard;
@@ -31,7 +31,7 @@ public final class ShardGossip {
     private final Map<Integer, Word> words = new HashMap<>();
 
     public ShardGossip(
-            Surroundings world,
+            NodeContext world,
             Topic topic,
             int shards,
             IntFunction<List<Integer>> nodesOfShard,

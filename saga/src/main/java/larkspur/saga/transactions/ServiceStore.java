@@ -38,7 +38,7 @@ public final class ServiceStore {
         void call(Slot subject, Call call);
     }
 
-    private final Surroundings world;
+    private final NodeContext world;
     private final StoreId id;
     private final GroupStore group;
     private final Service service;
@@ -55,7 +55,7 @@ public final class ServiceStore {
     private long stalledMillis = -1;
 
     public ServiceStore(
-            Surroundings world, StoreId id, GroupStore group, Service service, Share share, Outputs outputs) {
+            NodeContext world, StoreId id, GroupStore group, Service service, Share share, Outputs outputs) {
         this.world = world;
         this.id = id;
         this.group = group;
@@ -164,7 +164,7 @@ public final class ServiceStore {
         return requestBytes <= Share.ORDINARY_BYTES ? group.onSmallRequests() : backpressure();
     }
 
-    public Surroundings world() {
+    public NodeContext world() {
         return world;
     }
 

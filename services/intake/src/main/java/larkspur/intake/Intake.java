@@ -14,8 +14,8 @@ import java.util.stream.Stream;
 import larkspur.events.Steps;
 import larkspur.events.v1.Event.KindCase;
 import larkspur.events.v1.Step;
-import larkspur.intake.archive.Chores;
-import larkspur.intake.archive.LateNews;
+import larkspur.intake.archive.ArchiveRequests;
+import larkspur.intake.archive.ArchivedOrderEvents;
 import larkspur.intake.backlog.Backlogs;
 import larkspur.intake.backlog.Loans;
 import larkspur.intake.backlog.PendingAges;
@@ -38,16 +38,16 @@ import larkspur.intake.v1.Reply;
 import larkspur.intake.v1.Request;
 import larkspur.intake.v1.Shortage;
 import larkspur.intake.v1.Verb;
-import larkspur.rules.Answerer;
 import larkspur.rules.Layout;
 import larkspur.rules.Message;
 import larkspur.rules.Recoverable;
 import larkspur.rules.RecoveryRow;
+import larkspur.rules.RequestHandler;
 import larkspur.rules.Transaction;
 import larkspur.rules.Transactions;
 
 /** Accepts orders, hears every outcome, and keeps the one status that customers read. Every replay passes through it. */
-public final class Intake implements Answerer<Request, Reply> {
+public final class Intake implements RequestHandler<Request, Reply> {
     public static final String NAME = Steps.service(Step.DONE);
 
     private Duration retryBudget = Duration.ofMillis(Long.MAX_VALUE);
@@ -58,7 +58,7 @@ public final class Intake implements Answerer<Request, Reply> {
     private final Storefront storefront;
 
     private final BulkJobs jobs;
-    private final Chores chores;
+    private final ArchiveRequests chores;
     private final Optional<Recoverable> recovery = Optional.of(new OrderRecovery());
     private Duration keyWindow;
 
@@ -84,7 +84,7 @@ public final class Intake implements Answerer<Request, Reply> {
         this.storefront = new Storefront(backlogs, shortOfDisk, feed, new DatedKeys(() -> this.keyWindow));
 
         this.jobs = new BulkJobs(backlogs);
-        this.chores = new Chores(shards);
+        this.chores = new ArchiveRequests(shards);
         this.keyWindow = keyWindow;
     }
 
@@ -145,7 +145,7 @@ public final class Intake implements Answerer<Request, Reply> {
             progress.reactions().handle(tx, event);
         } catch (RuntimeException e) {
             // Every handler reads its order before it writes, so one whose order is away has done nothing.
-            if (!LateNews.keep(tx, event.envelope())) {
+            if (!ArchivedOrderEvents.keep(tx, event.envelope())) {
                 throw e;
             }
         }

@@ -8,8 +8,8 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import larkspur.intake.backlog.Backlogs;
 import larkspur.intake.orders.DeadLetters;
-import larkspur.intake.orders.Interventions;
 import larkspur.intake.orders.LetterNumbers;
+import larkspur.intake.orders.OperatorCommands;
 import larkspur.intake.orders.StoredOrder;
 import larkspur.intake.orders.Storefront;
 import larkspur.intake.tables.Tables;
@@ -235,7 +235,7 @@ public final class BulkJobs {
         }
         // A dismissal gives up all that an order is owed, so the operator must have seen each of its letters.
         boolean dropsUnseen = verb == Verb.DISMISS && letters < order.letterCount();
-        if (dropsUnseen || Interventions.apply(verb, order, "").isPresent()) {
+        if (dropsUnseen || OperatorCommands.apply(verb, order, "").isPresent()) {
             refuse(job);
         } else if (order.awaitsNote()) {
             AwaitedNotes.add(tx, entry, letter.order(), letters);

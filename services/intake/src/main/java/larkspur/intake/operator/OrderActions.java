@@ -1,7 +1,7 @@
 package larkspur.intake.operator;
 
 import java.util.Optional;
-import larkspur.intake.orders.Interventions;
+import larkspur.intake.orders.OperatorCommands;
 import larkspur.intake.orders.StoredOrder;
 import larkspur.intake.orders.Storefront;
 import larkspur.intake.v1.Action;
@@ -34,7 +34,7 @@ public final class OrderActions {
         }
         boolean changesNothing =
                 order.get().awaitsNote() || (verb == Verb.REPLAY && order.get().letterCount() == 0);
-        Optional<Refusal> refusal = Interventions.apply(verb, order.get(), request.getPaymentToken());
+        Optional<Refusal> refusal = OperatorCommands.apply(verb, order.get(), request.getPaymentToken());
         if (refusal.isPresent()) {
             return refuse(refusal.get(), order.get());
         }

@@ -1,0 +1,56 @@
+package larkspur.archive;
+
+import com.google.protobuf.ByteString;
+import java.time.Duration;
+import larkspur.intake.v1.ArchiveRequest;
+import larkspur.intake.v1.Lookup;
+import larkspur.intake.v1.Reply;
+import larkspur.intake.v1.Restore;
+import larkspur.platform.Loop;
+
+/** Brings back the archived orders for which events are waiting, in the shards that this node leads. */
+final class ArchiveRecall {
+    private static final Duration PERIOD = Duration.ofSeconds(5);
+
+    private final Loop loop;
+    private final Intakes intakes;
+    private final Reader reader;
+
+    ArchiveRecall(Loop loop, Intakes intakes, Reader reader) {
+        this.loop = loop;
+        this.intakes = intakes;
+        this.reader = reader;
+    }
+
+    void visitFrom(int first) {
+        for (int shard = first; shard < intakes.shards(); shard++) {
+            if (intakes.leads(shard)) {
+                visit(shard, ByteString.EMPTY);
+                return;
+            }
+        }
+        loop.schedule(PERIOD, () -> visitFrom(0));
+    }
+
+    private void visit(int shard, ByteString from) {
+        intakes.ask(
+                shard,
+                ArchiveRequest.newBuilder().setFindWanted(from),
+                reply -> reply.filter(Reply::hasLookup)
+                        .ifPresentOrElse(wanted -> restore(shard, wanted.getLookup()), () -> visitFrom(shard + 1)));
+    }
+
+    /** One that can't be read now is passed over until the next round. */
+    private void restore(int shard, Lookup wanted) {
+        reader.find(shard, wanted, true, found -> {
+            if (found.copies().isEmpty()) {
+                visit(shard, wanted.getTo());
+                return;
+            }
+            Restore.Builder restore = Restore.newBuilder()
+                    .setEdition(wanted.getEdition())
+                    .setCopy(found.copies().getFirst());
+            intakes.ask(shard, ArchiveRequest.newBuilder().setRestore(restore), _ -> visit(shard, wanted.getTo()));
+        });
+    }
+}

@@ -1,0 +1,135 @@
+package larkspur.archive;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.NoSuchFileException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
+import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
+import software.amazon.awssdk.awscore.defaultsmode.DefaultsMode;
+import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
+import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
+import software.amazon.awssdk.core.exception.SdkException;
+import software.amazon.awssdk.core.sync.RequestBody;
+import software.amazon.awssdk.http.apache5.Apache5HttpClient;
+import software.amazon.awssdk.http.apache5.ProxyConfiguration;
+import software.amazon.awssdk.profiles.ProfileFile;
+import software.amazon.awssdk.regions.Region;
+import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
+import software.amazon.awssdk.services.s3.model.S3Exception;
+import software.amazon.awssdk.utils.Md5Utils;
+
+/** A bucket of an S3-compatible store. The client is told everything, so it talks to nothing but the endpoint. */
+public final class S3ObjectStore implements ObjectStore {
+    private static final Duration LONGEST_SILENCE = Duration.ofSeconds(10);
+
+    /** A socket's timeout doesn't cover writing, so a store that stopped reading would hold up archiving for ever. */
+    private static final Duration LONGEST_CALL = Duration.ofMinutes(2);
+
+    private static final int RANGE_NOT_SATISFIABLE = 416;
+
+    private final S3Client client;
+    private final String bucket;
+    private final String prefix;
+
+    /** The location is {@code s3://BUCKET} or {@code s3://BUCKET/PREFIX} */
+    public S3ObjectStore(URI location, URI endpoint, String region, String accessKey, String secretKey) {
+        bucket = location.getAuthority();
+        prefix = (location.getPath() + "/").replaceAll("/+", "/").substring(1);
+        client = S3Client.builder()
+                .endpointOverride(endpoint)
+                .forcePathStyle(true)
+                // The environment could turn these on, and the client refuses them beside an endpoint.
+                .fipsEnabled(false)
+                .dualstackEnabled(false)
+                .region(Region.of(region))
+                .credentialsProvider(StaticCredentialsProvider.create(AwsBasicCredentials.create(accessKey, secretKey)))
+                .defaultsMode(DefaultsMode.STANDARD)
+                .overrideConfiguration(settings -> settings.defaultProfileFile(
+                                ProfileFile.aggregator().build())
+                        .apiCallTimeout(LONGEST_CALL))
+                // Not every store knows Amazon's own checksums, and each file is read back anyway.
+                .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
+                .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
+                .serviceConfiguration(s3 -> s3.chunkedEncodingEnabled(false))
+                .httpClientBuilder(Apache5HttpClient.builder()
+                        .socketTimeout(LONGEST_SILENCE)
+                        .proxyConfiguration(ProxyConfiguration.builder()
+                                .useEnvironmentVariableValues(false)
+                                .build()))
+                .build();
+    }
+
+    @Override
+    public void put(String name, byte[] bytes) throws IOException {
+        try {
+            // A bucket with Object Lock refuses a file that comes without a digest.
+            client.putObject(
+                    put -> put.bucket(bucket).key(prefix + name).contentMD5(Md5Utils.md5AsBase64(bytes)),
+                    RequestBody.fromBytes(bytes));
+        } catch (SdkException e) {
+            throw failure("writing " + this + name, e);
+        }
+    }
+
+    @Override
+    public byte[] read(String name, int offset, int length) throws IOException {
+        String range = "bytes=" + offset + "-" + (offset + length - 1);
+        try {
+            return client.getObjectAsBytes(
+                            get -> get.bucket(bucket).key(prefix + name).range(range))
+                    .asByteArrayUnsafe();
+        } catch (NoSuchKeyException _) {
+            throw new NoSuchFileException(this + name);
+        } catch (SdkException e) {
+            if (e instanceof S3Exception answer && answer.statusCode() == RANGE_NOT_SATISFIABLE) {
+                return new byte[0];
+            }
+            throw failure("reading " + this + name, e);
+        }
+    }
+
+    /** The endpoint is left out, since nodes may reach one store at different addresses. */
+    @Override
+    public String identityOf(String name) {
+        return Md5Utils.md5AsBase64((bucket + '/' + prefix + name).getBytes(UTF_8))
+                .replaceAll("\\W", "");
+    }
+
+    @Override
+    public List<String> folders() throws IOException {
+        try {
+            return client
+                    .listObjectsV2Paginator(
+                            list -> list.bucket(bucket).prefix(prefix).delimiter("/"))
+                    .commonPrefixes()
+                    .stream()
+                    .map(folder -> folder.prefix()
+                            .substring(prefix.length(), folder.prefix().length() - 1))
+                    .toList();
+        } catch (SdkException e) {
+            throw failure("listing " + this, e);
+        }
+    }
+
+    /** Of a store's refusal only the status and the code are kept, because its message may quote the request and its key. */
+    private static IOException failure(String action, SdkException e) {
+        if (e instanceof S3Exception refusal) {
+            String code = Objects.toString(refusal.awsErrorDetails().errorCode(), "");
+            return new IOException("%s: the store answered %d %s"
+                    .formatted(action, refusal.statusCode(), code.matches("[A-Za-z]{1,64}") ? code : "")
+                    .strip());
+        }
+        return new IOException(action + ": " + e.getMessage(), e);
+    }
+
+    @Override
+    public String toString() {
+        return "s3://" + bucket + "/" + prefix;
+    }
+}

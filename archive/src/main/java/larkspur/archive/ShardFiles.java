@@ -1,0 +1,79 @@
+package larkspur.archive;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.List;
+import larkspur.archive.v1.Entry;
+import larkspur.archive.v1.Place;
+
+/** One shard's files of one kind. Each is named by its own checksum, so no write can replace another. */
+record ShardFiles(ObjectStore vault, String folder) {
+    private static final int NAME_BYTES = 16;
+    /** A batch ends with the gathering that passes its size, and one gathering is far smaller. */
+    private static final int MOST_ORDERS_BYTES = 2 * Sizes.PRODUCTION.batchBytes();
+
+    static ShardFiles orders(ObjectStore vault, String archive, int shard) {
+        return new ShardFiles(vault, archive + "/orders/" + shard);
+    }
+
+    static ShardFiles indexes(ObjectStore vault, String archive, int shard) {
+        return new ShardFiles(vault, archive + "/index/" + shard);
+    }
+
+    /** Returns the file's name once the vault has said that it is durable, and has given back the same bytes. */
+    ByteString store(byte[] bytes) throws IOException {
+        ByteString file = checksum(bytes);
+        vault.put(pathOf(file), bytes);
+        if (!Arrays.equals(bytes, vault.read(pathOf(file), 0, bytes.length))) {
+            throw new IOException(pathOf(file) + " read back otherwise than it was written");
+        }
+        return file;
+    }
+
+    List<Entry> read(ByteString file, Place block) throws IOException {
+        return Blocks.decode(pathOf(file), vault.read(pathOf(file), block.getOffset(), block.getLength()));
+    }
+
+    /** Fetches a whole file in one request. Its blocks are then read from memory. */
+    Source fetch(Place lastBlock) throws IOException {
+        String path = pathOf(lastBlock.getFile());
+        byte[] bytes = readIntact(lastBlock.getFile(), lastBlock.getOffset() + lastBlock.getLength());
+        return block -> Blocks.decode(
+                path, Arrays.copyOfRange(bytes, block.getOffset(), block.getOffset() + block.getLength()));
+    }
+
+    /** For a file of orders, whose length no index tells. */
+    void requireIntact(ByteString file) throws IOException {
+        var _ = readIntact(file, MOST_ORDERS_BYTES);
+    }
+
+    private byte[] readIntact(ByteString file, int length) throws IOException {
+        byte[] bytes = vault.read(pathOf(file), 0, length);
+        if (!checksum(bytes).equals(file)) {
+            throw new IOException(pathOf(file) + " is damaged: its SHA-256 is not its name");
+        }
+        return bytes;
+    }
+
+    String pathOf(ByteString file) {
+        String name = HexFormat.of().formatHex(file.toByteArray());
+        return folder + "/" + name.substring(0, 2) + "/" + name + ".zst";
+    }
+
+    private static ByteString checksum(byte[] bytes) {
+        try {
+            return ByteString.copyFrom(MessageDigest.getInstance("SHA-256").digest(bytes), 0, NAME_BYTES);
+        } catch (NoSuchAlgorithmException e) {
+            throw new AssertionError("every JDK has SHA-256", e);
+        }
+    }
+
+    /** The blocks of one file. */
+    interface Source {
+        List<Entry> read(Place block) throws IOException;
+    }
+}

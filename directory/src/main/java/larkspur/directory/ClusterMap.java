@@ -1,0 +1,197 @@
+package larkspur.directory;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.OptionalLong;
+import larkspur.directory.v1.Era;
+import larkspur.directory.v1.GroupPlacement;
+import larkspur.directory.v1.News;
+import larkspur.directory.v1.NodeRecord;
+import larkspur.directory.v1.Settings;
+import larkspur.replication.GroupId;
+
+/** One copy of the map: a seat for each node, a berth for each group, and the cluster's settings. Rows are replaced, and never removed. */
+public final class ClusterMap {
+    private final Founding founding;
+    private final List<NodeRecord> seats = new ArrayList<>();
+    private final Map<GroupId, GroupPlacement> berths = new LinkedHashMap<>();
+    private String cluster = ClusterId.NONE;
+    private List<Era> eras = List.of();
+    private Settings settings = Settings.getDefaultInstance();
+    private long version;
+
+    ClusterMap(Founding founding) {
+        this.founding = founding;
+        for (int node = 0; node < founding.founders().size(); node++) {
+            put(NodeRecord.newBuilder()
+                    .setNode(node)
+                    .setProfile(founding.founders().get(node).toBuilder().addAllServices(founding.servicesOf(node)))
+                    .build());
+        }
+        founding.berths().forEach(this::put);
+    }
+
+    /** Another node's whole map. */
+    public static ClusterMap of(Founding founding, News map) {
+        ClusterMap atlas = new ClusterMap(founding);
+        atlas.identify(map.getCluster());
+        atlas.apply(map);
+        return atlas;
+    }
+
+    public Settings settings() {
+        return settings;
+    }
+
+    public long version() {
+        return version;
+    }
+
+    public History history() {
+        return new History(cluster, eras, version);
+    }
+
+    /** False on an empty folder, until another node has given this one the map. */
+    public boolean hasCluster() {
+        return !cluster.equals(ClusterId.NONE);
+    }
+
+    /** By number. */
+    public List<NodeRecord> seats() {
+        return Collections.unmodifiableList(seats);
+    }
+
+    public int activeNodes() {
+        return (int) seats.stream()
+                .filter(seat -> seat.getState() == NodeRecord.State.ACTIVE)
+                .count();
+    }
+
+    public Collection<GroupPlacement> berths() {
+        return Collections.unmodifiableCollection(berths.values());
+    }
+
+    public GroupPlacement berth(GroupId group) {
+        return Objects.requireNonNull(berths.get(group), "the cluster has no such group");
+    }
+
+    /** Whether the node is draining, drained or gone. */
+    boolean hasRetired(int node) {
+        return node < seats.size()
+                && (stateOf(node) == NodeRecord.State.DRAINING || stateOf(node) == NodeRecord.State.GONE);
+    }
+
+    /** Whether the node is drained or gone, and so may be switched off for good. */
+    public boolean hasLeft(int node) {
+        return hasRetired(node)
+                && (stateOf(node) == NodeRecord.State.GONE
+                        || berths.values().stream()
+                                .noneMatch(berth ->
+                                        GroupPlacements.nodesNeededBy(berth).contains(node)));
+    }
+
+    /** Differs between two nodes that were given this number, before and after a restore. Empty if the map has no such node. */
+    public OptionalLong eraOfSeat(int node) {
+        return node < seats.size() ? OptionalLong.of(seats.get(node).getEra()) : OptionalLong.empty();
+    }
+
+    /** Whether the node is still the one at its address. A gone node's may be a new one's by now. */
+    boolean keepsItsAddress(NodeRecord seat) {
+        return seat.getState() != NodeRecord.State.GONE
+                || seatAt(seat.getProfile().getUrl()).isEmpty();
+    }
+
+    /** A URL keeps its number, until its disk is declared gone. */
+    public Optional<NodeRecord> seatAt(String url) {
+        return seats.stream()
+                .filter(seat -> seat.getState() != NodeRecord.State.GONE
+                        && seat.getProfile().getUrl().equals(url))
+                .findFirst();
+    }
+
+    /** Empty for one who has this version or a later one. */
+    public News since(long known) {
+        News.Builder news =
+                News.newBuilder().setSince(known).setVersion(version).setCluster(cluster);
+        if (known < history().era().getStart()) {
+            news.addAllEras(eras);
+        }
+        if (known < version) {
+            seats.stream().filter(seat -> seat.getVersion() > known).forEach(news::addSeats);
+            berths.values().stream().filter(berth -> berth.getVersion() > known).forEach(news::addBerths);
+        }
+        if (known < settings.getVersion()) {
+            news.setSettings(settings);
+        }
+        return news.build();
+    }
+
+    /** False if it is not news, or leaves a gap. */
+    boolean apply(News news) {
+        if (news.getVersion() <= version || news.getSince() > version) {
+            return false;
+        }
+        news.getSeatsList().forEach(this::put);
+        news.getBerthsList().forEach(this::put);
+        if (news.hasSettings()) {
+            put(news.getSettings());
+        }
+        putEras(news.getErasList());
+        version = news.getVersion();
+        return true;
+    }
+
+    /** Returns whether it took this id, which it does only in place of a lesser one. */
+    boolean identify(String id) {
+        boolean isNew = ClusterId.givesWayTo(cluster, id);
+        cluster = isNew ? id : cluster;
+        return isNew;
+    }
+
+    /** Takes all of them, or none. */
+    void putEras(List<Era> all) {
+        if (!all.isEmpty()) {
+            eras = List.copyOf(all);
+            version = Math.max(version, all.getLast().getStart());
+        }
+    }
+
+    Founding founding() {
+        return founding;
+    }
+
+    NodeRecord.State stateOf(int node) {
+        return seats.get(node).getState();
+    }
+
+    /** Whether the node may hold the groups of this name. */
+    boolean serves(NodeRecord seat, String service) {
+        return !founding.serviceNodes().containsKey(service)
+                || seat.getProfile().getServicesList().contains(service);
+    }
+
+    void put(NodeRecord seat) {
+        if (seat.getNode() == seats.size()) {
+            seats.add(seat);
+        } else {
+            seats.set(seat.getNode(), seat);
+        }
+        version = Math.max(version, seat.getVersion());
+    }
+
+    void put(Settings changed) {
+        settings = changed;
+        version = Math.max(version, changed.getVersion());
+    }
+
+    void put(GroupPlacement berth) {
+        berths.put(GroupPlacements.idOf(berth), berth);
+        version = Math.max(version, berth.getVersion());
+    }
+}

@@ -1,0 +1,307 @@
+package larkspur.directory;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import larkspur.directory.v1.Command;
+import larkspur.directory.v1.GroupPlacement;
+import larkspur.directory.v1.Heartbeat;
+import larkspur.directory.v1.News;
+import larkspur.directory.v1.NodeRecord;
+import larkspur.directory.v1.Setting;
+import larkspur.platform.Loop;
+import larkspur.replication.GroupId;
+import larkspur.replication.Memberships;
+import larkspur.replication.Store;
+import larkspur.replication.v1.LogPosition;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The directory's leader, for one term. It listens to the nodes, finds which are lost, and sets each group's target. It only
+ * ever proposes: each group changes its own members, so a wrong guess here costs a copy and never an answer.
+ */
+final class DirectoryLeader implements Store.Leader {
+    private static final Logger LOG = LoggerFactory.getLogger(DirectoryLeader.class);
+    /** Time is counted in reviews, so that a pause of this node is not held against the others. */
+    private static final int REVIEWS_PER_HEARTBEAT = 4;
+
+    private static final int ABSENT_REVIEWS = 3 * REVIEWS_PER_HEARTBEAT;
+    /** Nodes join and drain in batches, and one plan for the whole batch moves less. */
+    private static final int QUIET_REVIEWS = 3 * REVIEWS_PER_HEARTBEAT;
+
+    /** How it reaches the nodes. */
+    interface Audience {
+        /** Takes the directory's whole map, once it has committed in this term. */
+        void confirm(News map);
+
+        /** Takes committed news into this node's own map. */
+        void adopt(News news);
+
+        /** Sends a node what that map has gained since a version. */
+        void brief(int node, long since);
+    }
+
+    private record Heard(long review, long version) {}
+
+    private final int self;
+    private final Loop loop;
+    private final Store store;
+    private final MapRows ledger;
+    private final ClusterMap atlas;
+    private final Audience audience;
+    private final Supplier<Duration> repairAfter;
+    private final Map<Integer, Heard> heard = new HashMap<>();
+    private final Set<Integer> shortOfDisk = new HashSet<>();
+    private final List<Runnable> verdicts = new ArrayList<>();
+    /** The requests to declare a node gone, which its next heartbeat refuses. */
+    private final Map<Integer, List<Consumer<String>>> awaitingSilence = new HashMap<>();
+
+    private Map<GroupId, List<Integer>> goals = Map.of();
+    private Set<Integer> stillDraining = Set.of();
+    private boolean planIsOld = true;
+    private long review;
+    private long seatsChangedAt;
+    private boolean current = true;
+    private boolean hasSealed;
+
+    /**
+     * @param own this node's map
+     * @param firstEntry of this term
+     */
+    DirectoryLeader(ClusterMap own, Store store, LogPosition firstEntry, LocalNode self, Audience audience) {
+        this.self = self.node();
+        this.loop = self.loop();
+        this.store = store;
+        this.ledger = new MapRows(own.founding(), store);
+        this.atlas = ledger.atlas();
+        this.audience = audience;
+        this.repairAfter = self.repairAfter();
+        boolean rowsAreBehind = atlas.history().eras().isEmpty() || own.version() > atlas.version();
+        if ((store.isColdStart() || rowsAreBehind) && !atlas.history().isApartFrom(own.history())) {
+            ledger.beginEra(own, firstEntry, self.random());
+        }
+        // Makes this tick seal.
+        store.whenCommitted(() -> {});
+        loop.schedule(period(), this::review);
+    }
+
+    boolean isCurrent() {
+        return current;
+    }
+
+    void hear(int node, long version, Heartbeat heartbeat) {
+        if (node >= atlas.seats().size() || atlas.stateOf(node) == NodeRecord.State.GONE) {
+            return;
+        }
+        heard.put(node, new Heard(review, version));
+        awaitingSilence.getOrDefault(node, List.of()).forEach(answer -> refuseAsAlive(node, answer));
+        awaitingSilence.remove(node);
+        planIsOld |= heartbeat.getShortOfDisk() ? shortOfDisk.add(node) : shortOfDisk.remove(node);
+        NodeRecord seat = atlas.seats().get(node);
+        change(seat.toBuilder()
+                .setProfile(heartbeat.getProfile())
+                .setState(seat.getState() == NodeRecord.State.LOST ? NodeRecord.State.ACTIVE : seat.getState())
+                .build());
+        for (Heartbeat.Report report : heartbeat.getReportsList()) {
+            GroupPlacement berth = atlas.berth(new GroupId(report.getService(), report.getShard()));
+            GroupPlacement.Builder reported = berth.toBuilder().setStarted(berth.getStarted() || report.getStarted());
+            if (Memberships.isLater(report.getCommitted(), berth.getRecorded())) {
+                reported.setRecorded(report.getCommitted());
+            }
+            if (report.hasColdStart() && !berth.getColdStartsList().contains(report.getColdStart())) {
+                reported.addColdStarts(report.getColdStart());
+            }
+            if (!reported.build().equals(berth)) {
+                ledger.put(reported);
+            }
+        }
+    }
+
+    /** Answers with the refusal, or an empty one, once this node's map shows the command and the moves that follow from it. */
+    void execute(Command command, Consumer<String> answer) {
+        switch (Commands.judge(atlas, command, ledger.nextVersion())) {
+            case Commands.Refused(String reason) -> verdicts.add(() -> answer.accept(reason));
+            // It would stop before any other node had heard of that.
+            case Commands.Granted(NodeRecord seat)
+            when seat.getNode() == self && seat.getState() == NodeRecord.State.GONE -> refuseAsAlive(self, answer);
+            // The node that asks may be the only one that can't reach it. It repeats the request until it is answered.
+            case Commands.Granted(NodeRecord seat)
+            when seat.getState() == NodeRecord.State.GONE && mayBeAlive(seat.getNode()) ->
+                awaitingSilence
+                        .computeIfAbsent(seat.getNode(), _ -> new ArrayList<>())
+                        .add(answer);
+            case Commands.Granted(NodeRecord seat) -> {
+                if (change(seat) && seat.getState() == NodeRecord.State.ACTIVE) {
+                    // It has until the usual time to make itself heard.
+                    heard.put(seat.getNode(), new Heard(review - ABSENT_REVIEWS, 0));
+                }
+                verdicts.add(() -> answer.accept(""));
+            }
+            case Commands.Declared(NodeRecord seat, Map<String, Setting> changed) -> {
+                if (!seat.equals(atlas.seats().get(seat.getNode()))) {
+                    ledger.put(seat.toBuilder());
+                }
+                if (!changed.isEmpty()) {
+                    LOG.info("Node {} has set {}", seat.getNode(), changed.keySet());
+                    ledger.change(changed);
+                }
+                verdicts.add(() -> answer.accept(""));
+            }
+        }
+    }
+
+    private void refuseAsAlive(int node, Consumer<String> answer) {
+        verdicts.add(() -> answer.accept(Directory.stillAnswers(node)));
+    }
+
+    @Override
+    public void sealing() {
+        if (!hasSealed) {
+            // Only now, since whatever else joins the era's entry has the era's version too.
+            hasSealed = true;
+            News whole = atlas.since(0);
+            store.whenCommitted(() -> audience.confirm(whole));
+        }
+        ledger.seal((news, concerned) -> {
+            audience.adopt(news);
+            concerned.stream().filter(this::isPresent).forEach(node -> audience.brief(node, heardOf(node).version));
+        });
+    }
+
+    @Override
+    public void deposed() {
+        current = false;
+    }
+
+    private boolean change(NodeRecord seat) {
+        int node = seat.getNode();
+        if (node < atlas.seats().size() && atlas.seats().get(node).equals(seat)) {
+            return false;
+        }
+        LOG.info("Node {} at {} is {}", node, seat.getProfile().getUrl(), seat.getState());
+        ledger.put(seat.toBuilder());
+        planIsOld = true;
+        seatsChangedAt = review;
+        return true;
+    }
+
+    private void review() {
+        if (!current) {
+            return;
+        }
+        review++;
+        callTheRoll();
+        callOnTheSilent();
+        Set<Integer> draining = findStillDraining();
+        if (planIsOld || !draining.equals(stillDraining)) {
+            planIsOld = false;
+            stillDraining = draining;
+            goals = Planner.goals(atlas, shortOfDisk, stillDraining);
+            List.copyOf(atlas.berths()).forEach(berth -> aim(berth, berth.getTargetList()));
+        }
+        new Mover(atlas, this::isPresent, this::isOverdue, shortOfDisk)
+                .steps(goals, review - seatsChangedAt < QUIET_REVIEWS)
+                .forEach((group, target) -> aim(atlas.berth(group), target));
+        if (!verdicts.isEmpty()) {
+            // The tick's news is queued when it is sealed, behind this task. So the answers wait for one more round.
+            List<Runnable> due = List.copyOf(verdicts);
+            store.whenCommitted(() -> store.whenConfirmed(() -> due.forEach(Runnable::run)));
+            verdicts.clear();
+        }
+        loop.schedule(period(), this::review);
+    }
+
+    private Set<Integer> findStillDraining() {
+        return atlas.seats().stream()
+                .filter(seat -> seat.getState() == NodeRecord.State.DRAINING)
+                .map(NodeRecord::getNode)
+                .filter(node -> !isOverdue(node))
+                .filter(node -> atlas.berths().stream()
+                        .anyMatch(berth -> GroupPlacements.nodesOf(berth).contains(node)))
+                .collect(Collectors.toSet());
+    }
+
+    private void aim(GroupPlacement berth, List<Integer> target) {
+        GroupPlacement.Builder next = berth.toBuilder();
+        if (!target.equals(berth.getTargetList())) {
+            LOG.info("Moving {} from nodes {} to {}", GroupPlacements.idOf(berth), berth.getTargetList(), target);
+            next = GroupPlacements.retarget(berth, target, ledger.nextVersion());
+        }
+        next.setUnfinished(!target.equals(goals.get(GroupPlacements.idOf(berth))));
+        if (!next.build().equals(berth)) {
+            ledger.put(next);
+        }
+    }
+
+    private void callTheRoll() {
+        List<NodeRecord> expected = atlas.seats().stream()
+                .filter(seat -> seat.getState() == NodeRecord.State.ACTIVE || seat.getState() == NodeRecord.State.LOST)
+                .toList();
+        List<NodeRecord> absent =
+                expected.stream().filter(seat -> !isPresent(seat.getNode())).toList();
+        // If most are silent, the fault is more likely in the network, and the rest could not take their load anyway.
+        boolean believable = 2 * countActive(absent) <= countActive(expected);
+        for (NodeRecord seat : absent) {
+            if (believable && isOverdue(seat.getNode())) {
+                change(seat.toBuilder().setState(NodeRecord.State.LOST).build());
+            }
+        }
+    }
+
+    /**
+     * Calls each once a heartbeat. A founder with an empty disk may know of no node that is still here. Nor do nodes that are restored
+     * from a backup in which they were the whole cluster, and they {@linkplain ColdStartWait wait} only a little for this call.
+     */
+    private void callOnTheSilent() {
+        atlas.seats().stream()
+                .filter(seat -> (review + seat.getNode()) % REVIEWS_PER_HEARTBEAT == 0
+                        && !isPresent(seat.getNode())
+                        && atlas.keepsItsAddress(seat))
+                // Active nodes first get the time to find a new leader by themselves.
+                .filter(seat -> seat.getState() != NodeRecord.State.ACTIVE || review > 2 * REVIEWS_PER_HEARTBEAT)
+                .forEach(seat -> audience.brief(seat.getNode(), Long.MAX_VALUE));
+    }
+
+    private static long countActive(List<NodeRecord> seats) {
+        return seats.stream()
+                .filter(seat -> seat.getState() == NodeRecord.State.ACTIVE)
+                .count();
+    }
+
+    private boolean isPresent(int node) {
+        return heard.containsKey(node) && silentReviews(node) < ABSENT_REVIEWS;
+    }
+
+    /** Also true early in a term, before a node has found this leader. */
+    private boolean mayBeAlive(int node) {
+        return atlas.stateOf(node) != NodeRecord.State.GONE && silentReviews(node) < ABSENT_REVIEWS;
+    }
+
+    /** Whether it has been silent for so long that its replicas are to be rebuilt. */
+    private boolean isOverdue(int node) {
+        return silentReviews(node)
+                > Math.max(
+                        ABSENT_REVIEWS + REVIEWS_PER_HEARTBEAT,
+                        repairAfter.get().dividedBy(period()));
+    }
+
+    private long silentReviews(int node) {
+        return review - heardOf(node).review;
+    }
+
+    private Heard heardOf(int node) {
+        return heard.getOrDefault(node, new Heard(0, 0));
+    }
+
+    private Duration period() {
+        return HeartbeatSender.heartbeatPeriod(atlas).dividedBy(REVIEWS_PER_HEARTBEAT);
+    }
+}

@@ -1,0 +1,160 @@
+package larkspur.directory;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.Parser;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import larkspur.directory.v1.Era;
+import larkspur.directory.v1.GroupPlacement;
+import larkspur.directory.v1.News;
+import larkspur.directory.v1.NodeRecord;
+import larkspur.directory.v1.Setting;
+import larkspur.directory.v1.Settings;
+import larkspur.platform.StorageFailure;
+import larkspur.replication.Store;
+import larkspur.replication.v1.LogPosition;
+
+/** The map as rows of the directory's store, and its leader's view of it. All changes of one entry are one version. */
+final class MapRows {
+    private static final char SEATS = 'n';
+    private static final char BERTHS = 'g';
+    private static final char SETTINGS = 's';
+    /** One row: news with only the cluster's id and its eras. */
+    private static final char HISTORY = 'h';
+
+    private final Store store;
+    private final ClusterMap atlas;
+    private final Set<Integer> concerned = new LinkedHashSet<>();
+    private long sealed;
+
+    MapRows(Founding founding, Store store) {
+        this.store = store;
+        this.atlas = new ClusterMap(founding);
+        read(SEATS, NodeRecord.parser(), atlas::put);
+        read(BERTHS, GroupPlacement.parser(), atlas::put);
+        read(SETTINGS, Settings.parser(), atlas::put);
+        read(HISTORY, News.parser(), row -> {
+            atlas.identify(row.getCluster());
+            atlas.putEras(row.getErasList());
+        });
+        sealed = atlas.version();
+    }
+
+    /**
+     * Begins an era. It goes on from this node's map if that is later than the rows, as when the directory's own disks were lost
+     * or restored while other nodes kept theirs.
+     *
+     * @param firstEntry of this term
+     */
+    void beginEra(ClusterMap own, LogPosition firstEntry, RandomGenerator random) {
+        Era.Builder era = Era.newBuilder();
+        News missed = own.since(sealed);
+        if (atlas.apply(missed)) {
+            missed.getSeatsList().forEach(this::write);
+            missed.getBerthsList().forEach(this::write);
+            if (missed.hasSettings()) {
+                write(missed.getSettings());
+            }
+            sealed = atlas.version();
+        } else {
+            era.setFirstEntry(firstEntry);
+        }
+        atlas.identify(own.history().cluster());
+        atlas.identify(ClusterId.drawForUpgraded(random));
+        List<Era> eras = new ArrayList<>(atlas.history().eras());
+        eras.add(era.setId(random.nextLong()).setStart(nextVersion()).build());
+        atlas.putEras(eras);
+        store.put(
+                key(HISTORY, ""),
+                News.newBuilder()
+                        .setCluster(atlas.history().cluster())
+                        .addAllEras(eras)
+                        .build()
+                        .toByteString());
+    }
+
+    /** With the changes that have yet to commit. */
+    ClusterMap atlas() {
+        return atlas;
+    }
+
+    long nextVersion() {
+        return sealed + 1;
+    }
+
+    void put(NodeRecord.Builder changed) {
+        NodeRecord seat = changed.setVersion(nextVersion()).build();
+        write(seat);
+        atlas.put(seat);
+        concerned.add(seat.getNode());
+    }
+
+    void put(GroupPlacement.Builder changed) {
+        GroupPlacement berth = changed.setVersion(nextVersion()).build();
+        GroupPlacement old = atlas.berth(GroupPlacements.idOf(berth));
+        write(berth);
+        atlas.put(berth);
+        if (!old.getRecorded().equals(berth.getRecorded()) || old.getPlan() != berth.getPlan()) {
+            concerned.addAll(GroupPlacements.nodesOf(old));
+            concerned.addAll(GroupPlacements.nodesOf(berth));
+        }
+    }
+
+    /** Gives these settings new values, under the next number. Every node is told at once. */
+    void change(Map<String, Setting> changed) {
+        Settings.Builder next = atlas.settings().toBuilder().setVersion(nextVersion());
+        next.setNumber(next.getNumber() + 1);
+        changed.forEach((name, setting) -> next.putByName(
+                name, setting.toBuilder().setVersion(nextVersion()).build()));
+        Settings settings = next.build();
+        write(settings);
+        atlas.put(settings);
+        atlas.seats().forEach(seat -> concerned.add(seat.getNode()));
+    }
+
+    /** Once this entry has committed, passes on what it changed, and the nodes that have to act on it. */
+    void seal(BiConsumer<News, Set<Integer>> committed) {
+        if (atlas.version() > sealed) {
+            News news = atlas.since(sealed);
+            Set<Integer> nodes = new LinkedHashSet<>(concerned);
+            store.whenCommitted(() -> committed.accept(news, nodes));
+            sealed = atlas.version();
+            concerned.clear();
+        }
+    }
+
+    private void write(NodeRecord seat) {
+        store.put(key(SEATS, String.format(Locale.ROOT, "%05d", seat.getNode())), seat.toByteString());
+    }
+
+    private void write(GroupPlacement berth) {
+        store.put(key(BERTHS, GroupPlacements.idOf(berth).toString()), berth.toByteString());
+    }
+
+    private void write(Settings settings) {
+        store.put(key(SETTINGS, ""), settings.toByteString());
+    }
+
+    private <M> void read(char table, Parser<M> parser, Consumer<M> visitor) {
+        store.scan(key(table, ""), key(table, "~"), (_, value) -> {
+            try {
+                visitor.accept(parser.parseFrom(value));
+                return true;
+            } catch (InvalidProtocolBufferException e) {
+                throw new StorageFailure("Could not read a row of the directory", e);
+            }
+        });
+    }
+
+    private static ByteString key(char table, String name) {
+        return ByteString.copyFromUtf8(table + name);
+    }
+}

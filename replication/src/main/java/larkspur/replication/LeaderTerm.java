@@ -1,0 +1,238 @@
+package larkspur.replication;
+
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import larkspur.replication.v1.Membership;
+import larkspur.replication.v1.Raft;
+import larkspur.storage.GroupLog;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One term as leader: it serves once earlier terms are applied, moves its group toward the target, and hands on when a better
+ * node can lead. A hand-over or a change of members first stops sealing and lets what is in flight finish. If that takes too
+ * long, it serves on.
+ */
+final class LeaderTerm {
+
+    private static final int STEP_PULSES = RaftClock.PER_SECOND / 2;
+    private static final int RETRY_PULSES = 2 * RaftClock.PER_SECOND;
+
+    private sealed interface Stage {}
+
+    private record Leading(long undisturbedUntil) implements Stage {}
+
+    private record Changing(long deadline) implements Stage {}
+
+    private record Draining(int heir, long deadline) implements Stage {}
+
+    private record Abdicated(int heir, long deadline) implements Stage {}
+
+    private final Group group;
+    private final Consensus consensus;
+    private final StartGate gate;
+    private final GroupLog log;
+    private final RaftClock pulse;
+    private final LeaderPenalty handicap;
+    private final int term;
+    private final Followers followers;
+    private Stage stage = new Leading(0);
+    private @Nullable LeaderStore store;
+
+    LeaderTerm(
+            Group group, Consensus consensus, StartGate gate, GroupLog log, RaftClock pulse, LeaderPenalty handicap) {
+        this.handicap = handicap;
+        this.group = group;
+        this.consensus = consensus;
+        this.gate = gate;
+        this.log = log;
+        this.pulse = pulse;
+        this.term = consensus.term();
+        this.followers = new Followers(group, consensus, pulse);
+    }
+
+    boolean isOver() {
+        return !consensus.leads() || consensus.term() != term;
+    }
+
+    /** Null before it serves, and after. */
+    @Nullable
+    LeaderStore store() {
+        return store;
+    }
+
+    void heard(int follower, Raft message) {
+        followers.heard(follower, message);
+    }
+
+    boolean awaitsStore() {
+        return store == null && stage instanceof Leading;
+    }
+
+    void serve(LeaderStore newStore, DiskPressure own, Function<Store, Store.Leader> onLeading) {
+        store = newStore;
+        noteRoom(own);
+        newStore.handTo(onLeading);
+    }
+
+    /** Tells the store what room its replicas have, given that on this node's disk. */
+    void noteRoom(DiskPressure own) {
+        if (store != null) {
+            store.setRoom(followers.room(own.room()), own);
+        }
+    }
+
+    boolean wantsHandOver(boolean leaving) {
+        return isFree() && heir(leaving) != null;
+    }
+
+    /** Call just after a seal, so that work that was already taken on is in flight. */
+    void considerHandOver(boolean leaving) {
+        Integer heir = isFree() ? heir(leaving) : null;
+        if (heir != null) {
+            enter(new Draining(heir, pulse.now() + STEP_PULSES));
+        }
+    }
+
+    boolean mayFindHeir() {
+        return !(stage instanceof Leading) || followers.anyMayBeWilling();
+    }
+
+    private boolean isFree() {
+        return stage instanceof Leading(long until) && pulse.now() >= until;
+    }
+
+    private @Nullable Integer heir(boolean leaving) {
+        if (leaving) {
+            return firstCaughtUp(this::isFit).or(() -> firstCaughtUp(_ -> true)).orElse(null);
+        }
+        int own = handicap.millis();
+        Optional<Integer> fitter = LeaderPenalty.isFarWorse(own, 0)
+                ? firstCaughtUp(node -> group.assignment().target().contains(node)
+                        && LeaderPenalty.isFarWorse(own, followers.handicapMillis(node)))
+                : Optional.empty();
+        return fitter.isPresent() ? fitter.get() : preferredHeir();
+    }
+
+    private boolean isFit(int node) {
+        return !LeaderPenalty.isWorse(followers.handicapMillis(node), handicap.millis());
+    }
+
+    /** The voters of the target come first, in its order. */
+    private Optional<Integer> firstCaughtUp(Predicate<Integer> suitable) {
+        return group.members().getVotersList().stream()
+                .filter(followers::isCaughtUp)
+                .filter(suitable)
+                .min(Comparator.comparingInt(group.assignment()::rank));
+    }
+
+    /** A node that the map would rather have lead than this one. */
+    private @Nullable Integer preferredHeir() {
+        int rank = group.assignment().rank(group.self());
+        if (rank == 0) {
+            return null;
+        }
+        List<Integer> target = group.assignment().target();
+        List<Integer> voters = group.members().getVotersList();
+        // Each hand-over puts the calls in flight in doubt, so in mid-move it waits until it is the one to go.
+        if (!voters.containsAll(target) && voters.size() <= target.size()) {
+            return null;
+        }
+        // A node that is to leave the group must hand on, even if all that stay are slower.
+        boolean mayStay = rank < target.size() || target.stream().anyMatch(this::isFit);
+        for (int node : target.subList(0, rank)) {
+            // One that knows better might hand straight back, and the group would never serve.
+            if (voters.contains(node)
+                    && followers.isCaughtUp(node)
+                    && !followers.knowsLaterPlan(node)
+                    && (isFit(node) || !mayStay)) {
+                return followers.asksForTime(node) ? null : node;
+            }
+        }
+        return null;
+    }
+
+    /** Takes the next step of a hand-over or a change of members, if what was in flight has finished. */
+    void proceed() {
+        switch (stage) {
+            case Draining(int heir, long deadline) -> {
+                if (!followers.isWilling(heir)) {
+                    enter(new Leading(0));
+                } else if ((store == null || store.isDrained()) && consensus.matchIndex(heir) == log.lastIndex()) {
+                    end();
+                    enter(new Abdicated(heir, pulse.now() + STEP_PULSES));
+                    consensus.askToTakeOver(heir);
+                } else {
+                    giveUpAfter(deadline);
+                }
+            }
+            case Changing(long deadline) -> {
+                // So a new voter's word counts for no entry unless its log also says that it votes.
+                if (store != null && store.isDrained()) {
+                    nextMembership().ifPresent(store::change);
+                    enter(new Leading(0));
+                } else {
+                    giveUpAfter(deadline);
+                }
+            }
+            case Leading _, Abdicated _ -> {}
+        }
+    }
+
+    void onPulse() {
+        if (group.members().getLearnersCount() > 0 && !followers.haveQuorum()) {
+            // MicroRaft's own check counts a learner's replies, so it would lead on, unable to commit.
+            consensus.stepDown();
+        } else if (stage instanceof Abdicated(int heir, long deadline)) {
+            if (pulse.now() > deadline) {
+                // A term is served at most once, so this node needs a new one.
+                consensus.stepDown();
+            } else {
+                consensus.askToTakeOver(heir);
+            }
+        } else if (store != null && isFree() && nextMembership().isPresent()) {
+            enter(new Changing(pulse.now() + STEP_PULSES));
+        }
+    }
+
+    private Optional<Membership> nextMembership() {
+        Membership now = group.members();
+        List<Integer> target = group.assignment().target();
+        if (now.getLearnersCount() == 0
+                && now.getVotersCount() == target.size()
+                && now.getVotersList().containsAll(target)
+                && !group.assignment().recordPlan()) {
+            return Optional.empty();
+        }
+        return new MembershipChange(
+                        group.self(),
+                        group.assignment(),
+                        followers::isSilent,
+                        gate::canBeHeardBy,
+                        followers::isCaughtUp)
+                .next(now);
+    }
+
+    private void giveUpAfter(long deadline) {
+        if (pulse.now() > deadline) {
+            enter(new Leading(pulse.now() + RETRY_PULSES));
+        }
+    }
+
+    void end() {
+        LeaderStore served = store;
+        store = null;
+        if (served != null) {
+            served.depose();
+        }
+    }
+
+    private void enter(Stage next) {
+        stage = next;
+        if (store != null) {
+            store.hold(!(next instanceof Leading));
+        }
+    }
+}

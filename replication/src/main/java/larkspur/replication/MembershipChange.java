@@ -1,0 +1,72 @@
+package larkspur.replication;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import larkspur.replication.v1.Membership;
+
+/**
+ * Chooses a leader's next step from its group's membership to the target. Each step adds, promotes or removes one node, so any
+ * two majorities before and after it overlap. A planned move goes through four voters, and never has fewer than three copies.
+ * A dead voter goes first instead: it adds nothing, and the start gate of every other member would wait for it.
+ *
+ * @param silent it has not taken part for a while
+ * @param reachable it has opened its replica and spoken to the leader
+ * @param caughtUp it is close behind the leader and past its gate
+ */
+record MembershipChange(
+        int leader,
+        Assignment assignment,
+        Predicate<Integer> silent,
+        Predicate<Integer> reachable,
+        Predicate<Integer> caughtUp) {
+
+    /** Empty if there is nothing to do, or nothing yet. The result has no position. */
+    Optional<Membership> next(Membership now) {
+        // A leader whose map is older than its predecessor's would undo that one's work.
+        if (assignment.plan() < now.getPlan()) {
+            return Optional.empty();
+        }
+        List<Integer> target = assignment.target();
+        List<Integer> voters = now.getVotersList();
+        List<Integer> learners = now.getLearnersList();
+        if (!target.containsAll(learners)) {
+            return Optional.of(of(voters, List.of()));
+        }
+        boolean spare = voters.size() > target.size();
+        Stream<Membership> removals = voters.stream()
+                .filter(node -> node != leader && !target.contains(node))
+                .sorted((one, other) -> Boolean.compare(silent.test(other), silent.test(one)))
+                .filter(node -> spare || (silent.test(node) && voters.size() > 2))
+                .map(node ->
+                        of(voters.stream().filter(voter -> !voter.equals(node)).toList(), learners));
+        Stream<Membership> promotions = learners.stream()
+                .filter(node -> !spare && caughtUp.test(node))
+                .map(node -> of(Stream.concat(voters.stream(), Stream.of(node)).toList(), List.of()));
+        Stream<Membership> additions = target.stream()
+                .filter(node -> learners.isEmpty() && !spare && !voters.contains(node) && reachable.test(node))
+                .map(node -> of(voters, List.of(node)));
+        Stream<Membership> repetition = Stream.of(of(voters, learners))
+                .filter(_ -> assignment.recordPlan() && assignment.plan() > now.getPlan());
+        return Stream.of(removals, promotions, additions, repetition)
+                .flatMap(steps -> steps)
+                .filter(this::couldCommit)
+                .findFirst();
+    }
+
+    private boolean couldCommit(Membership next) {
+        long working = next.getVotersList().stream()
+                .filter(node -> node == leader || caughtUp.test(node))
+                .count();
+        return 2 * working > next.getVotersCount();
+    }
+
+    private Membership of(List<Integer> voters, List<Integer> learners) {
+        return Membership.newBuilder()
+                .addAllVoters(voters)
+                .addAllLearners(learners)
+                .setPlan(assignment.plan())
+                .build();
+    }
+}

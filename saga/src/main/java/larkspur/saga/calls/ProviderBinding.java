@@ -1,0 +1,13 @@
+package larkspur.saga.calls;
+
+import java.time.Duration;
+import java.util.function.Supplier;
+import larkspur.rules.Caller;
+import larkspur.saga.gate.Gate;
+
+/** A service's way to its provider. The retry budget is how long a forward call may spend failing. */
+public record ProviderBinding(Caller caller, Provider provider, Gate gate, Supplier<Duration> budgets) {
+    public Duration retryBudget() {
+        return budgets.get();
+    }
+}

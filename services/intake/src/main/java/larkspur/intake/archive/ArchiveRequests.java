@@ -1,0 +1,116 @@
+package larkspur.intake.archive;
+
+import com.google.protobuf.ByteString;
+import java.util.Collections;
+import java.util.List;
+import larkspur.events.OrderRef;
+import larkspur.intake.backlog.Backlogs;
+import larkspur.intake.orders.ArchiveLookups;
+import larkspur.intake.orders.ClientKeys;
+import larkspur.intake.orders.OrderKeys;
+import larkspur.intake.orders.StoredOrder;
+import larkspur.intake.tables.Tables;
+import larkspur.intake.v1.ArchiveRequest;
+import larkspur.intake.v1.ArchiveResult;
+import larkspur.intake.v1.Copies;
+import larkspur.intake.v1.Copy;
+import larkspur.intake.v1.Gather;
+import larkspur.intake.v1.Gathered;
+import larkspur.intake.v1.OrderRow;
+import larkspur.intake.v1.Reply;
+import larkspur.platform.Buckets;
+import larkspur.rules.Bytes;
+import larkspur.rules.Transaction;
+
+/** Answers an archivist. Each answer is a short piece of work, since it runs between two customers' requests. */
+public final class ArchiveRequests {
+    private static final int MOST_ROWS = 512;
+    private static final int MOST_BYTES = 256 << 10;
+
+    /** A scan also steps over rows that have been deleted, so it covers no more buckets than have had this many orders. */
+    private static final long MOST_EVER_STORED = 16_384;
+
+    private final int shards;
+
+    public ArchiveRequests(int shards) {
+        this.shards = shards;
+    }
+
+    public Reply.Builder answer(Transaction tx, ArchiveRequest chore) {
+        Reply.Builder reply = Reply.newBuilder();
+        ArchiveResult.Builder result = ArchiveResult.newBuilder();
+        return reply.setChore(
+                switch (chore.getKindCase()) {
+                    case READ_LABEL -> result.setLabel(ArchiveCatalog.label(tx));
+                    case SIGHT -> result.setLabel(ArchiveCatalog.sight(tx, chore.getSight()));
+                    case GATHER -> result.setGathered(gather(tx, chore.getGather()));
+                    case SHELVE -> result.setDone(ArchiveCatalog.shelve(tx, chore.getShelve()));
+                    case RELEASE -> {
+                        release(tx, chore.getRelease());
+                        yield result.setDone(true);
+                    }
+                    case FIND_WANTED -> {
+                        ArchivedOrderEvents.firstWanted(tx, chore.getFindWanted())
+                                .ifPresent(reply::setLookup);
+                        yield result.setDone(true);
+                    }
+                    case FIND_SLICE -> {
+                        ArchiveLookups.sliceWith(tx, chore.getFindSlice()).ifPresent(reply::setLookup);
+                        yield result.setDone(true);
+                    }
+                    case RESTORE -> result.setDone(ArchivedOrderEvents.restore(tx, chore.getRestore()));
+                    case KIND_NOT_SET -> throw new IllegalArgumentException("a chore that this version doesn't know");
+                });
+    }
+
+    private Gathered.Builder gather(Transaction tx, Gather request) {
+        ByteString from = request.getFrom().isEmpty() ? OrderKeys.startOf(firstBucket(tx.shard())) : request.getFrom();
+        Gathered.Builder gathered =
+                Gathered.newBuilder().setEdition(ArchiveCatalog.edition(tx)).setSlice(ArchiveCatalog.sliceOf(tx, from));
+        long buckets = Math.ceilDiv(MOST_EVER_STORED * Buckets.COUNT / shards, Backlogs.accepted(tx) + 1);
+        ByteString end = OrderKeys.startOf(firstBucket(tx.shard() + 1));
+        ByteString to = Collections.min(
+                List.of(end, gathered.getSlice().getTo(), OrderKeys.startOf(new OrderRef(from).bucket() + buckets)),
+                Bytes::compare);
+        gathered.setNext(to.equals(end) ? ByteString.EMPTY : to);
+
+        long dueMillis = tx.wallMillis() - request.getAgeMillis();
+        var work = new Object() {
+            int rows;
+            int bytes;
+        };
+        tx.scan(Tables.ORDERS, from, to, (key, row) -> {
+            if (++work.rows > MOST_ROWS || work.bytes > MOST_BYTES) {
+                gathered.setNext(key);
+                return false;
+            }
+            if (StoredOrder.isDueForArchive(key, row, dueMillis)) {
+                ByteString copy = row.toBuilder()
+                        .setKeyDigest(ClientKeys.hintOf(row.getKeyDigest()))
+                        .build()
+                        .toByteString();
+                gathered.addCopies(Copy.newBuilder().setKey(key).setRow(copy).setVersion(row.getVersion()));
+                work.bytes += row.getSerializedSize();
+            }
+            return true;
+        });
+        return gathered;
+    }
+
+    /** The only place where an order is deleted. One that has changed since it was copied stays, and hides its copy. */
+    private static void release(Transaction tx, Copies shelved) {
+        for (Copy copy : shelved.getCopiesList()) {
+            OrderRow row = Tables.ORDERS.get(tx, copy.getKey());
+            boolean inSlot = tx.getIfInSlot(StoredOrder.layout(), tx.subject(copy.getKey())) != null;
+            // A dead letter doesn't change the version.
+            if (row != null && row.getVersion() == copy.getVersion() && row.getLettersCount() == 0 && !inSlot) {
+                Tables.ORDERS.delete(tx, copy.getKey());
+                ClientKeys.retire(tx, new OrderRef(copy.getKey()), row.getKeyDigest(), shelved.getUsualAgeMillis());
+            }
+        }
+    }
+
+    private long firstBucket(int shard) {
+        return Math.ceilDiv((long) shard * Buckets.COUNT, shards);
+    }
+}

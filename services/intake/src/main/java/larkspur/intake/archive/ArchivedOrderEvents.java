@@ -1,0 +1,66 @@
+package larkspur.intake.archive;
+
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import larkspur.events.OrderRef;
+import larkspur.intake.orders.ArchiveLookups;
+import larkspur.intake.orders.ClientKeys;
+import larkspur.intake.tables.Tables;
+import larkspur.intake.v1.Copy;
+import larkspur.intake.v1.LateEvents;
+import larkspur.intake.v1.Lookup;
+import larkspur.intake.v1.OrderRow;
+import larkspur.intake.v1.Restore;
+import larkspur.rules.Bytes;
+import larkspur.rules.Transaction;
+import larkspur.rules.v1.Envelope;
+
+/**
+ * Events about an order that has been archived. Intake can't know that it has heard the last of one: a step's news may have been
+ * overtaken, or the warehouse may refuse a release days later. Such events wait here until the order has been brought back.
+ */
+public final class ArchivedOrderEvents {
+
+    private ArchivedOrderEvents() {}
+
+    /** Returns false if the event is not about an archived order. */
+    public static boolean keep(Transaction tx, Envelope event) {
+        ByteString key = event.getSubject();
+        if (key.size() <= Long.BYTES
+                || !ArchiveLookups.reach(tx, new OrderRef(key).stamp())
+                || Tables.ORDERS.get(tx, key) != null) {
+            return false;
+        }
+        Tables.LATE_EVENTS.put(
+                tx,
+                key,
+                Tables.LATE_EVENTS.getOrEmpty(tx, key).toBuilder()
+                        .addEvents(event.toByteString())
+                        .build());
+        return true;
+    }
+
+    static Optional<Lookup> firstWanted(Transaction tx, ByteString from) {
+        List<ByteString> first = new ArrayList<>();
+        Tables.LATE_EVENTS.scan(tx, ByteString.EMPTY, from, (key, _) -> !first.add(key));
+        return first.stream().findFirst().flatMap(key -> ArchiveLookups.lookup(tx, new OrderRef(key)));
+    }
+
+    /** The edition shows that no later copy has been archived since this one was looked up. */
+    static boolean restore(Transaction tx, Restore restore) {
+        Copy copy = restore.getCopy();
+        LateEvents late = Tables.LATE_EVENTS.get(tx, copy.getKey());
+        if (late == null || restore.getEdition() != ArchiveCatalog.edition(tx)) {
+            return false;
+        }
+        Tables.LATE_EVENTS.delete(tx, copy.getKey());
+        OrderRow row = Bytes.decode(OrderRow.parser(), copy.getRow());
+        ByteString digest = ClientKeys.recall(tx, new OrderRef(copy.getKey()), row.getKeyDigest());
+        Tables.ORDERS.put(
+                tx, copy.getKey(), row.toBuilder().setKeyDigest(digest).build());
+        late.getEventsList().forEach(event -> tx.redeliver(Bytes.decode(Envelope.parser(), event)));
+        return true;
+    }
+}

@@ -1,0 +1,61 @@
+package larkspur.intake.orders;
+
+import java.util.Optional;
+import larkspur.events.Decision;
+import larkspur.events.v1.Reason;
+import larkspur.intake.v1.Charge;
+import larkspur.intake.v1.Refusal;
+import larkspur.intake.v1.Status;
+import larkspur.intake.v1.Verb;
+
+/** An operator's replay, cancellation or dismissal of one order. All are decided here, one at a time, so they can't race. */
+public final class OperatorCommands {
+    private OperatorCommands() {}
+
+    /**
+     * Returns why not, or nothing if it is accepted. A cancellation or a dismissal is done only once the order no longer {@linkplain
+     * StoredOrder#awaitsNote awaits a note}.
+     *
+     * @param paymentToken for a replay: a new one, or ""
+     */
+    public static Optional<Refusal> apply(Verb verb, StoredOrder order, String paymentToken) {
+        if (Withholding.holdsUp(order.tx(), order.ref())) {
+            return Optional.of(Refusal.NOT_RECONCILED);
+        }
+        OrderState state = order.state();
+        return switch (verb) {
+            case REPLAY -> replay(order, paymentToken);
+            case CANCEL ->
+                state.status == Status.STUCK ? wish(order, Decision.CANCELLED) : Optional.of(Refusal.NOT_STUCK);
+            case DISMISS ->
+                isDismissible(state) ? wish(order, Decision.DISMISSED) : Optional.of(Refusal.NOT_DISMISSIBLE);
+            case STOP, UNRECOGNIZED -> throw new IllegalArgumentException(verb + " is nothing to do to an order");
+        };
+    }
+
+    private static Optional<Refusal> replay(StoredOrder order, String paymentToken) {
+        OrderState state = order.state();
+        if (order.awaitsNote()) {
+            return Optional.of(Refusal.NOT_NOTED);
+        }
+        if (!paymentToken.isEmpty() && (state.charge != Charge.FAILED || state.dismissed)) {
+            return Optional.of(Refusal.CAPTURE_NOT_FAILED);
+        }
+        Replays.replay(order, paymentToken);
+        return Optional.empty();
+    }
+
+    /** Only an open order can be cancelled and only a final one dismissed, so a wish that the order has already is this one. */
+    private static Optional<Refusal> wish(StoredOrder order, Decision decision) {
+        if (!order.awaitsNote()) {
+            Wishes.make(order, decision);
+        }
+        return Optional.empty();
+    }
+
+    private static boolean isDismissible(OrderState order) {
+        return order.isFinal()
+                && !order.letters.isEmpty()
+                && order.letters.stream().allMatch(letter -> letter.getReason() == Reason.PROVIDER_REFUSED);
+    }
+}

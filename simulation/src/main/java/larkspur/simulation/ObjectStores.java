@@ -1,0 +1,166 @@
+package larkspur.simulation;
+
+import java.io.IOException;
+import java.nio.file.NoSuchFileException;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.Executor;
+import larkspur.archive.Archive;
+import larkspur.archive.ObjectStore;
+import larkspur.archive.Sizes;
+import larkspur.platform.Loop;
+
+/** The archive that the nodes share, and what each of them sees of it. */
+final class ObjectStores {
+    /** A few orders reach merges, splits and trees of several levels. */
+    private static final Sizes TINY = new Sizes(1500, 300, 3, 12);
+
+    enum Trouble {
+        DOWN,
+        /** A read takes so long that a list is hurried. */
+        SLOW,
+        /** The node sees an empty folder of its own. */
+        UNMOUNTED,
+        /** Some writes that it acknowledges are dropped or damaged. */
+        LOSING_WRITES
+    }
+
+    private final Story story;
+    private final Plant plant;
+    private final Dice dice;
+    private final SortedMap<String, byte[]> shared = new TreeMap<>();
+    private final Map<Integer, Map<String, byte[]>> mountPoints = new HashMap<>();
+    private final Map<Integer, Trouble> troubles = new HashMap<>();
+    private Map<String, byte[]> copiedFiles = Map.of();
+    private Optional<Duration> age;
+    private boolean stalls = true;
+
+    /** A plan without faults of the archive has none. */
+    ObjectStores(Plan plan, Plant plant, Story story, Dice dice) {
+        this.story = story;
+        this.plant = plant;
+        this.dice = dice;
+        this.age = Optional.of(dice.millis(1, 4000))
+                .filter(_ -> plan.faults().contains(Fault.ARCHIVE_AWAY)
+                        || plan.faults().contains(Fault.ARCHIVE_LOSES_WRITES));
+    }
+
+    /** For nodes that start from now on. */
+    void archiveAfter(Optional<Duration> newAge) {
+        age = newAge;
+    }
+
+    /** For a script that counts rows at set times, which a run of stalled writes would miss by chance. */
+    void neverStall() {
+        stalls = false;
+    }
+
+    boolean isInUse() {
+        return age.isPresent();
+    }
+
+    void begin(int node, Trouble trouble) {
+        troubles.put(node, trouble);
+    }
+
+    /** As {@link Trouble#UNMOUNTED}, but under the mount point lies a clone of the archive's disk as it is now. */
+    void showCopy(int node) {
+        showOneCopy(List.of(node));
+    }
+
+    void showOneCopy(List<Integer> nodes) {
+        Map<String, byte[]> copy = new HashMap<>(shared);
+        for (int node : nodes) {
+            mountPoints.put(node, copy);
+            begin(node, Trouble.UNMOUNTED);
+        }
+    }
+
+    /** The same with a copy of its files, which have other identities. */
+    Map<String, byte[]> showCopiedFiles(List<Integer> nodes) {
+        showOneCopy(nodes);
+        copiedFiles = Objects.requireNonNull(mountPoints.get(nodes.getFirst()));
+        return copiedFiles;
+    }
+
+    void end(int node) {
+        troubles.remove(node);
+    }
+
+    SortedMap<String, byte[]> files() {
+        return shared;
+    }
+
+    /** Work on the vault takes long enough for a leader to be deposed meanwhile. */
+    Optional<Archive.Setup> setup(int node, Loop loop) {
+        Executor slowly =
+                task -> loop.schedule(stalls && dice.chance(0.1) ? dice.millis(50, 3000) : dice.millis(1, 50), task);
+        Executor soon = task -> loop.schedule(
+                troubles.get(node) == Trouble.SLOW ? dice.millis(2100, 2500) : dice.millis(0.1, 200), task);
+        return age.map(after -> new Archive.Setup(plant.vault(new View(node)), after, TINY, slowly, soon));
+    }
+
+    private final class View implements ObjectStore {
+        private final int node;
+
+        View(int node) {
+            this.node = node;
+        }
+
+        @Override
+        public void put(String name, byte[] bytes) throws IOException {
+            byte[] stored = bytes.clone();
+            if (troubles.get(node) == Trouble.LOSING_WRITES && dice.chance(0.5)) {
+                story.count("archive writes lost", 1);
+                if (dice.chance(0.5)) {
+                    return;
+                }
+                stored[dice.below(stored.length)] ^= 1;
+            }
+            if (folder().put(name, stored) != null) {
+                throw new AssertionError(name + " was written twice");
+            }
+            story.count("archive files written", 1);
+        }
+
+        @Override
+        @SuppressWarnings("ReferenceEquality") // A copy's files are equal to the original's.
+        public String identityOf(String name) throws IOException {
+            return folder() == copiedFiles ? "copy" : "original";
+        }
+
+        @Override
+        public List<String> folders() throws IOException {
+            return folder().keySet().stream()
+                    .map(name -> name.substring(0, name.indexOf('/')))
+                    .distinct()
+                    .sorted()
+                    .toList();
+        }
+
+        @Override
+        public byte[] read(String name, int offset, int length) throws IOException {
+            byte[] file = folder().get(name);
+            if (file == null) {
+                throw new NoSuchFileException(name);
+            }
+            return Arrays.copyOfRange(file, offset, Math.min(file.length, offset + length));
+        }
+
+        private Map<String, byte[]> folder() throws IOException {
+            if (troubles.get(node) == Trouble.DOWN) {
+                throw new IOException("the archive is down");
+            }
+            return troubles.get(node) == Trouble.UNMOUNTED
+                    ? mountPoints.computeIfAbsent(node, _ -> new HashMap<>())
+                    : shared;
+        }
+    }
+}
