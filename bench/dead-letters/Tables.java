@@ -29,7 +29,7 @@ void main(String[] dataDir) throws Exception {
 
 void count(Database database, Map<Character, long[]> tables) {
     for (int first = 1; first < 255; first++) {
-        // As larkspur.saga.transactions.TableByte lays them out.
+        // As larkspur.engine.transactions.TableByte lays them out.
         char name = "BCFHINOPTabcdefghijklmnopqrstuvwxyz".charAt((first - 1) % 35);
         long[] sums = tables.computeIfAbsent(name, _ -> new long[2]);
         try (Cursor rows = database.cursor(startOf(first), startOf(first + 1))) {

@@ -5,9 +5,9 @@ import java.util.Map;
 import java.util.TreeMap;
 import larkspur.api.JsonInput.Shape;
 import larkspur.intake.v1.Request;
-import larkspur.rules.v1.RecoverShard;
-import larkspur.rules.v1.RecoveryFindings;
-import larkspur.rules.v1.RecoveryReport;
+import larkspur.spi.v1.RecoverShard;
+import larkspur.spi.v1.RecoveryFindings;
+import larkspur.spi.v1.RecoveryReport;
 import tools.jackson.core.JsonGenerator;
 
 /** Starts the recovery of closed shards, and reports on it. Each shard recovers by itself, so one that is silent holds up no other. */

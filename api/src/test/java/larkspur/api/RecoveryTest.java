@@ -7,9 +7,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import larkspur.intake.v1.Refusal;
 import larkspur.intake.v1.Reply;
-import larkspur.rules.v1.RecoverShard;
-import larkspur.rules.v1.RecoveryFindings;
-import larkspur.rules.v1.RecoveryReport;
+import larkspur.spi.v1.RecoverShard;
+import larkspur.spi.v1.RecoveryFindings;
+import larkspur.spi.v1.RecoveryReport;
 import org.junit.jupiter.api.Test;
 
 class RecoveryTest {

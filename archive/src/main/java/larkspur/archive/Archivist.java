@@ -20,7 +20,7 @@ import larkspur.intake.v1.Label;
 import larkspur.intake.v1.Shelve;
 import larkspur.intake.v1.Slice;
 import larkspur.platform.Loop;
-import larkspur.rules.Bytes;
+import larkspur.spi.Bytes;
 
 /**
  * Sweeps the shards that this node leads, one batch at a time: gather, write and read back, have a peer find it, shelve, release. It is an ordinary

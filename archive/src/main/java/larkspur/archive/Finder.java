@@ -17,7 +17,7 @@ import larkspur.intake.orders.PageRoom;
 import larkspur.intake.v1.Copy;
 import larkspur.intake.v1.Lookup;
 import larkspur.intake.v1.Slice;
-import larkspur.rules.Bytes;
+import larkspur.spi.Bytes;
 import org.jspecify.annotations.Nullable;
 
 /** Finds archived orders. It says that there are none only after it has read, intact, every block that could name one. */

@@ -22,7 +22,7 @@ import larkspur.intake.v1.Reply;
 import larkspur.intake.v1.Slice;
 import larkspur.platform.Buckets;
 import larkspur.platform.Loop;
-import larkspur.rules.Bytes;
+import larkspur.spi.Bytes;
 
 /**
  * Reads the files of the shards that this node leads, one at a time and for ever, so that a loss shows while a backup still has the

@@ -10,7 +10,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.function.Predicate;
 import larkspur.archive.v1.Entry;
-import larkspur.rules.Bytes;
+import larkspur.spi.Bytes;
 import org.jspecify.annotations.Nullable;
 
 /** Walks the entries of one index in a range of keys, and reads a block only when it gets there. */

@@ -23,7 +23,7 @@ import larkspur.intake.v1.Copy;
 import larkspur.intake.v1.Lookup;
 import larkspur.intake.v1.OrderRow;
 import larkspur.intake.v1.Slice;
-import larkspur.rules.Bytes;
+import larkspur.spi.Bytes;
 import org.junit.jupiter.api.Test;
 
 /** What is packed is found, as a sorted map would find it. */

@@ -64,13 +64,13 @@ class ArchitectureTest {
     private static final List<String> SERVICES = List.of("intake", "payment", "stock", "shipping");
 
     @ParameterizedTest
-    @ValueSource(strings = {"events", "rules", "step", "intake", "payment", "stock", "shipping"})
+    @ValueSource(strings = {"events", "spi", "step", "intake", "payment", "stock", "shipping"})
     void businessRulesAreGivenAllThatTheyUse(String module) {
         forbid(module, REACH_OUTSIDE);
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"saga", "api", "directory"})
+    @ValueSource(strings = {"engine", "api", "directory"})
     void runtimeLeavesSocketsThreadsAndTimeToTheLoop(String module) {
         forbid(module, USE_SOCKETS.or(USE_THREADS).or(READ_THE_SYSTEM_CLOCK));
     }
@@ -85,9 +85,9 @@ class ArchitectureTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"saga", "rules", "replication", "storage"})
+    @ValueSource(strings = {"engine", "spi", "replication", "storage"})
     void machineryKnowsNothingOfOrders(String module) {
-        forbid(module, importAnythingBut("saga", "rules", "replication", "storage", "platform"));
+        forbid(module, importAnythingBut("engine", "spi", "replication", "storage", "platform"));
     }
 
     /** A checker that shared the pipeline's code would share its mistakes. */

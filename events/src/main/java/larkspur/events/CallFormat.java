@@ -5,13 +5,13 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import larkspur.events.v1.ProviderRequest;
-import larkspur.rules.Bytes;
-import larkspur.rules.Call;
-import larkspur.rules.CallKey;
-import larkspur.rules.RecordReader;
-import larkspur.rules.RecordWriter;
-import larkspur.rules.Subject;
-import larkspur.rules.v1.StoredCall;
+import larkspur.spi.Bytes;
+import larkspur.spi.Call;
+import larkspur.spi.CallKey;
+import larkspur.spi.RecordReader;
+import larkspur.spi.RecordWriter;
+import larkspur.spi.Subject;
+import larkspur.spi.v1.StoredCall;
 
 /** How an order's calls are kept. A stored forward call holds the basket, so that it needs no other row when its turn comes. */
 public enum CallFormat implements Call.Format {

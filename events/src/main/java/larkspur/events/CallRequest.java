@@ -1,11 +1,11 @@
 package larkspur.events;
 
 import com.google.protobuf.ByteString;
-import larkspur.rules.Call;
-import larkspur.rules.CallKey;
-import larkspur.rules.RecordReader;
-import larkspur.rules.RecordWriter;
-import larkspur.rules.Subject;
+import larkspur.spi.Call;
+import larkspur.spi.CallKey;
+import larkspur.spi.RecordReader;
+import larkspur.spi.RecordWriter;
+import larkspur.spi.Subject;
 import org.jspecify.annotations.Nullable;
 
 /**

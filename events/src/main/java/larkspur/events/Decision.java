@@ -3,7 +3,7 @@ package larkspur.events;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.stream.Stream;
-import larkspur.rules.CallKey;
+import larkspur.spi.CallKey;
 
 /**
  * What somebody has decided about an order, and no call's verdict would show. It must outlast a restore, so a provider takes a note of

@@ -30,11 +30,11 @@ import larkspur.events.v1.Parked;
 import larkspur.events.v1.Reason;
 import larkspur.events.v1.RecoveryOutcome;
 import larkspur.events.v1.Step;
-import larkspur.rules.Bytes;
-import larkspur.rules.Subject;
-import larkspur.rules.UnreadableException;
-import larkspur.rules.v1.Envelope;
-import larkspur.rules.v1.OutageClock;
+import larkspur.spi.Bytes;
+import larkspur.spi.Subject;
+import larkspur.spi.UnreadableException;
+import larkspur.spi.v1.Envelope;
+import larkspur.spi.v1.OutageClock;
 
 /** An event as it is stored or sent to another group. Those that start a step then carry the basket. */
 final class EventFormat {

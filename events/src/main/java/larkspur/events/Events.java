@@ -27,8 +27,8 @@ import larkspur.events.OrderEvent.StockReserved;
 import larkspur.events.OrderEvent.Undeliverable;
 import larkspur.events.v1.Event;
 import larkspur.events.v1.Event.KindCase;
-import larkspur.rules.Message;
-import larkspur.rules.UnreadableException;
+import larkspur.spi.Message;
+import larkspur.spi.UnreadableException;
 
 /** The events' types, which are the numbers of their fields in the stored form. */
 public final class Events {
@@ -66,7 +66,7 @@ public final class Events {
     }
 
     /**
-     * For {@link larkspur.rules.Service#onParked}. A wish is never withdrawn, and no replay is taken while it waits. So the events of its
+     * For {@link larkspur.spi.Service#onParked}. A wish is never withdrawn, and no replay is taken while it waits. So the events of its
      * note are never parked, and are tried until they succeed.
      */
     public static void refuseToParkNote(Message event) {

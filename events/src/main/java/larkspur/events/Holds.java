@@ -4,7 +4,7 @@ import java.time.Duration;
 import larkspur.events.v1.Event;
 import larkspur.events.v1.PaymentAuthorized;
 import larkspur.events.v1.StockReserved;
-import larkspur.rules.v1.Envelope;
+import larkspur.spi.v1.Envelope;
 
 /** When a hold on a card may be relied on. Times are milliseconds since 1970 by the provider's clock, and an expiry of 0 means never. */
 public final class Holds {

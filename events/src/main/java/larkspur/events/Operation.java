@@ -2,9 +2,9 @@ package larkspur.events;
 
 import java.util.List;
 import java.util.Locale;
-import larkspur.rules.Call;
-import larkspur.rules.UnreadableException;
-import larkspur.rules.v1.Verdict;
+import larkspur.spi.Call;
+import larkspur.spi.UnreadableException;
+import larkspur.spi.v1.Verdict;
 
 /** What the providers do for an order. Stored by position: add new ones last. */
 public enum Operation implements Call.Operation {

@@ -6,9 +6,9 @@ import java.util.OptionalLong;
 import larkspur.events.v1.Reason;
 import larkspur.events.v1.RecoveryOutcome;
 import larkspur.events.v1.Step;
-import larkspur.rules.Message;
-import larkspur.rules.Subject;
-import larkspur.rules.v1.OutageClock;
+import larkspur.spi.Message;
+import larkspur.spi.Subject;
+import larkspur.spi.v1.OutageClock;
 
 /**
  * What the services tell each other about an order. The order's name and basket go with each event's {@link Subject}. Times are

@@ -12,7 +12,7 @@ import java.util.HexFormat;
 import java.util.Optional;
 import java.util.OptionalInt;
 import larkspur.platform.Buckets;
-import larkspur.rules.Bytes;
+import larkspur.spi.Bytes;
 
 /**
  * Names an order in every store and envelope: its bucket, its customer and its stamp, laid out so that a customer's orders

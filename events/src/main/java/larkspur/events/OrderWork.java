@@ -1,8 +1,8 @@
 package larkspur.events;
 
-import larkspur.rules.Message;
-import larkspur.rules.Subject;
-import larkspur.rules.Transaction;
+import larkspur.spi.Message;
+import larkspur.spi.Subject;
+import larkspur.spi.Transaction;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -11,7 +11,7 @@ import java.util.Arrays;
 import larkspur.events.v1.Address;
 import larkspur.events.v1.Basket;
 import larkspur.events.v1.Line;
-import larkspur.rules.UnreadableException;
+import larkspur.spi.UnreadableException;
 
 /**
  * An encoded {@link Basket}, read in place. Each read of an order and each call to a provider only copies its texts into JSON,

@@ -9,8 +9,8 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import larkspur.events.OrderEvent.Replayed;
 import larkspur.events.v1.Step;
-import larkspur.rules.Message;
-import larkspur.rules.Transaction;
+import larkspur.spi.Message;
+import larkspur.spi.Transaction;
 import org.jspecify.annotations.Nullable;
 
 /** A service's part of the choreography: what it does on each event that it reacts to. */

@@ -3,7 +3,7 @@ package larkspur.events;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.HexFormat;
-import larkspur.rules.Bytes;
+import larkspur.spi.Bytes;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;

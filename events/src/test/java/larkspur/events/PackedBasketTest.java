@@ -11,7 +11,7 @@ import larkspur.events.PackedBasket.Text;
 import larkspur.events.v1.Address;
 import larkspur.events.v1.Basket;
 import larkspur.events.v1.Line;
-import larkspur.rules.UnreadableException;
+import larkspur.spi.UnreadableException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;

@@ -22,7 +22,7 @@ import larkspur.intake.v1.FeedPage;
 import larkspur.intake.v1.Partitions;
 import larkspur.intake.v1.ReadFeed;
 import larkspur.platform.Loop;
-import larkspur.rules.Bytes;
+import larkspur.spi.Bytes;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

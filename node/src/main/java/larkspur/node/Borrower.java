@@ -6,12 +6,12 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
+import larkspur.engine.routing.Requests;
 import larkspur.intake.v1.Borrow;
 import larkspur.intake.v1.Reply;
 import larkspur.intake.v1.Request;
 import larkspur.intake.v1.Shortage;
 import larkspur.platform.Loop;
-import larkspur.saga.routing.Requests;
 import org.jspecify.annotations.Nullable;
 
 /**

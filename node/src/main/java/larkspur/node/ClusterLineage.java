@@ -9,7 +9,7 @@ import java.util.function.Supplier;
 import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
 import larkspur.directory.ClusterId;
-import larkspur.saga.fence.Lineage;
+import larkspur.engine.fence.Lineage;
 
 /**
  * The lineage is the cluster's id, which is random and is in every backup. Releases before 0.3.0 drew no id, and each upgrade of one

@@ -12,15 +12,15 @@ import larkspur.api.v1.NodeReport;
 import larkspur.archive.Archive;
 import larkspur.directory.Directory;
 import larkspur.directory.v1.Command;
+import larkspur.engine.Saga;
+import larkspur.engine.routing.Placement;
+import larkspur.engine.routing.Requests;
+import larkspur.engine.transactions.StoreId;
 import larkspur.intake.Intake;
 import larkspur.intake.v1.Reply;
 import larkspur.intake.v1.Request;
 import larkspur.platform.Loop;
 import larkspur.platform.MemoryBudget;
-import larkspur.saga.Saga;
-import larkspur.saga.routing.Placement;
-import larkspur.saga.routing.Requests;
-import larkspur.saga.transactions.StoreId;
 
 /** Connects the API to the runtime. */
 record ClusterView(

@@ -4,9 +4,9 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntFunction;
+import larkspur.engine.routing.ShardGossip;
+import larkspur.engine.transactions.NodeContext;
 import larkspur.platform.Network.Topic;
-import larkspur.saga.routing.ShardGossip;
-import larkspur.saga.transactions.NodeContext;
 
 /** Knows which shards are short of disk, by one measure. An order is written to every replica, so any running node's shortage counts. */
 final class DiskWatch {

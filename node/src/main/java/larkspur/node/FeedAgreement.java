@@ -3,13 +3,13 @@ package larkspur.node;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import larkspur.engine.routing.ShardGossip;
+import larkspur.engine.transactions.NodeContext;
 import larkspur.feed.Destination;
 import larkspur.feed.Feed;
 import larkspur.feed.Peers;
 import larkspur.intake.feed.FeedMode;
 import larkspur.platform.Network.Topic;
-import larkspur.saga.routing.ShardGossip;
-import larkspur.saga.transactions.NodeContext;
 
 /**
  * Compares the feed's options among the nodes of each shard. Events that are discarded, or sent to another topic, can't be sent

@@ -1,11 +1,11 @@
 package larkspur.node;
 
 import larkspur.api.v1.NodeReport;
+import larkspur.engine.Saga;
+import larkspur.engine.fence.GroupFence;
+import larkspur.engine.fence.RegionFence;
+import larkspur.engine.gate.Gate;
 import larkspur.replication.GroupId;
-import larkspur.saga.Saga;
-import larkspur.saga.fence.GroupFence;
-import larkspur.saga.fence.RegionFence;
-import larkspur.saga.gate.Gate;
 
 /** Adds to a node's report what the groups that it leads know of their fences. */
 record FenceReport(Saga saga) {

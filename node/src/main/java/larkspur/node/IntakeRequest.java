@@ -6,9 +6,9 @@ import java.util.function.Consumer;
 import larkspur.api.Cluster.Answered;
 import larkspur.api.Cluster.Outcome;
 import larkspur.api.Cluster.Undecided;
+import larkspur.engine.routing.Requests;
 import larkspur.intake.v1.Reply;
 import larkspur.intake.v1.Request;
-import larkspur.saga.routing.Requests;
 
 /**
  * One request to a shard's intake, whose reply is completed from the archive if it needs that. A read that waits for an archived

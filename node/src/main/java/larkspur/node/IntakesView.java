@@ -5,6 +5,9 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import larkspur.archive.Intakes;
+import larkspur.engine.Saga;
+import larkspur.engine.routing.Requests;
+import larkspur.engine.transactions.StoreId;
 import larkspur.feed.Outboxes;
 import larkspur.intake.Intake;
 import larkspur.intake.v1.ArchiveRequest;
@@ -12,9 +15,6 @@ import larkspur.intake.v1.FeedPage;
 import larkspur.intake.v1.ReadFeed;
 import larkspur.intake.v1.Reply;
 import larkspur.intake.v1.Request;
-import larkspur.saga.Saga;
-import larkspur.saga.routing.Requests;
-import larkspur.saga.transactions.StoreId;
 
 /** Connects the archive and the feed to the runtime. */
 record IntakesView(

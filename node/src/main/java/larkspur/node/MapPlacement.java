@@ -5,9 +5,9 @@ import java.util.List;
 import java.util.Map;
 import larkspur.directory.ClusterMap;
 import larkspur.directory.GroupPlacements;
+import larkspur.engine.routing.Placement;
+import larkspur.engine.transactions.StoreId;
 import larkspur.replication.GroupId;
-import larkspur.saga.routing.Placement;
-import larkspur.saga.transactions.StoreId;
 
 /** Where the stores are, by this node's map. A shard's services share one group, except those with nodes of their own. */
 final class MapPlacement implements Placement {

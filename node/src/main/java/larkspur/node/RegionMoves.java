@@ -14,7 +14,7 @@ import larkspur.node.v1.Region;
 import larkspur.node.v1.Regions;
 import larkspur.providers.KnownCall;
 import larkspur.providers.Records;
-import larkspur.rules.Fence;
+import larkspur.spi.Fence;
 import larkspur.transport.Http2Client;
 import larkspur.transport.NettyLoop;
 import larkspur.transport.Trust;

@@ -9,12 +9,12 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import larkspur.api.v1.NodeReport;
+import larkspur.engine.gate.Gate;
+import larkspur.engine.transactions.NodeContext;
 import larkspur.node.v1.NodeMessage;
 import larkspur.platform.Network.Topic;
 import larkspur.providers.RegionGates;
 import larkspur.replication.Stores;
-import larkspur.saga.gate.Gate;
-import larkspur.saga.transactions.NodeContext;
 
 /** Describes this node to operators, and asks other nodes to describe themselves. */
 final class Reports {

@@ -6,12 +6,12 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
 import larkspur.api.v1.NodeReport;
+import larkspur.engine.routing.Placement;
+import larkspur.engine.transactions.NodeContext;
+import larkspur.engine.transactions.StoreId;
 import larkspur.intake.Intake;
 import larkspur.replication.GroupId;
 import larkspur.replication.Stores;
-import larkspur.saga.routing.Placement;
-import larkspur.saga.transactions.NodeContext;
-import larkspur.saga.transactions.StoreId;
 import org.jspecify.annotations.Nullable;
 
 /** Finds out whether any shard is served through this node. If no replica of intake here has a leader, it looks for one elsewhere. */

@@ -23,11 +23,11 @@ import larkspur.intake.v1.Request;
 import larkspur.intake.v1.Status;
 import larkspur.node.RulesBench.Place;
 import larkspur.node.RulesBench.Sent;
-import larkspur.rules.Call;
-import larkspur.rules.Subject;
-import larkspur.rules.v1.Envelope;
-import larkspur.rules.v1.OutageClock;
-import larkspur.rules.v1.Verdict;
+import larkspur.spi.Call;
+import larkspur.spi.Subject;
+import larkspur.spi.v1.Envelope;
+import larkspur.spi.v1.OutageClock;
+import larkspur.spi.v1.Verdict;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 

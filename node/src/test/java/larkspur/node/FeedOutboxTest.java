@@ -15,7 +15,7 @@ import larkspur.intake.v1.FeedPage;
 import larkspur.intake.v1.Order;
 import larkspur.intake.v1.ReadFeed;
 import larkspur.intake.v1.Request;
-import larkspur.rules.Bytes;
+import larkspur.spi.Bytes;
 import org.junit.jupiter.api.Test;
 
 /** The events that an earlier release has left in the outbox. */

@@ -7,7 +7,7 @@ import larkspur.intake.v1.Charge;
 import larkspur.intake.v1.Order;
 import larkspur.intake.v1.Refusal;
 import larkspur.intake.v1.Request;
-import larkspur.rules.Bytes;
+import larkspur.spi.Bytes;
 import larkspur.step.v1.StepRow;
 import org.junit.jupiter.api.Test;
 

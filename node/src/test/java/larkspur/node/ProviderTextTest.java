@@ -3,7 +3,7 @@ package larkspur.node;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import larkspur.events.Operation;
-import larkspur.rules.v1.Verdict;
+import larkspur.spi.v1.Verdict;
 import org.junit.jupiter.api.Test;
 
 class ProviderTextTest {

@@ -20,7 +20,7 @@ import larkspur.node.v1.AnsweredCall;
 import larkspur.node.v1.JoinResponse;
 import larkspur.node.v1.Regions;
 import larkspur.providers.Records;
-import larkspur.rules.Fence;
+import larkspur.spi.Fence;
 import larkspur.transport.HttpClient;
 import larkspur.transport.HttpRequest;
 import larkspur.transport.HttpResponse;

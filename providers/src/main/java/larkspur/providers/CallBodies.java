@@ -9,9 +9,9 @@ import larkspur.events.Decision;
 import larkspur.events.JsonBuffer;
 import larkspur.events.Operation;
 import larkspur.events.OrderRef;
-import larkspur.rules.Call;
-import larkspur.rules.CallKey;
-import larkspur.rules.Subject;
+import larkspur.spi.Call;
+import larkspur.spi.CallKey;
+import larkspur.spi.Subject;
 
 /** Writes the JSON of calls. Each operation tells its provider only what it needs. For one thread. */
 final class CallBodies {

@@ -6,9 +6,9 @@ import java.util.stream.IntStream;
 import larkspur.events.CallRequest;
 import larkspur.events.OrderRef;
 import larkspur.events.PackedBasket;
-import larkspur.rules.Call;
-import larkspur.rules.Subject;
-import larkspur.rules.UnreadableException;
+import larkspur.spi.Call;
+import larkspur.spi.Subject;
+import larkspur.spi.UnreadableException;
 
 /** Hashes a call's customer, card and items, by which the gate tells some orders' trouble from the provider's. For one thread. */
 final class OrderTraits {

@@ -8,12 +8,12 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import larkspur.engine.calls.Provider;
+import larkspur.engine.calls.Provider.Answer;
+import larkspur.engine.fence.Witness;
 import larkspur.events.OrderRef;
-import larkspur.rules.Fence;
-import larkspur.rules.Subject;
-import larkspur.saga.calls.Provider;
-import larkspur.saga.calls.Provider.Answer;
-import larkspur.saga.fence.Witness;
+import larkspur.spi.Fence;
+import larkspur.spi.Subject;
 import larkspur.transport.HttpClient;
 
 /** The records that one address leads to. Its methods block, and throw if the provider gives no usable answer. */

@@ -8,10 +8,10 @@ import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import larkspur.engine.calls.LedgerSource;
+import larkspur.engine.calls.Provider;
+import larkspur.engine.gate.Gate;
 import larkspur.platform.Buckets;
-import larkspur.saga.calls.LedgerSource;
-import larkspur.saga.calls.Provider;
-import larkspur.saga.gate.Gate;
 import larkspur.transport.HttpClient;
 
 /**

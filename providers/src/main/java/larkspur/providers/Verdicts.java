@@ -14,12 +14,12 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import larkspur.engine.calls.Provider;
+import larkspur.engine.calls.Provider.Answer;
 import larkspur.events.JsonScanner;
 import larkspur.events.Operation;
 import larkspur.providers.AnswerReader.BadField;
-import larkspur.rules.v1.Verdict;
-import larkspur.saga.calls.Provider;
-import larkspur.saga.calls.Provider.Answer;
+import larkspur.spi.v1.Verdict;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the answers to calls and look-ups. One that can't be read in full leaves the call in doubt. Unknown fields are passed over. */

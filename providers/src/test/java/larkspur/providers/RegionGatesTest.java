@@ -7,8 +7,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
-import larkspur.saga.gate.AdaptiveGate;
-import larkspur.saga.gate.Gate;
+import larkspur.engine.gate.AdaptiveGate;
+import larkspur.engine.gate.Gate;
 import larkspur.transport.HttpClient;
 import org.junit.jupiter.api.Test;
 

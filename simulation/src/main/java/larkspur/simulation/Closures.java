@@ -12,11 +12,11 @@ import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import larkspur.engine.v1.StoredFence;
 import larkspur.platform.Buckets;
 import larkspur.replication.GroupId;
 import larkspur.replication.Store;
-import larkspur.rules.Bytes;
-import larkspur.saga.v1.StoredFence;
+import larkspur.spi.Bytes;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -5,10 +5,10 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
+import larkspur.engine.transactions.FaultHook;
+import larkspur.engine.transactions.TableByte;
 import larkspur.events.OrderRef;
 import larkspur.replication.Store;
-import larkspur.saga.transactions.FaultHook;
-import larkspur.saga.transactions.TableByte;
 import org.jspecify.annotations.Nullable;
 
 /**

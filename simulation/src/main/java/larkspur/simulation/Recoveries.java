@@ -8,8 +8,8 @@ import java.util.TreeMap;
 import java.util.stream.IntStream;
 import larkspur.intake.v1.Request;
 import larkspur.platform.Loop;
-import larkspur.rules.v1.RecoverShard;
-import larkspur.rules.v1.RecoveryReport;
+import larkspur.spi.v1.RecoverShard;
+import larkspur.spi.v1.RecoveryReport;
 
 /** The operator who runs {@code larkspur recover} whenever a shard has closed, and takes over from a twin when it is asked to. */
 final class Recoveries {

@@ -21,7 +21,7 @@ import larkspur.replication.Store;
 import larkspur.replication.Stores;
 import larkspur.replication.v1.Answer;
 import larkspur.replication.v1.Envelope;
-import larkspur.rules.Bytes;
+import larkspur.spi.Bytes;
 import larkspur.testkit.Tap;
 import larkspur.testkit.TappedStores;
 import larkspur.transport.HttpClient;

@@ -3,12 +3,12 @@ package larkspur.simulation;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
+import larkspur.engine.transactions.TableByte;
+import larkspur.engine.v1.StoreHeader;
 import larkspur.platform.Loop;
 import larkspur.replication.Store;
-import larkspur.rules.Bytes;
-import larkspur.rules.Position;
-import larkspur.saga.transactions.TableByte;
-import larkspur.saga.v1.StoreHeader;
+import larkspur.spi.Bytes;
+import larkspur.spi.Position;
 import larkspur.transport.HttpClient;
 import larkspur.transport.HttpRequest;
 import larkspur.transport.HttpResponse;

@@ -8,10 +8,10 @@ import larkspur.events.OrderEvent.OrderConfirmed;
 import larkspur.events.OrderRef;
 import larkspur.events.OrderWork;
 import larkspur.events.Reactions;
-import larkspur.rules.Message;
-import larkspur.rules.RequestHandler;
-import larkspur.rules.Table;
-import larkspur.rules.Transaction;
+import larkspur.spi.Message;
+import larkspur.spi.RequestHandler;
+import larkspur.spi.Table;
+import larkspur.spi.Transaction;
 
 /** Gives a customer ten points for each confirmed order. Asked for a customer's id, it answers with the points. */
 public final class Loyalty implements RequestHandler<StringValue, UInt64Value> {

@@ -38,13 +38,13 @@ import larkspur.intake.v1.Reply;
 import larkspur.intake.v1.Request;
 import larkspur.intake.v1.Shortage;
 import larkspur.intake.v1.Verb;
-import larkspur.rules.Layout;
-import larkspur.rules.Message;
-import larkspur.rules.Recoverable;
-import larkspur.rules.RecoveryRow;
-import larkspur.rules.RequestHandler;
-import larkspur.rules.Transaction;
-import larkspur.rules.Transactions;
+import larkspur.spi.Layout;
+import larkspur.spi.Message;
+import larkspur.spi.Recoverable;
+import larkspur.spi.RecoveryRow;
+import larkspur.spi.RequestHandler;
+import larkspur.spi.Transaction;
+import larkspur.spi.Transactions;
 
 /** Accepts orders, hears every outcome, and keeps the one status that customers read. Every replay passes through it. */
 public final class Intake implements RequestHandler<Request, Reply> {

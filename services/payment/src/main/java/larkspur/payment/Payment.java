@@ -20,7 +20,7 @@ import larkspur.events.OrderEvent.PaymentDeclined;
 import larkspur.events.OrderEvent.ShipmentCancelled;
 import larkspur.events.OrderEvent.Undeliverable;
 import larkspur.events.v1.Step;
-import larkspur.rules.v1.Verdict;
+import larkspur.spi.v1.Verdict;
 import larkspur.step.StepRules;
 import larkspur.step.StepWork;
 

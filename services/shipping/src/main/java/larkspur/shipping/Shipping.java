@@ -17,7 +17,7 @@ import larkspur.events.OrderEvent.ShipmentCancelled;
 import larkspur.events.OrderEvent.StockReserved;
 import larkspur.events.OrderEvent.Undeliverable;
 import larkspur.events.v1.Step;
-import larkspur.rules.v1.Verdict;
+import larkspur.spi.v1.Verdict;
 import larkspur.step.StepRules;
 
 /**

@@ -9,11 +9,11 @@ import larkspur.events.OrderEvent.FollowUpParked;
 import larkspur.events.OrderEvent.StepParked;
 import larkspur.events.OrderWork;
 import larkspur.events.v1.Reason;
-import larkspur.rules.Call;
-import larkspur.rules.CallKey;
-import larkspur.rules.Message;
-import larkspur.rules.Subject;
-import larkspur.rules.Transaction;
+import larkspur.spi.Call;
+import larkspur.spi.CallKey;
+import larkspur.spi.Message;
+import larkspur.spi.Subject;
+import larkspur.spi.Transaction;
 import larkspur.step.v1.StepRow.Phase;
 import org.jspecify.annotations.Nullable;
 

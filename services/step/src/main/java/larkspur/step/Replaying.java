@@ -12,9 +12,9 @@ import larkspur.events.OrderEvent.StepDelayed;
 import larkspur.events.OrderEvent.StepParked;
 import larkspur.events.Steps;
 import larkspur.events.v1.Reason;
-import larkspur.rules.Backoff;
-import larkspur.rules.Call;
-import larkspur.rules.CallKey;
+import larkspur.spi.Backoff;
+import larkspur.spi.Call;
+import larkspur.spi.CallKey;
 import larkspur.step.v1.StepRow.Phase;
 import org.jspecify.annotations.Nullable;
 

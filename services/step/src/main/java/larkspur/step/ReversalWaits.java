@@ -3,11 +3,11 @@ package larkspur.step;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
-import larkspur.rules.Backoff;
-import larkspur.rules.Bytes;
-import larkspur.rules.Subject;
-import larkspur.rules.Table;
-import larkspur.rules.Transaction;
+import larkspur.spi.Backoff;
+import larkspur.spi.Bytes;
+import larkspur.spi.Subject;
+import larkspur.spi.Table;
+import larkspur.spi.Transaction;
 import larkspur.step.v1.ReversalWait;
 
 /**

@@ -10,7 +10,7 @@ import larkspur.events.Operation;
 import larkspur.events.Operation.Result;
 import larkspur.events.OrderEvent;
 import larkspur.events.v1.Step;
-import larkspur.rules.v1.Verdict;
+import larkspur.spi.v1.Verdict;
 
 /** What sets one step of the saga apart: the call it makes, what the answers mean, and what it does when the order ends. */
 public interface StepRules {

@@ -29,18 +29,18 @@ import larkspur.events.OrderWork;
 import larkspur.events.Reactions;
 import larkspur.events.Steps;
 import larkspur.events.v1.Reason;
-import larkspur.rules.Call;
-import larkspur.rules.Caller;
-import larkspur.rules.Layout;
-import larkspur.rules.Message;
-import larkspur.rules.Recoverable;
-import larkspur.rules.Subject;
-import larkspur.rules.Transaction;
-import larkspur.rules.Transactions;
-import larkspur.rules.UnreadableException;
-import larkspur.rules.v1.Envelope;
-import larkspur.rules.v1.OutageClock;
-import larkspur.rules.v1.Verdict;
+import larkspur.spi.Call;
+import larkspur.spi.Caller;
+import larkspur.spi.Layout;
+import larkspur.spi.Message;
+import larkspur.spi.Recoverable;
+import larkspur.spi.Subject;
+import larkspur.spi.Transaction;
+import larkspur.spi.Transactions;
+import larkspur.spi.UnreadableException;
+import larkspur.spi.v1.Envelope;
+import larkspur.spi.v1.OutageClock;
+import larkspur.spi.v1.Verdict;
 
 /** Makes a service of a step's rules, by adding what every step does when it is delayed, parked or replayed. */
 public final class StepService implements Caller {

@@ -3,8 +3,8 @@ package larkspur.step;
 import java.util.Objects;
 import larkspur.events.CallRequest;
 import larkspur.events.Operation;
-import larkspur.rules.Call;
-import larkspur.rules.CallKey;
+import larkspur.spi.Call;
+import larkspur.spi.CallKey;
 import larkspur.step.v1.StepRow.Phase;
 import org.jspecify.annotations.Nullable;
 

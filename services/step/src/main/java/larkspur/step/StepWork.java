@@ -9,8 +9,8 @@ import larkspur.events.OrderEvent.NoteWanted;
 import larkspur.events.OrderEvent.StepParked;
 import larkspur.events.OrderWork;
 import larkspur.events.v1.Reason;
-import larkspur.rules.Call;
-import larkspur.rules.v1.Verdict;
+import larkspur.spi.Call;
+import larkspur.spi.v1.Verdict;
 import larkspur.step.v1.StepRow.Phase;
 
 /**

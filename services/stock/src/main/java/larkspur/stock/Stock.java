@@ -12,7 +12,7 @@ import larkspur.events.OrderEvent.ShipmentCancelled;
 import larkspur.events.OrderEvent.StockReserved;
 import larkspur.events.OrderEvent.Undeliverable;
 import larkspur.events.v1.Step;
-import larkspur.rules.v1.Verdict;
+import larkspur.spi.v1.Verdict;
 import larkspur.step.StepRules;
 
 /** Reserves an authorized order's goods, and gives them back if it won't be shipped. The warehouse owns the counts. */

@@ -11,8 +11,8 @@ import larkspur.intake.v1.Label;
 import larkspur.intake.v1.Shelve;
 import larkspur.intake.v1.Slice;
 import larkspur.intake.v1.SliceEnds;
-import larkspur.rules.Bytes;
-import larkspur.rules.Transaction;
+import larkspur.spi.Bytes;
+import larkspur.spi.Transaction;
 
 /**
  * Keeps what a shard knows of the archive. These rows alone say which files count, so a file that a crashed or deposed archivist

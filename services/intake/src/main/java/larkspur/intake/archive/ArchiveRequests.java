@@ -19,8 +19,8 @@ import larkspur.intake.v1.Gathered;
 import larkspur.intake.v1.OrderRow;
 import larkspur.intake.v1.Reply;
 import larkspur.platform.Buckets;
-import larkspur.rules.Bytes;
-import larkspur.rules.Transaction;
+import larkspur.spi.Bytes;
+import larkspur.spi.Transaction;
 
 /** Answers an archivist. Each answer is a short piece of work, since it runs between two customers' requests. */
 public final class ArchiveRequests {

@@ -13,9 +13,9 @@ import larkspur.intake.v1.LateEvents;
 import larkspur.intake.v1.Lookup;
 import larkspur.intake.v1.OrderRow;
 import larkspur.intake.v1.Restore;
-import larkspur.rules.Bytes;
-import larkspur.rules.Transaction;
-import larkspur.rules.v1.Envelope;
+import larkspur.spi.Bytes;
+import larkspur.spi.Transaction;
+import larkspur.spi.v1.Envelope;
 
 /**
  * Events about an order that has been archived. Intake can't know that it has heard the last of one: a step's news may have been

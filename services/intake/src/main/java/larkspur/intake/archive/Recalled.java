@@ -14,7 +14,7 @@ import larkspur.intake.v1.Order;
 import larkspur.intake.v1.Refusal;
 import larkspur.intake.v1.Reply;
 import larkspur.intake.v1.Request;
-import larkspur.rules.Bytes;
+import larkspur.spi.Bytes;
 
 /** Completes a reply that came with a lookup. An archived order is final and has no dead letter, so no answer changes it. */
 public final class Recalled {

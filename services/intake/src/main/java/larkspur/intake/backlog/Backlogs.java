@@ -10,8 +10,8 @@ import larkspur.intake.v1.Backlog;
 import larkspur.intake.v1.OrderCounts;
 import larkspur.intake.v1.Totals;
 import larkspur.intake.v1.Verb;
-import larkspur.rules.Subject;
-import larkspur.rules.Transaction;
+import larkspur.spi.Subject;
+import larkspur.spi.Transaction;
 
 /**
  * Counts a shard's unfinished orders, and holds them to its allowance: its even share of the limit, after {@link Loans}. When the limit is

@@ -6,7 +6,7 @@ import larkspur.intake.v1.Borrow;
 import larkspur.intake.v1.Loan;
 import larkspur.intake.v1.LoanBook;
 import larkspur.intake.v1.Shortage;
-import larkspur.rules.Transaction;
+import larkspur.spi.Transaction;
 
 /**
  * Moves unused backlog allowance from one shard to another. Each side keeps the total that has ever passed between them. The

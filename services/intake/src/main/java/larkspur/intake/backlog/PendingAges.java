@@ -3,7 +3,7 @@ package larkspur.intake.backlog;
 import larkspur.intake.tables.Tables;
 import larkspur.intake.v1.Cohort;
 import larkspur.intake.v1.Totals;
-import larkspur.rules.Transaction;
+import larkspur.spi.Transaction;
 
 /**
  * Tells how long a shard's oldest pending order has waited, with no index of orders by age. Every few seconds the orders that are

@@ -9,8 +9,8 @@ import larkspur.intake.v1.FeedBounds;
 import larkspur.intake.v1.FeedEvent;
 import larkspur.intake.v1.FeedPage;
 import larkspur.intake.v1.ReadFeed;
-import larkspur.rules.Bytes;
-import larkspur.rules.Transaction;
+import larkspur.spi.Bytes;
+import larkspur.spi.Transaction;
 
 /**
  * A shard's events for other systems. Each commits with the change that it tells of, and stays until a broker has it. They are

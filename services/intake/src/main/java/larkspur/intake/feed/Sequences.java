@@ -4,8 +4,8 @@ import larkspur.intake.recovery.Versions;
 import larkspur.intake.tables.Tables;
 import larkspur.intake.v1.FeedBounds;
 import larkspur.intake.v1.FeedEvent;
-import larkspur.rules.Bytes;
-import larkspur.rules.Transaction;
+import larkspur.spi.Bytes;
+import larkspur.spi.Transaction;
 
 /**
  * The numbers of an order's events. Consumers skip any event whose number is not above the last that they had, and a restored shard

@@ -8,8 +8,8 @@ import larkspur.intake.v1.FeedBounds;
 import larkspur.intake.v1.FeedEvent;
 import larkspur.intake.v1.FeedNote;
 import larkspur.intake.v1.FeedPage;
-import larkspur.rules.Bytes;
-import larkspur.rules.Transaction;
+import larkspur.spi.Bytes;
+import larkspur.spi.Transaction;
 
 /** Events that the topic has refused, and the later ones of their orders. They wait here, in order, so that other orders' go on. */
 final class SetAside {

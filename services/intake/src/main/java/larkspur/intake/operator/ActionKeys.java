@@ -7,8 +7,8 @@ import larkspur.intake.tables.Tables;
 import larkspur.intake.v1.Action;
 import larkspur.intake.v1.OrderName;
 import larkspur.intake.v1.Verb;
-import larkspur.rules.Bytes;
-import larkspur.rules.Transaction;
+import larkspur.spi.Bytes;
+import larkspur.spi.Transaction;
 
 /**
  * The idempotency keys of a shard's latest requests to replay, cancel or dismiss one order. They are kept apart from the

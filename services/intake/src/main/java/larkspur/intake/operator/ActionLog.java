@@ -7,8 +7,8 @@ import larkspur.intake.tables.Tables;
 import larkspur.intake.v1.Action;
 import larkspur.intake.v1.Actions;
 import larkspur.intake.v1.Job;
-import larkspur.rules.Bytes;
-import larkspur.rules.Transaction;
+import larkspur.spi.Bytes;
+import larkspur.spi.Transaction;
 
 /** The latest things that operators did in a shard, each committed with its effect. It also keeps the jobs that have left the job book, since another shard may still be running them. */
 public final class ActionLog {

@@ -12,8 +12,8 @@ import larkspur.intake.v1.Job;
 import larkspur.intake.v1.JobBook;
 import larkspur.intake.v1.Status;
 import larkspur.intake.v1.Verb;
-import larkspur.rules.Bytes;
-import larkspur.rules.Transaction;
+import larkspur.spi.Bytes;
+import larkspur.spi.Transaction;
 
 /**
  * The orders that a job has wished to cancel or dismiss. A job's count is its answer, so it counts an order as done only once a provider

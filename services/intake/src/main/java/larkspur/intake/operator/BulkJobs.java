@@ -22,9 +22,9 @@ import larkspur.intake.v1.Reply;
 import larkspur.intake.v1.Request;
 import larkspur.intake.v1.StartJob;
 import larkspur.intake.v1.Verb;
-import larkspur.rules.Bytes;
-import larkspur.rules.Transaction;
-import larkspur.rules.Transactions;
+import larkspur.spi.Bytes;
+import larkspur.spi.Transaction;
+import larkspur.spi.Transactions;
 
 /**
  * A shard's part of replaying or cancelling many orders. A job's cursor commits with the orders that it has passed, so any

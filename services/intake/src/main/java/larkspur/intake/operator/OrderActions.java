@@ -10,7 +10,7 @@ import larkspur.intake.v1.Refusal;
 import larkspur.intake.v1.Reply;
 import larkspur.intake.v1.Request;
 import larkspur.intake.v1.Verb;
-import larkspur.rules.Transaction;
+import larkspur.spi.Transaction;
 
 /** Answers an operator's request to replay, cancel or dismiss one order, and records it in the {@link ActionLog}. */
 public final class OrderActions {

@@ -12,8 +12,8 @@ import larkspur.intake.v1.Catalog;
 import larkspur.intake.v1.Lookup;
 import larkspur.intake.v1.ReadOrder;
 import larkspur.intake.v1.Slice;
-import larkspur.rules.Bytes;
-import larkspur.rules.Transaction;
+import larkspur.spi.Bytes;
+import larkspur.spi.Transaction;
 
 /**
  * Says where in the archive an order may be. The files don't change, so a {@link Lookup} describes the archive as of its

@@ -9,10 +9,10 @@ import larkspur.events.Steps;
 import larkspur.events.v1.Reason;
 import larkspur.events.v1.Step;
 import larkspur.intake.tables.Tables;
-import larkspur.rules.Backoff;
-import larkspur.rules.Cell;
-import larkspur.rules.Transaction;
-import larkspur.rules.v1.OutageClock;
+import larkspur.spi.Backoff;
+import larkspur.spi.Cell;
+import larkspur.spi.Transaction;
+import larkspur.spi.v1.OutageClock;
 
 /**
  * Derives a waiting order's attempt, next attempt, reason and version. An order keeps the reading of its step's outage

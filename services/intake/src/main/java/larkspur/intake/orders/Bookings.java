@@ -13,7 +13,7 @@ import larkspur.events.v1.Step;
 import larkspur.intake.v1.Charge;
 import larkspur.intake.v1.HistoryEntry.Outcome;
 import larkspur.intake.v1.Status;
-import larkspur.rules.Message;
+import larkspur.spi.Message;
 
 /** Decides what the news of a booked shipment does: it confirms the order, waits for the provider's time, or is parked. */
 final class Bookings {

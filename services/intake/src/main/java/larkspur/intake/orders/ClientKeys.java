@@ -14,8 +14,8 @@ import larkspur.intake.tables.Tables;
 import larkspur.intake.v1.KeyRow;
 import larkspur.intake.v1.OrderRow;
 import larkspur.intake.v1.PlaceOrder;
-import larkspur.rules.Subject;
-import larkspur.rules.Transaction;
+import larkspur.spi.Subject;
+import larkspur.spi.Transaction;
 import org.jspecify.annotations.Nullable;
 
 /**

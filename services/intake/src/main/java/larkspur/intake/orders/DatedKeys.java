@@ -3,7 +3,7 @@ package larkspur.intake.orders;
 import java.time.Duration;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
-import larkspur.rules.Transaction;
+import larkspur.spi.Transaction;
 
 /** Idempotency keys that hold the time of their making, as a UUIDv7 does. That time tells a forgotten key from a new one. */
 public final class DatedKeys {

@@ -21,8 +21,8 @@ import larkspur.intake.v1.LetterRow;
 import larkspur.intake.v1.ListDeadLetters;
 import larkspur.intake.v1.OrderName;
 import larkspur.intake.v1.OrderRow.Letter;
-import larkspur.rules.Bytes;
-import larkspur.rules.Transaction;
+import larkspur.spi.Bytes;
+import larkspur.spi.Transaction;
 
 /**
  * The operators' index of all that a shard's services have parked. The parked work itself stays with its service. A letter's

@@ -11,8 +11,8 @@ import larkspur.intake.v1.KeyRow;
 import larkspur.intake.v1.OrderRow;
 import larkspur.intake.v1.SoughtKey;
 import larkspur.platform.Buckets;
-import larkspur.rules.Bytes;
-import larkspur.rules.Transaction;
+import larkspur.spi.Bytes;
+import larkspur.spi.Transaction;
 
 /**
  * Makes sure, before an epoch is dropped, that it holds no key whose order left early and is not yet due, and none whose order is

@@ -7,8 +7,8 @@ import java.util.function.BiPredicate;
 import larkspur.intake.tables.Tables;
 import larkspur.intake.v1.KeyEpoch;
 import larkspur.intake.v1.KeyRow;
-import larkspur.rules.Bytes;
-import larkspur.rules.Transaction;
+import larkspur.spi.Bytes;
+import larkspur.spi.Transaction;
 import org.jspecify.annotations.Nullable;
 
 /**

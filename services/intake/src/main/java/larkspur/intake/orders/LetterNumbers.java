@@ -2,7 +2,7 @@ package larkspur.intake.orders;
 
 import larkspur.intake.tables.Tables;
 import larkspur.intake.v1.LetterCounts;
-import larkspur.rules.Transaction;
+import larkspur.spi.Transaction;
 
 /**
  * Numbers a shard's dead letters as they are filed, so that a preview can name those that it saw. A cold start may be a restore,

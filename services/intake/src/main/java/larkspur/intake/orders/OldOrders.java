@@ -3,7 +3,7 @@ package larkspur.intake.orders;
 import com.google.protobuf.Message;
 import com.google.protobuf.UnknownFieldSet;
 import larkspur.intake.v1.OrderRow;
-import larkspur.rules.RecordReader;
+import larkspur.spi.RecordReader;
 
 /** Reads what releases 0.1.0 to 0.3.0 stored of an order. They kept guesses at a restore, which are dropped here. */
 final class OldOrders {

@@ -2,7 +2,7 @@ package larkspur.intake.orders;
 
 import com.google.protobuf.ByteString;
 import larkspur.platform.Buckets;
-import larkspur.rules.Bytes;
+import larkspur.spi.Bytes;
 
 /** Bounds for a scan of orders' keys, which begin with their bucket. */
 public final class OrderKeys {

@@ -18,14 +18,14 @@ import larkspur.intake.v1.Hold;
 import larkspur.intake.v1.OrderRow;
 import larkspur.intake.v1.OrderRow.Letter;
 import larkspur.intake.v1.Status;
-import larkspur.rules.Bytes;
-import larkspur.rules.Layout;
-import larkspur.rules.RecordReader;
-import larkspur.rules.RecordWriter;
-import larkspur.rules.Rows;
-import larkspur.rules.Subject;
-import larkspur.rules.Transaction;
-import larkspur.rules.UnreadableException;
+import larkspur.spi.Bytes;
+import larkspur.spi.Layout;
+import larkspur.spi.RecordReader;
+import larkspur.spi.RecordWriter;
+import larkspur.spi.Rows;
+import larkspur.spi.Subject;
+import larkspur.spi.Transaction;
+import larkspur.spi.UnreadableException;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -26,15 +26,15 @@ import larkspur.intake.v1.Charge;
 import larkspur.intake.v1.DeadLetterFilter;
 import larkspur.intake.v1.RecoveryNote;
 import larkspur.intake.v1.Status;
-import larkspur.rules.Bytes;
-import larkspur.rules.Message;
-import larkspur.rules.RecoveryRow;
-import larkspur.rules.RecoveryRules;
-import larkspur.rules.Subject;
-import larkspur.rules.Transaction;
-import larkspur.rules.UnreadableException;
-import larkspur.rules.v1.RecoveryFindings;
-import larkspur.rules.v1.Verdict;
+import larkspur.spi.Bytes;
+import larkspur.spi.Message;
+import larkspur.spi.RecoveryRow;
+import larkspur.spi.RecoveryRules;
+import larkspur.spi.Subject;
+import larkspur.spi.Transaction;
+import larkspur.spi.UnreadableException;
+import larkspur.spi.v1.RecoveryFindings;
+import larkspur.spi.v1.Verdict;
 
 /** Intake's rules for a recovery. They take orders, bring lost ones back with their keys, and have each decided by the {@link Ruling}. */
 public final class OrderRecovery implements RecoveryRules {

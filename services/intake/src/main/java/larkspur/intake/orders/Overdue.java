@@ -5,7 +5,7 @@ import java.util.stream.LongStream;
 import larkspur.events.Holds;
 import larkspur.events.v1.Reason;
 import larkspur.intake.v1.Hold;
-import larkspur.rules.Transaction;
+import larkspur.spi.Transaction;
 
 /**
  * What an order must say because time has passed and no news has come. It is written when somebody first looks, so it costs

@@ -3,7 +3,7 @@ package larkspur.intake.orders;
 import com.google.protobuf.ByteString;
 import larkspur.intake.v1.Copy;
 import larkspur.intake.v1.OrderRow;
-import larkspur.rules.Bytes;
+import larkspur.spi.Bytes;
 
 /**
  * Says where a page of orders ends: at its limit, or once its baskets are large. The nodes and the archive each supply orders up

@@ -31,10 +31,10 @@ import larkspur.intake.v1.HistoryEntry.Outcome;
 import larkspur.intake.v1.Hold;
 import larkspur.intake.v1.OrderRow.Letter;
 import larkspur.intake.v1.Status;
-import larkspur.rules.Message;
-import larkspur.rules.Transaction;
-import larkspur.rules.UnreadableException;
-import larkspur.rules.v1.Envelope;
+import larkspur.spi.Message;
+import larkspur.spi.Transaction;
+import larkspur.spi.UnreadableException;
+import larkspur.spi.v1.Envelope;
 
 /**
  * How the steps' news moves an order's status.

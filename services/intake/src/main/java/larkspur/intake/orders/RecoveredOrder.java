@@ -25,8 +25,8 @@ import larkspur.intake.v1.Hold;
 import larkspur.intake.v1.OrderRow.Letter;
 import larkspur.intake.v1.RecoveryNote;
 import larkspur.intake.v1.Status;
-import larkspur.rules.RecoveryRow;
-import larkspur.rules.v1.Verdict;
+import larkspur.spi.RecoveryRow;
+import larkspur.spi.v1.Verdict;
 
 /**
  * Brings one order's state in line with its {@link Ruling}, and tells the steps how to go on. It takes the order through the changes

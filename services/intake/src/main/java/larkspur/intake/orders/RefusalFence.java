@@ -5,8 +5,8 @@ import com.google.protobuf.UInt64Value;
 import java.util.OptionalLong;
 import larkspur.intake.tables.Tables;
 import larkspur.intake.v1.FenceBounds;
-import larkspur.rules.Bytes;
-import larkspur.rules.Transaction;
+import larkspur.spi.Bytes;
+import larkspur.spi.Transaction;
 
 /**
  * Keeps a try that was sent before its key was refused from making an order afterwards, however long it was on its way.

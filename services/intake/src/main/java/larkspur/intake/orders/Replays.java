@@ -21,8 +21,8 @@ import larkspur.intake.v1.HistoryEntry.Outcome;
 import larkspur.intake.v1.Hold;
 import larkspur.intake.v1.OrderRow.Letter;
 import larkspur.intake.v1.Status;
-import larkspur.rules.Bytes;
-import larkspur.rules.v1.Envelope;
+import larkspur.spi.Bytes;
+import larkspur.spi.v1.Envelope;
 
 /**
  * Takes up all that an order has parked. If it would go on to reserve, book or confirm on a hold that is running out, payment

@@ -22,10 +22,10 @@ import larkspur.intake.v1.OrderName;
 import larkspur.intake.v1.OrderRow;
 import larkspur.intake.v1.PlaceOrder;
 import larkspur.intake.v1.Status;
-import larkspur.rules.Bytes;
-import larkspur.rules.Layout;
-import larkspur.rules.Subject;
-import larkspur.rules.Transaction;
+import larkspur.spi.Bytes;
+import larkspur.spi.Layout;
+import larkspur.spi.Subject;
+import larkspur.spi.Transaction;
 
 /** An order in a transaction. Every change goes through {@link #change}, which keeps its version, its counts and the feed in step. */
 public final class StoredOrder {

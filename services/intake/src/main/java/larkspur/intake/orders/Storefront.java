@@ -27,8 +27,8 @@ import larkspur.intake.v1.Refusal;
 import larkspur.intake.v1.Reply;
 import larkspur.intake.v1.Request;
 import larkspur.platform.ReadRate;
-import larkspur.rules.Bytes;
-import larkspur.rules.Transaction;
+import larkspur.spi.Bytes;
+import larkspur.spi.Transaction;
 
 /** What a storefront asks: to place an order, read one, or list a customer's. */
 public final class Storefront {

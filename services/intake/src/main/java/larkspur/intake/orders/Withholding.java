@@ -9,7 +9,7 @@ import larkspur.intake.v1.Order;
 import larkspur.intake.v1.Refusal;
 import larkspur.intake.v1.Reply;
 import larkspur.intake.v1.Status;
-import larkspur.rules.Transaction;
+import larkspur.spi.Transaction;
 
 /** Keeps an open shard from showing an order that recovery has yet to decide, as it must for a moment after an upgrade. */
 public final class Withholding {

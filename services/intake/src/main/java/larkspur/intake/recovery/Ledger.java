@@ -8,9 +8,9 @@ import larkspur.events.Decision;
 import larkspur.events.Effect;
 import larkspur.events.Operation;
 import larkspur.events.Operation.Result;
-import larkspur.rules.CallKey;
-import larkspur.rules.UnreadableException;
-import larkspur.rules.v1.Verdict;
+import larkspur.spi.CallKey;
+import larkspur.spi.UnreadableException;
+import larkspur.spi.v1.Verdict;
 
 /**
  * All that the providers have of one order. Each provider's verdicts are in the order of their execution, and a call that was closed

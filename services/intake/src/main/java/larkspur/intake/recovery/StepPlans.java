@@ -6,8 +6,8 @@ import larkspur.events.Effect;
 import larkspur.events.v1.RecoveryOutcome;
 import larkspur.events.v1.StepPlan;
 import larkspur.events.v1.StepPlan.Action;
-import larkspur.rules.Transaction;
-import larkspur.rules.v1.Verdict;
+import larkspur.spi.Transaction;
+import larkspur.spi.v1.Verdict;
 
 /** What each step is to do for a recovered order. A step that is given no plan forgets the order. */
 public final class StepPlans {

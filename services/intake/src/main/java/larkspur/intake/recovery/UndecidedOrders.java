@@ -7,10 +7,10 @@ import java.util.function.UnaryOperator;
 import larkspur.events.OrderRef;
 import larkspur.intake.tables.Tables;
 import larkspur.intake.v1.RecoveryNote;
-import larkspur.rules.Bytes;
-import larkspur.rules.RecoveryRow;
-import larkspur.rules.Transaction;
-import larkspur.rules.v1.StoredRecovery;
+import larkspur.spi.Bytes;
+import larkspur.spi.RecoveryRow;
+import larkspur.spi.Transaction;
+import larkspur.spi.v1.StoredRecovery;
 import org.jspecify.annotations.Nullable;
 
 /** The orders that recovery has taken and not yet decided. What the shard has of them may be out of date. */

@@ -22,9 +22,9 @@ import larkspur.intake.v1.Slice;
 import larkspur.intake.v1.SliceEnds;
 import larkspur.intake.v1.SoughtKey;
 import larkspur.intake.v1.Totals;
-import larkspur.rules.Cell;
-import larkspur.rules.Table;
-import larkspur.rules.v1.OutageClock;
+import larkspur.spi.Cell;
+import larkspur.spi.Table;
+import larkspur.spi.v1.OutageClock;
 
 /** All of intake's tables and cells. Each letter is stored in its rows' keys, so it never changes and no two may share one. */
 public final class Tables {

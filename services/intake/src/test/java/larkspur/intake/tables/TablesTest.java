@@ -9,8 +9,8 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
-import larkspur.rules.Cell;
-import larkspur.rules.Table;
+import larkspur.spi.Cell;
+import larkspur.spi.Table;
 import org.junit.jupiter.api.Test;
 
 /** Two tables with one letter would overwrite each other's rows. */

@@ -1,0 +1,28 @@
+package larkspur.spi;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.MessageLite;
+import java.util.function.Predicate;
+
+/** A table of one row. A leader keeps it decoded, and stores it once for each entry however many transactions change it. */
+public final class Cell<M extends MessageLite> {
+    private final Table<M> table;
+
+    /** Named as a {@link Table} is. It holds {@code empty} until it is set. */
+    public Cell(char name, M empty) {
+        this.table = new Table<>(name, true, empty);
+    }
+
+    public M get(Rows rows) {
+        return table.getOrEmpty(rows, ByteString.EMPTY);
+    }
+
+    public void set(Rows rows, M row) {
+        table.put(rows, ByteString.EMPTY, row);
+    }
+
+    /** See {@link Transaction#awaitChange}. */
+    public void awaitChange(Transaction tx, Predicate<M> matters) {
+        tx.awaitChange(table, ByteString.EMPTY, matters);
+    }
+}

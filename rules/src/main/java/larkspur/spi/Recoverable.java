@@ -1,0 +1,21 @@
+package larkspur.spi;
+
+/**
+ * A service whose unfinished work recovery replaces. Recovery first drops all the service's waiting calls and events, and takes their
+ * subjects. Later the {@link RecoveryRules} decide each subject, and an event of theirs tells the service how to go on.
+ */
+public interface Recoverable {
+    /** Whether the event is one by which recovery tells this service how to go on. */
+    default boolean isOutcome(Message event) {
+        return false;
+    }
+
+    /** Replaces all that the service has of the event's subject. */
+    default void onOutcome(Transaction tx, Message event) {}
+
+    /** Lets the service keep what only this event has, which it had set aside or had not delivered yet. */
+    default void onDropped(Transaction tx, Message event) {}
+
+    /** Lets the service keep what only this call has. */
+    default void onDropped(Transaction tx, Subject subject, Call call) {}
+}

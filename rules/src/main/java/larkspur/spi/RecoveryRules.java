@@ -1,0 +1,47 @@
+package larkspur.spi;
+
+import com.google.protobuf.ByteString;
+import java.util.List;
+import java.util.Optional;
+import larkspur.spi.v1.Verdict;
+
+/**
+ * The rules of the one service that decides what becomes of each subject in a recovery. They keep the subjects that have been taken
+ * and not yet decided, and count them and their findings in the {@link RecoveryRow}. A recovery may start over, so each method may be
+ * called again for the same subject.
+ */
+public interface RecoveryRules extends Recoverable {
+    /** A call that a provider has heard and the shard did not know. Text that it lacked is "". */
+    record ListedCall(
+            String reference,
+            String customer,
+            String operation,
+            long amount,
+            String currency,
+            String clientKeyDigest) {}
+
+    /** Takes over the rows of a release before fences. It runs before the shard serves any request. */
+    void beginUpgrade(Transaction tx);
+
+    /** Takes a subject that had a call or an event outstanding. */
+    void take(Transaction tx, ByteString subject);
+
+    /** Takes a listed call's subject.  The providers' lists are interleaved. */
+    void take(Transaction tx, ListedCall call);
+
+    /**
+     * Goes through some of the subjects that wait for an operator, and returns where to go on.
+     *
+     * @param doubted whether to take them. Otherwise the providers' lists have shown that nothing has happened to them
+     */
+    Optional<ByteString> takeParked(Transaction tx, ByteString from, boolean doubted);
+
+    /** Some of the undecided subjects, in order, from this key on. */
+    List<ByteString> undecided(Transaction tx, ByteString from, int most);
+
+    /** Removes and returns some of the undecided subjects that a request is waiting for. */
+    List<ByteString> takeAwaited(Transaction tx, int most);
+
+    /** Decides a subject from all the calls that the providers have of it. A call that was closed without a verdict has no result */
+    void decide(Transaction tx, Subject subject, List<Verdict> calls);
+}

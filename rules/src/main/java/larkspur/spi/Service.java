@@ -1,0 +1,55 @@
+package larkspur.spi;
+
+import java.util.Optional;
+import java.util.Set;
+
+/**
+ * One service's rules: plain functions from a transaction and an input to effects. They do no I/O and keep no state of
+ * their own, so one instance serves every shard. If a method throws, its transaction has no effect.
+ */
+public interface Service {
+
+    /** Also names its stores, so it never changes. */
+    String name();
+
+    /** From 0 to 6, and no other service's. It is in the key of each of its rows, so it never changes. */
+    int number();
+
+    /** The types of event that it may publish. It never learns who reacts to them. */
+    Set<Integer> publishes();
+
+    Set<Integer> reactsTo();
+
+    /** How it keeps its state of a subject, if it has any. */
+    default Optional<Layout<?>> layout() {
+        return Optional.empty();
+    }
+
+    /**
+     * Handles an event, exactly once. One sender's events come in order, except that one which fails is tried again behind
+     * those that follow it, and then parked. One without a subject is never parked, and is tried until it succeeds.
+     *
+     * @throws UnreadableException to have the event parked at once
+     */
+    void onEvent(Transaction tx, Message event);
+
+    /** Present if recovery replaces the service's unfinished work. Any other service gets each event as if nothing had happened. */
+    default Optional<Recoverable> recovery() {
+        return Optional.empty();
+    }
+
+    /** An event has been parked. It stays until {@link Transaction#takeParked}. If this throws, it is tried again instead. */
+    void onParked(Transaction tx, Message event, String error);
+
+    /** The part of {@link #upkeep} that deletes rows. It goes on while the rest waits for room on the disks. */
+    default void prune(Transactions store) {}
+
+    /**
+     * Does a bounded amount of background work, several times a second. Whatever may throw belongs inside a piece.
+     *
+     * @return true to be called again sooner
+     */
+    default boolean upkeep(Transactions store) {
+        return false;
+    }
+}

@@ -1,0 +1,101 @@
+package larkspur.spi;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.MessageLite;
+import com.google.protobuf.Parser;
+import java.util.function.BiPredicate;
+import org.jspecify.annotations.Nullable;
+
+/** Rows of one type in a service's store. */
+public final class Table<M extends MessageLite> {
+    /** No key starts with this many 0xFF. */
+    private static final ByteString END = Bytes.of(-1, -1);
+
+    private final char name;
+    private final boolean single;
+    private final boolean lenient;
+    private final M empty;
+    private final Parser<M> parser;
+
+    /** The name is stored in every key. Services use small letters, and the runtime uses capitals. */
+    public Table(char name, M empty) {
+        this(name, false, empty);
+    }
+
+    @SuppressWarnings("unchecked") // A generated message's parser is of its own type.
+    Table(char name, boolean single, M empty) {
+        this(name, single, false, empty, (Parser<M>) empty.getParserForType());
+    }
+
+    private Table(char name, boolean single, boolean lenient, M empty, Parser<M> parser) {
+        this.lenient = lenient;
+        this.name = name;
+        this.single = single;
+        this.empty = empty;
+        this.parser = parser;
+    }
+
+    /** The same table, in which a row that can't be decoded reads as empty. So a scan can go on past it. */
+    public Table<M> lenient() {
+        return new Table<>(name, single, true, empty, parser);
+    }
+
+    public char name() {
+        return name;
+    }
+
+    /** Whether it is a {@link Cell}'s. */
+    public boolean isSingle() {
+        return single;
+    }
+
+    public M decode(ByteString value) {
+        try {
+            return Bytes.decode(parser, value);
+        } catch (UnreadableException e) {
+            if (lenient) {
+                return empty;
+            }
+            throw e;
+        }
+    }
+
+    public @Nullable M get(Rows rows, ByteString key) {
+        return rows.get(this, key);
+    }
+
+    public M getOrEmpty(Rows rows, ByteString key) {
+        M row = get(rows, key);
+        return row == null ? empty : row;
+    }
+
+    /** See {@link Rows#insert}. */
+    public void insert(Rows rows, ByteString key, M row) {
+        rows.insert(this, key, row);
+    }
+
+    public void put(Rows rows, ByteString key, M row) {
+        rows.put(this, key, row);
+    }
+
+    public void delete(Rows rows, ByteString key) {
+        rows.delete(this, key);
+    }
+
+    public void deleteAll(Rows rows, ByteString prefix) {
+        rows.deleteRange(this, prefix, endOf(prefix));
+    }
+
+    /** Visits the rows whose keys have the prefix and are not below {@code from}, until the visitor returns false. */
+    public void scan(Rows rows, ByteString prefix, ByteString from, BiPredicate<ByteString, M> visitor) {
+        ByteString start = Bytes.compare(from, prefix) > 0 ? from : prefix;
+        ByteString stop = endOf(prefix);
+        if (Bytes.compare(start, stop) < 0) {
+            rows.scan(this, start, stop, visitor);
+        }
+    }
+
+    private static ByteString endOf(ByteString prefix) {
+        return prefix.isEmpty() ? END : Bytes.after(prefix);
+    }
+}

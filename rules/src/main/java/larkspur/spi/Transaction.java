@@ -1,0 +1,93 @@
+package larkspur.spi;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.MessageLite;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.random.RandomGenerator;
+import larkspur.spi.v1.Envelope;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One local transaction on a service's store. Its rows, events and calls commit together with the inbox mark or not at all,
+ * and nothing leaves the node before they have. Scans don't see its own writes, and ranges are deleted last.
+ */
+public interface Transaction extends Rows {
+    /** The shard that the store belongs to. */
+    int shard();
+
+    /** The subject with this key. Those that come with an event or an answer need no such look-up. */
+    Subject subject(ByteString key);
+
+    /** A subject that no service has heard of, so that none need look for its row. */
+    Subject newSubject(ByteString key);
+
+    /** This service's state of the subject, or null. It is a copy, and a change counts only once it is {@linkplain #set set}. */
+    <S> @Nullable S get(Layout<S> layout, Subject subject);
+
+    /** The same, but null unless the state is in a slot. Then the subject's row, which a scan may have found, is out of date. */
+    <S> @Nullable S getIfInSlot(Layout<S> layout, Subject subject);
+
+    /** Replaces the state that was read, or removes it. The object must not be changed afterwards. */
+    <S> void set(Layout<S> layout, Subject subject, @Nullable S state);
+
+    void publish(Message event);
+
+    /** Records the intent to call the service's provider. */
+    void call(Subject subject, Call call);
+
+    /** 1 in a new store, and one more after each cold start or recovery. Numbers that were handed out before one may have been forgotten. */
+    int starts();
+
+    /** From 0, and higher after each recovery of the shard. What was written in an earlier timeline may have been lost since. */
+    int timeline();
+
+    /** The subject's parked events, oldest first. */
+    List<Envelope> parked(ByteString subject);
+
+    /** Removes and returns them. */
+    List<Envelope> takeParked(ByteString subject);
+
+    /** Hands an event to this service again, in a transaction of its own that commits with this one. */
+    void redeliver(Envelope event);
+
+    /** Sets the event that is being handled aside, to be handled again within a second, or later if it has waited long. That does not count as a failure. */
+    void defer(Message event);
+
+    /** Keeps the event that is being handled for an operator's replay. */
+    void park(Message event);
+
+    /** Holds back the reply to a request that may wait, and asks again when this service's state of the subject is set. */
+    void awaitChange(Subject subject);
+
+    /** The same for a row. */
+    default void awaitChange(Table<?> table, ByteString key) {
+        awaitChange(table, key, _ -> true);
+    }
+
+    /** The same, but a new row that fails the test is let pass. It runs at each write for each request, so keep it trivial. */
+    <M extends MessageLite> void awaitChange(Table<M> table, ByteString key, Predicate<M> matters);
+
+    /** The time of day in milliseconds since 1970, for people to read. It can jump either way. */
+    long wallMillis();
+
+    /** The time by the clock of the provider that sets the subject's expiries, which are compared with this alone. It may be a second behind. */
+    long providerMillis(Subject subject);
+
+    /** False until that provider has answered this node. Its time is then an estimate, on which nothing may be decided. */
+    boolean knowsProviderTime(Subject subject);
+
+    /** False until any provider has answered this node. The estimate is then the node's own time of day, which may be far off. */
+    boolean hasHeardTime(Subject subject);
+
+    /** How long the store has had a leader. It never runs fast, and slips back a few seconds at most when the leader changes. */
+    long elapsedMillis();
+
+    /** Sets one of the store's stopwatches to zero. They are not stored, so this writes nothing. Use a bounded set of numbers. */
+    void restartStopwatch(int number);
+
+    /** The time since that stopwatch was restarted or this leader's term began, whichever is less. It is rounded down. */
+    long stopwatchMillis(int number);
+
+    RandomGenerator random();
+}

@@ -1,0 +1,194 @@
+package larkspur.engine;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import larkspur.engine.calls.Dispatcher;
+import larkspur.engine.calls.InheritedVerdicts;
+import larkspur.engine.calls.LedgerSource;
+import larkspur.engine.calls.Provider;
+import larkspur.engine.flow.Share;
+import larkspur.engine.messaging.Inbox;
+import larkspur.engine.messaging.LocalDelivery;
+import larkspur.engine.messaging.Outbox;
+import larkspur.engine.messaging.ServiceRoster;
+import larkspur.engine.recovery.DroppedWork;
+import larkspur.engine.recovery.ShardRecovery;
+import larkspur.engine.routing.LeaderRouter;
+import larkspur.engine.transactions.GroupStore;
+import larkspur.engine.transactions.NodeContext;
+import larkspur.engine.transactions.ServiceStore;
+import larkspur.engine.transactions.Slot;
+import larkspur.engine.transactions.StoreId;
+import larkspur.engine.v1.RecoveryReply;
+import larkspur.platform.Loop;
+import larkspur.spi.Call;
+import larkspur.spi.Message;
+import larkspur.spi.RecoveryRules;
+import larkspur.spi.Service;
+import larkspur.spi.v1.Envelope;
+import org.jspecify.annotations.Nullable;
+
+/** One service at work during one term: its store, with the outbox, the inbox and the calls that belong to it. */
+final class ServiceRuntime implements ServiceStore.Outputs {
+    private static final Duration BUSY_UPKEEP_PERIOD = Duration.ofMillis(10);
+
+    /** How often waiting work is looked at again when nothing else prompts it. */
+    private static final Duration UPKEEP_PERIOD = Duration.ofMillis(100);
+
+    private static final Duration CLOCK_AGE_WHEN_BUSY = Duration.ofMillis(250);
+    private static final Duration CLOCK_AGE_WHEN_IDLE = Duration.ofSeconds(5);
+
+    /** What a node keeps for a service's store from one term to the next. */
+    record Setup(
+            StoreId id,
+            Participant participant,
+            List<Service> subscribers,
+            ServiceRoster roster,
+            Share share,
+            InheritedVerdicts inherited) {}
+
+    final ServiceStore store;
+    final Outbox outbox;
+    final Inbox inbox;
+    private final @Nullable Dispatcher dispatcher;
+    private final List<LedgerSource> ledgers;
+    private @Nullable ShardRecovery recovery;
+
+    ServiceRuntime(
+            NodeContext world,
+            LeaderRouter router,
+            GroupStore group,
+            LocalDelivery local,
+            List<Provider> providers,
+            Setup setup) {
+        Participant participant = setup.participant();
+        this.store = new ServiceStore(world, setup.id(), group, participant.service(), setup.share(), this);
+        this.outbox = new Outbox(store, router, local, setup.subscribers(), setup.roster());
+        this.inbox = new Inbox(store, router);
+        this.ledgers = participant.ledgers();
+        this.dispatcher = participant
+                .outlet()
+                .map(outlet -> new Dispatcher(store, outlet, providers, router, setup.inherited()))
+                .orElse(null);
+        setup.share().addStores(1);
+    }
+
+    /** Once the group's services are connected, and its slots recovered. */
+    void start() {
+        if (dispatcher != null) {
+            dispatcher.start();
+        }
+        store.world().loop().execute(this::upkeep);
+    }
+
+    /** @param writing whether the log is busy anyway, so that housekeeping costs no entry of its own */
+    void seal(boolean writing) {
+        if (dispatcher != null) {
+            dispatcher.seal();
+        }
+        if (writing) {
+            outbox.trim();
+            store.header().saveClockAfter(CLOCK_AGE_WHEN_BUSY);
+        }
+        store.seal();
+    }
+
+    DroppedWork.Part asPart() {
+        return new DroppedWork.Part(store, inbox, outbox, Optional.ofNullable(dispatcher));
+    }
+
+    /** If this service has the rules for it. The others are one store of each of the shard's other groups. */
+    void startRecovery(List<StoreId> others, LeaderRouter router, boolean coldStart) {
+        if (store.service().recovery().orElse(null) instanceof RecoveryRules rules) {
+            recovery = new ShardRecovery(store, rules, ledgers, others, router);
+            recovery.start(coldStart);
+        }
+    }
+
+    void take(RecoveryReply reply) {
+        if (recovery != null) {
+            recovery.take(reply);
+        }
+    }
+
+    boolean hasProvider() {
+        return dispatcher != null;
+    }
+
+    void deposed() {
+        store.share().addStores(-1);
+        if (dispatcher != null) {
+            dispatcher.deposed();
+        }
+    }
+
+    Dispatcher dispatcher() {
+        if (dispatcher == null) {
+            throw new IllegalStateException(store.id() + " has no provider");
+        }
+        return dispatcher;
+    }
+
+    @Override
+    public void publish(Message event) {
+        outbox.add(event);
+    }
+
+    @Override
+    public void redeliver(Envelope event) {
+        inbox.handleAgain(event, 0);
+    }
+
+    @Override
+    public void defer(Message event) {
+        inbox.defer(event);
+    }
+
+    @Override
+    public void check(Call call) {
+        dispatcher().check(call);
+    }
+
+    @Override
+    public void call(Slot subject, Call call) {
+        dispatcher().add(subject, call);
+    }
+
+    /** Returns whether it has more to do at once. */
+    private boolean work() {
+        outbox.upkeep();
+        if (store.backpressure().isFlowing()) {
+            store.service().prune(store::attemptPiece);
+        }
+        if (!store.backpressure().hasRoom()) {
+            return false;
+        }
+        boolean busy = store.service().upkeep(store::attemptPiece);
+        busy |= inbox.retryFailed();
+
+        busy |= dispatcher != null && dispatcher.upkeep();
+        return busy;
+    }
+
+    private void upkeep() {
+        if (!store.isCurrent()) {
+            return;
+        }
+        store.noteAwake();
+        store.fence().closeIfMarked();
+        store.header().saveClockAfter(CLOCK_AGE_WHEN_IDLE);
+        if (recovery != null) {
+            recovery.upkeep();
+        }
+        if (dispatcher != null && !store.fence().isWorking()) {
+            dispatcher.standStill();
+        }
+        boolean busy = store.fence().isWorking() && work();
+        // On a common beat, so that an idle node wakes once for all its stores.
+        Loop loop = store.world().loop();
+        long period = busy ? BUSY_UPKEEP_PERIOD.toNanos() * store.share().stores() : UPKEEP_PERIOD.toNanos();
+        long wait = busy ? period : period - Math.floorMod(loop.nanoTime(), period);
+        loop.schedule(Duration.ofNanos(wait), this::upkeep);
+    }
+}

@@ -1,0 +1,264 @@
+package larkspur.engine.calls;
+
+import java.util.Optional;
+import java.util.function.Consumer;
+import larkspur.engine.calls.Provider.Answer;
+import larkspur.engine.fence.Origin;
+import larkspur.engine.gate.Gate;
+import larkspur.engine.gate.Gate.Result;
+import larkspur.engine.transactions.ServiceStore;
+import larkspur.spi.Fence;
+import larkspur.spi.v1.Verdict;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One attempt at a task, from its permit to its {@link Outcome}. This is what keeps a call from executing twice.
+ *
+ * <p>The task is committed in its slot before its request leaves, so that whoever finds it after a crash knows that it is in doubt.
+ * A key in doubt is never sent again: it is closed, which yields its verdict or blocks it for good, and only then is a new key
+ * committed and used. So it doesn't matter how soon the provider forgets keys, or how late a request from a frozen leader arrives.
+ *
+ * <p>That holds only if the store has forgotten no call. So no request leaves until the providers have taken the group's fence.
+ */
+final class CallAttempt implements Runnable, Consumer<Answer> {
+    /** A request whose commit took this long is not sent: this node was probably frozen, and another has taken over. */
+    private static final long TOO_OLD_MILLIS = 5000;
+
+    /** Hears how attempts end. */
+    interface Listener {
+        /** Called once for each attempt, also after the term has ended. */
+        void ended(CallAttempt attempt, Outcome outcome);
+    }
+
+    private enum Stage {
+        COMMITTING,
+        /** For an earlier leader's verdict. */
+        WAITING,
+        /** The provider's answer will settle the key. */
+        SENT,
+        FINISHED
+    }
+
+    final Task task;
+    final long startMillis;
+    final int bytes;
+
+    private final CallContext context;
+    private final ServiceStore store;
+    private final Gate.Permit permit;
+    private final Listener listener;
+    private long preparedMillis;
+    private Stage stage = Stage.COMMITTING;
+
+    /** That of the last request. */
+    private @Nullable Origin origin;
+
+    /** It must be run once the task's slot has committed. */
+    CallAttempt(CallContext context, Task task, Gate.Permit permit, Listener listener) {
+        this.context = context;
+        this.store = context.store();
+        this.task = task;
+        this.permit = permit;
+        this.listener = listener;
+        this.startMillis = store.elapsedMillis();
+        this.preparedMillis = startMillis;
+        this.bytes = task.bytes();
+    }
+
+    @Override
+    public void run() {
+        if (stage == Stage.FINISHED) {
+            return;
+        }
+        stage = Stage.WAITING;
+        if (store.elapsedMillis() - preparedMillis > TOO_OLD_MILLIS) {
+            finish(Result.UNUSED, new Outcome.Interrupted());
+        } else if (task.call.inDoubt()) {
+            context.inherited().await(task.place.number(), this::resolve);
+        } else if (task.hasExpired(store.world().providerTime())) {
+            finish(Result.UNUSED, new Outcome.Expired());
+        } else {
+            Origin sender = depart();
+            if (sender != null) {
+                context.lateCalls().watch(task, sender);
+                context.provider().send(task.subject, task.call, sender, this);
+            }
+        }
+    }
+
+    /** The term is over. Returns whether an answer is on its way that the next leader could use. */
+    boolean interrupt() {
+        if (stage == Stage.COMMITTING) {
+            finish(Result.UNUSED, new Outcome.Interrupted());
+        }
+        return stage == Stage.SENT;
+    }
+
+    /** The group has stopped working. A request that has left stays in doubt, and its answer is dropped. */
+    void recall() {
+        if (stage == Stage.SENT) {
+            task.call = task.call.withDoubt(true);
+        }
+        if (stage != Stage.FINISHED) {
+            finish(Result.UNUSED, new Outcome.Interrupted());
+        }
+    }
+
+    @Override
+    public void accept(Answer answer) {
+        if (stage == Stage.FINISHED) {
+            return;
+        }
+        if (answer instanceof Provider.Invalid(String error, boolean inDoubt) && inDoubt && store.isCurrent()) {
+            // Only a closed key shows that it was the provider that turned the call down.
+            task.call = task.call.withDoubt(true);
+            permit.countLookup();
+            close(() -> end(new Provider.Invalid(error, false), false));
+        } else {
+            end(answer, false);
+        }
+    }
+
+    /** Returns the origin of a request that is to leave now. If none may, it ends the attempt and returns null. */
+    private @Nullable Origin depart() {
+        Outcome hindrance = context.fences().hindranceTo(task);
+        if (hindrance != null) {
+            finish(Result.UNUSED, hindrance);
+            return null;
+        }
+        stage = Stage.SENT;
+        permit.sent();
+        origin = context.fences().originOf(task);
+        return origin;
+    }
+
+    /** Closes the key, unless the leader that sent it has passed on its verdict. */
+    private void resolve(Optional<Verdict> inherited) {
+        if (stage == Stage.FINISHED) {
+            return;
+        }
+        if (inherited.isPresent()) {
+            finish(Result.UNUSED, new Outcome.Decided(inherited.get(), false));
+        } else if (!store.isCurrent()) {
+            finish(Result.UNUSED, new Outcome.Interrupted());
+        } else if (mayMeetALimiter()) {
+            close(() -> finish(Result.LOOKED_UP, new Outcome.KeyClosed()));
+        } else {
+            permit.countLookup();
+            close(this::commitAndSend);
+        }
+    }
+
+    /** A rate limiter that spaces requests would pass the look-up and refuse a call right behind it, every time, and not always with 429. */
+    private boolean mayMeetALimiter() {
+        return task.throttles > 0 || task.retryLane != null;
+    }
+
+    /** If the key had no verdict, the task takes its next key before it goes on. */
+    private void close(Runnable ifNotExecuted) {
+        Origin sender = depart();
+        if (sender == null) {
+            return;
+        }
+        context.provider().close(task.subject, task.call, sender, answer -> {
+            if (stage == Stage.FINISHED) {
+                return;
+            }
+            if (answer instanceof Provider.Blocked && store.isCurrent()) {
+                task.unusableSince = 0;
+                context.lateCalls().forget(task);
+                task.call = task.call.withNextKey();
+                ifNotExecuted.run();
+            } else {
+                end(answer, true);
+            }
+        });
+    }
+
+    /** Commits the new key, and then uses the same permit for it. */
+    private void commitAndSend() {
+        stage = Stage.COMMITTING;
+        preparedMillis = store.elapsedMillis();
+        store.slots().change(task.subject);
+        store.whenCommitted(this);
+    }
+
+    private void end(Answer answer, boolean lookedUp) {
+        context.handover().answered(task.place.number(), answer);
+        // Throttles and unusable answers count only with no other answer between them.
+        task.throttles = answer instanceof Provider.Throttled ? task.throttles + 1 : 0;
+        if (!(answer instanceof Provider.Unusable)) {
+            task.unusableSince = 0;
+        }
+        if (settles(answer, lookedUp)) {
+            context.lateCalls().forget(task);
+        } else if (!lookedUp) {
+            task.call = task.call.withDoubt(true);
+        }
+        Outcome outcome = outcomeOf(answer, lookedUp);
+        Result result = outcome instanceof Outcome.Failed ? Result.FAILED : Provider.resultOf(answer);
+        if (result == Result.FAILED && store.hasStalledSince(startMillis)) {
+            // A call that ran out of time or lost its connection while this node stood still is no failure of the
+            // provider's.
+            finish(Result.UNUSED, new Outcome.Interrupted());
+        } else {
+            finish(result, outcome);
+        }
+    }
+
+    /** Whether the answer shows what became of the key. A look-up that fails shows nothing. */
+    private static boolean settles(Answer answer, boolean lookedUp) {
+        return switch (answer) {
+            case Provider.Decided _, Provider.Blocked _ -> true;
+            case Provider.Refused _ -> !lookedUp;
+            case Provider.Throttled(boolean inDoubt) -> !lookedUp && !inDoubt;
+            case Provider.Invalid(String _, boolean inDoubt) -> !lookedUp && !inDoubt;
+            case Provider.Fenced(Optional<Fence> _, boolean inDoubt) -> !lookedUp && !inDoubt;
+            case Provider.InDoubt _, Provider.Unusable _, Provider.Listed _ -> false;
+        };
+    }
+
+    private Outcome outcomeOf(Answer answer, boolean lookedUp) {
+        return switch (answer) {
+            case Provider.Decided(Verdict verdict) -> new Outcome.Decided(verdict, lookedUp);
+            case Provider.Invalid(String error, boolean _) -> new Outcome.Invalid(error);
+            case Provider.Blocked _ -> afterBlock(lookedUp);
+            case Provider.Throttled _ -> new Outcome.Throttled();
+            case Provider.Refused(String error) -> new Outcome.Failed(error, false);
+            case Provider.InDoubt(String error) -> new Outcome.Failed(error, false);
+            case Provider.Unusable(String error) -> new Outcome.Unusable(error);
+            case Provider.Fenced(Optional<Fence> current, boolean _) -> {
+                if (origin != null) {
+                    context.fences().refused(task, origin, current);
+                }
+                yield store.fence().isWorking()
+                        ? new Outcome.Failed("the provider has lost this shard's fence", false)
+                        : new Outcome.Interrupted();
+            }
+            case Provider.Listed _ -> throw new IllegalStateException("a list answered a call");
+        };
+    }
+
+    /** A provider may block each key at once, as by a clock of its own, so that must back off and spend the budget. */
+    private Outcome afterBlock(boolean lookedUp) {
+        task.call = task.call.withNextKey();
+        if (lookedUp) {
+            return new Outcome.KeyClosed();
+        }
+        if (task.hasExpired(store.world().providerTime())) {
+            return new Outcome.Expired();
+        }
+        return new Outcome.Failed(
+                task.call.deadline() == 0
+                        ? "the provider blocked a key that had not been closed"
+                        : "the provider blocked a call that was in time; check its clock",
+                false);
+    }
+
+    /** Gives the permit back at once, since the gate must not take this node's own wait for the provider's. */
+    private void finish(Result result, Outcome outcome) {
+        stage = Stage.FINISHED;
+        permit.finish(result);
+        listener.ended(this, outcome);
+    }
+}

@@ -1,0 +1,195 @@
+package larkspur.engine.calls;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import larkspur.engine.calls.RetryPolicy.Decision;
+import larkspur.engine.calls.RetryPolicy.Wait;
+import larkspur.engine.transactions.Failures;
+import larkspur.engine.transactions.OpenTransaction;
+import larkspur.engine.transactions.ServiceStore;
+import larkspur.engine.transactions.Slot;
+import larkspur.spi.Backoff;
+import larkspur.spi.Caller;
+import larkspur.spi.UnreadableException;
+import larkspur.spi.v1.Verdict;
+import org.jspecify.annotations.Nullable;
+
+/** Tells a service how its calls end, and asks the {@link RetryPolicy} what becomes of those that go on. */
+final class CallOutcomes {
+    private final ServiceStore store;
+    private final ProviderBinding outlet;
+    private final Caller caller;
+    private final OutageTimer outage;
+    private final Scouting scouting;
+    private long parkedBytes;
+
+    CallOutcomes(ServiceStore store, ProviderBinding outlet, OutageTimer outage, Scouting scouting) {
+        this.store = store;
+        this.outlet = outlet;
+        this.caller = outlet.caller();
+        this.outage = outage;
+        this.scouting = scouting;
+    }
+
+    /** About what the forward calls that were parked in this term still take. */
+    long parkedBytes() {
+        return parkedBytes;
+    }
+
+    /** Returns how the task goes on, or null if the service has taken its call back. */
+    @Nullable
+    Decision settle(Task task, Outcome outcome, long tookMillis) {
+        return switch (outcome) {
+            case Outcome.Decided(Verdict verdict, boolean lookedUp) -> decide(task, verdict, lookedUp, tookMillis);
+            case Outcome.Invalid(String error) ->
+                giveBack(task, error, tookMillis, tx -> caller.onInvalid(tx, task.subject, task.call, error));
+            case Outcome.Expired _ -> expire(task) ? null : RetryPolicy.postponed(historyOf(task));
+            case Outcome.Interrupted _ -> new RetryPolicy.Requeue();
+            case Outcome.KeyClosed _ -> RetryPolicy.afterClosing(historyOf(task));
+            case Outcome.Throttled _ ->
+                outlet.gate().circuit(task.call.operation().word()).singlesOut(task.throttles)
+                        ? fail(task, "the provider keeps answering 429 to this order, and serves others", tookMillis)
+                        : RetryPolicy.afterThrottle(historyOf(task));
+            case Outcome.Unusable(String error) ->
+                hasStayedUnusable(task) ? giveBackUnusable(task, error, tookMillis) : fail(task, error, tookMillis);
+            case Outcome.Failed(String error, boolean elsewhere) -> fail(task, error, tookMillis, elsewhere);
+        };
+    }
+
+    /** Whether a forward call's budget was spent so long ago. */
+    boolean wasSpent(Task task, long millisAgo) {
+        return failingMillis(task) - millisAgo >= budgetMillis(task);
+    }
+
+    /** Returns whether the service has taken the call back. */
+    boolean expire(Task task) {
+        return park(task, tx -> caller.onExpired(tx, subjectOf(task), task.call)) == null;
+    }
+
+    /** The same for a call that has spent its budget. */
+    boolean abandon(Task task, String error, boolean elsewhere) {
+        return park(task, tx -> caller.onAbandoned(tx, subjectOf(task), task.call, error, elsewhere)) == null;
+    }
+
+    private @Nullable Decision decide(Task task, Verdict verdict, boolean lookedUp, long tookMillis) {
+        if (isForward(task)) {
+            // Nothing says when a parked call is gone, so each verdict makes up for one.
+            parkedBytes = Math.max(0, parkedBytes - task.bytes());
+            scouting.decided();
+        }
+        RuntimeException failure = store.attempt(tx -> caller.onVerdict(tx, task.subject, task.call, verdict));
+        // A look-up gives the provider's last word on a key. If the service can't use that, asking again would not
+        // help.
+        return lookedUp && failure instanceof UnreadableException
+                ? giveBackUnusable(task, String.valueOf(failure.getMessage()), tookMillis)
+                : conclude(task, failure, tookMillis);
+    }
+
+    /** Only a look-up can settle a call in doubt, and a follow-up has no budget that would end its wait for a usable one. */
+    private boolean hasStayedUnusable(Task task) {
+        if (task.unusableSince == 0) {
+            task.unusableSince = store.elapsedMillis();
+        }
+        return store.elapsedMillis() - task.unusableSince >= Caller.LOOK_UP_PATIENCE.toMillis();
+    }
+
+    private @Nullable Decision giveBackUnusable(Task task, String error, long tookMillis) {
+        return giveBack(task, error, tookMillis, tx -> caller.onUnusable(tx, task.subject, task.call, error));
+    }
+
+    private @Nullable Decision giveBack(Task task, String error, long tookMillis, Consumer<OpenTransaction> rule) {
+        return caller.insistsOn(task.call)
+                ? fail(task, error, tookMillis)
+                : conclude(task, park(task, rule), tookMillis);
+    }
+
+    /** If the rule threw, the call stays in doubt, and a later attempt fetches the same verdict. */
+    private @Nullable Decision conclude(Task task, @Nullable RuntimeException failure, long tookMillis) {
+        if (isForward(task)) {
+            outage.answered();
+        }
+        if (failure == null) {
+            return null;
+        }
+        task.call = task.call.withDoubt(true);
+        return fail(task, Failures.describe(failure), tookMillis);
+    }
+
+    private @Nullable Decision fail(Task task, String error, long tookMillis) {
+        return fail(task, error, tookMillis, false);
+    }
+
+    private @Nullable Decision fail(Task task, String error, long tookMillis, boolean elsewhere) {
+        if (task.failingSince == Task.NOT_FAILING) {
+            task.failingSince = store.elapsedMillis() - Math.max(failingMillis(task), tookMillis);
+        }
+        task.error = error;
+        if (isForward(task)) {
+            scouting.failed();
+        }
+        return switch (RetryPolicy.afterFailure(historyOf(task), tookMillis, budgetMillis(task))) {
+            case RetryPolicy.GiveUp(Wait otherwise) -> abandon(task, error, elsewhere) ? null : otherwise;
+            case Wait wait -> isForward(task) ? reportDelay(task, wait, elsewhere) : reportFailedFollowUp(task, wait);
+            case RetryPolicy.Requeue requeue -> requeue;
+        };
+    }
+
+    private Wait reportDelay(Task task, Wait wait, boolean elsewhere) {
+        Duration failing = Duration.ofMillis(failingMillis(task));
+        Duration next = Duration.ofMillis(wait.millis());
+        store.attempt(tx -> caller.onDelayed(tx, task.subject, task.call, failing, next, elsewhere));
+        return wait;
+    }
+
+    private Wait reportFailedFollowUp(Task task, Wait wait) {
+        List<Duration> wanted = new ArrayList<>(1);
+        store.attempt(tx -> caller.onFollowUpFailed(tx, task.subject, task.call, task.error, outlet.retryBudget())
+                .ifPresent(wanted::add));
+        return wanted.isEmpty()
+                ? wait
+                : new Wait(
+                        wait.lane(), Math.min(wait.millis(), wanted.getFirst().toMillis()));
+    }
+
+    /** Has the service park the task's call, which keeps its room. Returns what the rule threw, or null. */
+    private @Nullable RuntimeException park(Task task, Consumer<OpenTransaction> rule) {
+        RuntimeException failure = store.attempt(rule);
+        if (failure == null && isForward(task)) {
+            parkedBytes += task.bytes();
+            scouting.parked();
+        }
+        return failure;
+    }
+
+    private RetryPolicy.History historyOf(Task task) {
+        return new RetryPolicy.History(
+                Backoff.of(task.subject.key()),
+                task.retryLane,
+                task.throttles,
+                task.call.inDoubt(),
+                failingMillis(task));
+    }
+
+    /** Until a call has failed itself, only an outage spends its budget. Waiting for a turn at a healthy provider is free. */
+    private long failingMillis(Task task) {
+        return Math.max(
+                0,
+                task.failingSince != Task.NOT_FAILING
+                        ? store.elapsedMillis() - task.failingSince
+                        : outage.spentMillis() - task.outageMillis);
+    }
+
+    private long budgetMillis(Task task) {
+        return isForward(task) ? outlet.retryBudget().toMillis() : RetryPolicy.NO_BUDGET;
+    }
+
+    private Slot subjectOf(Task task) {
+        return store.slots().current(task.subject);
+    }
+
+    private boolean isForward(Task task) {
+        return task.call.operation().equals(caller.forwardOperation());
+    }
+}

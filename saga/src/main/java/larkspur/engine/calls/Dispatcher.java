@@ -1,0 +1,478 @@
+package larkspur.engine.calls;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.BiConsumer;
+import java.util.function.Predicate;
+import larkspur.engine.calls.Task.Place;
+import larkspur.engine.flow.CatchUp;
+import larkspur.engine.flow.Share;
+import larkspur.engine.gate.Gate;
+import larkspur.engine.gate.Gate.Lane;
+import larkspur.engine.routing.LeaderRouter;
+import larkspur.engine.transactions.ProviderTime;
+import larkspur.engine.transactions.ServiceStore;
+import larkspur.engine.transactions.Slot;
+import larkspur.platform.Loop;
+import larkspur.spi.Call;
+import larkspur.spi.Caller;
+import larkspur.spi.RecordReader;
+import larkspur.spi.Subject;
+import org.jspecify.annotations.Nullable;
+
+/** Decides when a store's calls are made: it queues them, lets them through the gate, and gives up those that have waited too long. */
+public final class Dispatcher {
+    static final Duration GATE_POLL = Duration.ofMillis(5);
+    private static final Duration GATE_POLL_WHILE_DOWN = Duration.ofMillis(50);
+    private static final int ABANDONS_AT_A_TIME = 200;
+    private static final int SET_ASIDE_AT_A_TIME = 50;
+
+    private final ServiceStore store;
+    private final ProviderBinding outlet;
+    private final Caller caller;
+    private final OutageTimer outage;
+    private final CatchUp catchUp;
+    private final CallContext context;
+    private final CallOutcomes outcomes;
+    private final CallAttempt.Listener listener = this::ended;
+
+    /** In order of priority. */
+    private final List<Lanes> operations = new ArrayList<>();
+
+    private final Lanes forward;
+    private final LaterSteps laterSteps;
+    private final Scouting scouting;
+    private final List<Task> arrivals = new ArrayList<>();
+    private boolean polling;
+    private long forwardBytesInFlight;
+
+    /** The providers are all those that the group calls. */
+    public Dispatcher(
+            ServiceStore store,
+            ProviderBinding outlet,
+            List<Provider> providers,
+            LeaderRouter router,
+            InheritedVerdicts inherited) {
+        CallFences fences = new CallFences(store, outlet.provider(), providers);
+        this.store = store;
+        this.outlet = outlet;
+        this.caller = outlet.caller();
+        this.context = new CallContext(
+                store,
+                outlet.provider(),
+                fences,
+                inherited,
+                new VerdictHandover(store.world().loop(), router, store.id()),
+                new LateCalls(store, outlet.provider()));
+        caller.followUpOperations().forEach(operation -> operations.add(new Lanes(store, outlet, fences, operation)));
+        this.forward = new Lanes(store, outlet, fences, caller.forwardOperation());
+        operations.add(forward);
+        this.outage = new OutageTimer(store, outlet, forward.circuit);
+        this.catchUp = new CatchUp(store.world().loop().nanoTime());
+        this.laterSteps = new LaterSteps(store);
+        this.scouting = new Scouting(store, outlet);
+        this.outcomes = new CallOutcomes(store, outlet, outage, scouting);
+    }
+
+    /** Reads a call that an earlier leader had in flight. */
+    public Slot.Pin recover(Slot subject, RecordReader record) {
+        return Task.read(store.number(), caller.callFormat(), subject, record);
+    }
+
+    /** Sends the recovered calls back to their places, to pass this node's gate. */
+    public void start() {
+        for (Slot.Pin pin : store.slots().pinsOf(store.number())) {
+            store.backpressure().whenRoom(() -> putBack((Task) pin));
+        }
+        store.fence().onChange(() -> store.whenCommitted(this::followFence));
+    }
+
+    public void check(Call call) {
+        lanesOf(call);
+    }
+
+    /** A call that can't go out at once is queued when the entry is sealed, since by then it may have its turn. */
+    public void add(Slot subject, Call call) {
+        Task task = new Task(
+                store.number(),
+                caller.callFormat(),
+                subject,
+                call,
+                new Place(0, store.header().nextTask()));
+        task.outageMillis = outage.startMillis();
+        if (isForward(call)) {
+            scouting.arrived();
+        }
+
+        if (polling || !arrivals.isEmpty() || !launch(task)) {
+            arrivals.add(task);
+            store.requestSeal();
+        }
+    }
+
+    /** Names the steps of its group that an order reaches after this one. */
+    public void precede(List<Dispatcher> later) {
+        laterSteps.set(later);
+    }
+
+    public void seal() {
+        laterSteps.look();
+        for (Lanes lanes : store.fence().isWorking() ? operations : List.<Lanes>of()) {
+            startHeld(lanes);
+            for (Lanes.Pair pair : lanes.pairs) {
+                startWaiting(lanes, pair);
+            }
+        }
+        for (Task task : arrivals) {
+            if (!launch(task)) {
+                enqueue(task);
+            }
+        }
+        arrivals.clear();
+        pollWhileWaiting();
+    }
+
+    /** Returns whether it has more to do at once. */
+    public boolean upkeep() {
+        outage.tick();
+        // Calls that are held back can't be the probes either. Those that are paced may all be bad ones.
+        if (forward.isEmpty() || laterSteps.mayHoldBack() || outage.isPacing()) {
+            outage.ping();
+        }
+        pollWhileWaiting();
+        boolean more = caller.watchFollowUps(
+                store::attemptPiece, operation -> lanesOf(operation).circuit.isDown(), outlet.retryBudget());
+        for (TaskQueue queue : forward.queues) {
+            more |= giveUpWaiting(queue);
+        }
+        return more;
+    }
+
+    public boolean hasCallsInFlight() {
+        return !store.slots().pinsOf(store.number()).isEmpty();
+    }
+
+    /** Removes some of the waiting calls whose tasks have numbers up to the given one. Returns false if there was none. */
+    public boolean dropWaiting(long lastTask, int most, BiConsumer<Subject, Call> onDropped) {
+        List<Task> dropped = new ArrayList<>();
+        arrivals.removeIf(task -> task.place.number() <= lastTask && dropped.add(task));
+        for (Lanes lanes : operations) {
+            for (TaskQueue queue : lanes.queues) {
+                // No call is made meanwhile, so later tasks are first attempts, which lie behind the earlier ones.
+                for (Task task = queue.peek();
+                        task != null && task.place.number() <= lastTask && dropped.size() < most;
+                        task = queue.peek()) {
+                    queue.remove(task);
+                    dropped.add(task);
+                }
+            }
+        }
+        dropped.forEach(task -> onDropped.accept(store.slots().current(task.subject), task.call));
+        return !dropped.isEmpty();
+    }
+
+    /** Takes the place of {@link #upkeep} while the group is not working. */
+    public void standStill() {
+        outage.standStill();
+    }
+
+    public void deposed() {
+        List<Long> awaited = new ArrayList<>();
+        for (Slot.Pin pin : store.slots().pinsOf(store.number())) {
+            Task task = (Task) pin;
+            if (task.attempt != null && task.attempt.interrupt()) {
+                awaited.add(task.place.number());
+            }
+        }
+        context.handover().begin(awaited);
+    }
+
+    boolean hasForwardCallsDue() {
+        return forward.anyDue();
+    }
+
+    /** Whether this step has no forward call left to try, and so wants one more order to find out if its provider works. */
+    boolean wantsAScout() {
+        return scouting.wantsOne(forwardBytesInFlight == 0 && arrivals.isEmpty() && forward.isEmpty());
+    }
+
+    /** By how much its forward calls, whether they wait, are in flight or are parked, have grown in this term. */
+    long forwardGrowthBytes() {
+        return forwardBytesInFlight
+                + outcomes.parkedBytes()
+                + forward.queues.stream().mapToLong(TaskQueue::growthBytes).sum()
+                + arrivals.stream()
+                        .filter(task -> isForward(task.call))
+                        .mapToLong(Task::bytes)
+                        .sum();
+    }
+
+    /** Whether the gate would suspect this step's call for the subject of an earlier step's task. */
+    boolean wouldSuspect(Task earlier) {
+        return forward.circuit.suspects(() -> outlet.provider().traitsOf(earlier.subject, earlier.call));
+    }
+
+    /** Calls in flight go back to their queues when the group stops working, so that recovery finds them all there. */
+    private void followFence() {
+        if (store.fence().isWorking()) {
+            store.requestSeal();
+            return;
+        }
+        for (Slot.Pin pin : store.slots().pinsOf(store.number())) {
+            CallAttempt attempt = ((Task) pin).attempt;
+            if (attempt != null) {
+                attempt.recall();
+            }
+        }
+    }
+
+    private void ended(CallAttempt attempt, Outcome outcome) {
+        Task task = attempt.task;
+        addBytesInFlight(task.call, -attempt.bytes);
+        if (store.isCurrent()) {
+            store.backpressure().whenRoom(() -> {
+                switch (outcomes.settle(task, outcome, store.elapsedMillis() - attempt.startMillis)) {
+                    case null -> land(task);
+                    case RetryPolicy.Requeue _ -> putBack(task);
+                    case RetryPolicy.Wait wait -> putOff(task, wait);
+                    case RetryPolicy.GiveUp(RetryPolicy.Wait wait) -> putOff(task, wait);
+                }
+            });
+        }
+    }
+
+    /** Takes a task out of its slot, for good unless it is queued again. */
+    private void land(Task task) {
+        task.attempt = null;
+        store.slots().unpin(task.subject, task);
+    }
+
+    /** A task that was in flight waits again, in its old place. */
+    private void putBack(Task task) {
+        land(task);
+        enqueue(task);
+        pollWhileWaiting();
+    }
+
+    private void putOff(Task task, RetryPolicy.Wait wait) {
+        land(task);
+        task.retryLane = wait.lane();
+        task.place =
+                new Place(store.elapsedMillis() + wait.millis(), store.header().nextTask());
+        enqueue(task);
+    }
+
+    private void addBytesInFlight(Call call, int bytes) {
+        store.share().addBytesInFlight(bytes);
+        forwardBytesInFlight += isForward(call) ? bytes : 0;
+    }
+
+    private void enqueue(Task task) {
+        task.subject = store.slots().current(task.subject);
+        lanesOf(task.call).queueOf(task).add(task);
+        catchUp.queued(weightOf(task));
+    }
+
+    /** Starts a new task, unless others wait before it or the gate is shut. */
+    private boolean launch(Task task) {
+        Lanes lanes = lanesOf(task.call);
+        Gate.Permit permit = lanes.hasOthersBefore(task) ? null : tryAcquire(lanes, task);
+        if (permit != null) {
+            start(task, permit);
+        }
+        return permit != null;
+    }
+
+    private void start(Task task, Gate.Permit permit) {
+        task.subject = store.slots().pin(task.subject, task);
+        task.attempt = new CallAttempt(context, task, permit, listener);
+        addBytesInFlight(task.call, task.attempt.bytes);
+        store.whenCommitted(task.attempt);
+    }
+
+    /** Takes a lane's two queues as one, but for tasks that are suspected: those go last, and hold up no other. */
+    private void startWaiting(Lanes lanes, Lanes.Pair pair) {
+        boolean mainOpen = true;
+        boolean asideOpen = true;
+        int setAside = 0;
+        while ((pair.main().isDue() || pair.aside().isDue()) && mayCatchUp()) {
+            boolean newest = pair.main().lane().isFirstAttempt() && lanes.circuit.wantsNewest();
+            Task main = mainOpen ? next(pair.main(), newest) : null;
+            Task aside = asideOpen ? next(pair.aside(), newest) : null;
+            Task task = main == null || (aside != null && comesBefore(aside, main, newest) && !lanes.suspects(aside))
+                    ? aside
+                    : main;
+            if (task == null) {
+                return;
+            }
+            boolean fromMain = task.equals(main);
+            TaskQueue from = fromMain ? pair.main() : pair.aside();
+            if (startFrom(from, lanes, task)) {
+                continue;
+            }
+            if (isForward(task.call) && laterSteps.suspect(task) && setAside++ < SET_ASIDE_AT_A_TIME) {
+                task.retryLane = null;
+                move(task, from, lanes.held);
+            } else if (!lanes.suspects(task)) {
+                return;
+            } else if (!fromMain) {
+                asideOpen = false;
+            } else if (setAside++ < SET_ASIDE_AT_A_TIME && !lanes.circuit.isDown()) {
+                // In an outage this would only rewrite the backlog.
+                move(task, from, pair.aside());
+            } else {
+                mainOpen = false;
+            }
+        }
+    }
+
+    private void startHeld(Lanes lanes) {
+        Task task = next(lanes.held, false);
+        while (task != null && mayCatchUp() && startFrom(lanes.held, lanes, task)) {
+            task = next(lanes.held, false);
+        }
+    }
+
+    private boolean mayCatchUp() {
+        return catchUp.allows() && store.backpressure().hasRoom();
+    }
+
+    private boolean startFrom(TaskQueue queue, Lanes lanes, Task task) {
+        Gate.Permit permit = tryAcquire(lanes, task);
+        if (permit != null) {
+            queue.remove(task);
+            catchUp.started(weightOf(task));
+            start(task, permit);
+        }
+        return permit != null;
+    }
+
+    private void move(Task task, TaskQueue from, TaskQueue to) {
+        from.remove(task);
+        task.subject = store.slots().current(task.subject);
+        to.add(task);
+    }
+
+    private static @Nullable Task next(TaskQueue queue, boolean newest) {
+        if (!queue.isDue()) {
+            return null;
+        }
+        return newest ? queue.peekLast() : queue.peek();
+    }
+
+    private static boolean comesBefore(Task task, Task other, boolean newest) {
+        return (task.place.compareTo(other.place) > 0) == newest;
+    }
+
+    private void pollWhileWaiting() {
+        if (polling || !store.fence().isWorking()) {
+            return;
+        }
+        boolean waiting = false;
+        boolean hopeful = false;
+        for (Lanes lanes : operations) {
+            boolean due = lanes.anyDue();
+            waiting |= due;
+            boolean down = due && lanes.circuit.isDown();
+            hopeful |= due && !down;
+            if (down) {
+                catchUp.outage();
+            }
+        }
+        if (!waiting) {
+            catchUp.caughtUp();
+            return;
+        }
+        polling = true;
+        Loop loop = store.world().loop();
+        Duration delay = hopeful ? GATE_POLL : GATE_POLL_WHILE_DOWN;
+        long setAt = loop.nanoTime();
+        loop.schedule(delay, () -> {
+            polling = false;
+            catchUp.polled(
+                    setAt,
+                    setAt + delay.toNanos(),
+                    loop.nanoTime(),
+                    store.share().stores());
+            if (store.isCurrent()) {
+                store.requestSeal();
+            }
+        });
+    }
+
+    /**
+     * A task whose budget is spent still gets its turn, unless a call that left after the budget's end has shown that turn to be
+     * hopeless. The provider may have come back at the last moment.
+     */
+    private boolean giveUpWaiting(TaskQueue queue) {
+        Task oldest = queue.peek();
+        if (oldest == null) {
+            return false;
+        }
+        if (outcomes.wasSpent(oldest, 0)) {
+            forward.circuit.hastenProbe();
+        }
+        ProviderTime time = store.world().providerTime();
+        Optional<Duration> hopeless =
+                forward.circuit.lastFoundHopeless().filter(_ -> queue.lane() == Lane.RETRY || outage.isDown());
+        Predicate<Task> over = task -> task.hasExpired(time)
+                || (hopeless.isPresent()
+                        && outcomes.wasSpent(task, hopeless.get().toMillis()));
+        List<Task> overdue = new ArrayList<>(queue.waiting(over, ABANDONS_AT_A_TIME));
+        if (!queue.lane().isFirstAttempt() && hopeless.isPresent()) {
+            // Retries are not in order of age, and in an outage those in memory don't make way.
+            overdue.addAll(queue.sweep(over));
+        }
+        boolean any = false;
+        for (Task task : overdue) {
+            if (store.backpressure().hasRoom() && (task.hasExpired(time) ? outcomes.expire(task) : abandon(task))) {
+                queue.remove(task);
+                any = true;
+            }
+        }
+        return any;
+    }
+
+    private boolean abandon(Task task) {
+        boolean elsewhere = forward.circuit.waitsElsewhere();
+        String error = task.error.isEmpty() || elsewhere ? forward.circuit.whyUntried() : task.error;
+        return outcomes.abandon(task, error, elsewhere);
+    }
+
+    private boolean isForward(Call call) {
+        return call.operation().equals(forward.operation);
+    }
+
+    private Lanes lanesOf(Call call) {
+        return lanesOf(call.operation());
+    }
+
+    private Lanes lanesOf(Call.Operation operation) {
+        for (int index = 0; index < operations.size(); index++) {
+            if (operations.get(index).operation.equals(operation)) {
+                return operations.get(index);
+            }
+        }
+        throw new IllegalArgumentException(store.id() + " has no operation " + operation.word());
+    }
+
+    private Gate.@Nullable Permit tryAcquire(Lanes lanes, Task task) {
+        boolean isForward = isForward(task.call);
+        if (!store.share().hasRoomForCall(isForward)
+                || (isForward && !(outage.allowsCall() && laterSteps.admit(task, forwardBytesInFlight)))) {
+            return null;
+        }
+        Gate.Permit permit =
+                lanes.circuit.tryAcquire(lanes.laneOf(task), task.throttles, task.traitsAt(outlet.provider()));
+        if (permit != null && isForward) {
+            outage.called();
+        }
+        return permit;
+    }
+
+    private static int weightOf(Task task) {
+        return 1 + task.bytes() / Share.ORDINARY_BYTES;
+    }
+}

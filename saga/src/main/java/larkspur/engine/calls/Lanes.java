@@ -1,0 +1,95 @@
+package larkspur.engine.calls;
+
+import java.util.List;
+import java.util.stream.Stream;
+import larkspur.engine.calls.TaskQueue.Kind;
+import larkspur.engine.gate.Gate;
+import larkspur.engine.gate.Gate.Lane;
+import larkspur.engine.transactions.ServiceStore;
+import larkspur.spi.Call;
+
+/** One operation's way through the gate, with two queues for each lane. So no call waits behind one that the gate is holding back. */
+final class Lanes {
+    /** One lane's queues. Calls that the gate {@linkplain Gate.Circuit#suspects suspects} wait aside. */
+    record Pair(TaskQueue main, TaskQueue aside) {}
+
+    final Call.Operation operation;
+    final FencedCircuit circuit;
+
+    /** In order of priority. */
+    final List<Pair> pairs;
+
+    /** Calls of any lane that {@link LaterSteps} has held back. They go on as first attempts. */
+    final TaskQueue held;
+
+    final List<TaskQueue> queues;
+
+    private final Provider provider;
+    private final boolean forward;
+
+    Lanes(ServiceStore store, ProviderBinding outlet, CallFences fences, Call.Operation operation) {
+        this.operation = operation;
+        this.provider = outlet.provider();
+        this.circuit = new FencedCircuit(outlet.gate().circuit(operation.word()), fences, operation);
+        this.forward = operation.equals(outlet.caller().forwardOperation());
+        Call.Format format = outlet.caller().callFormat();
+        this.pairs = (forward
+                        ? Stream.of(Lane.SECOND, Lane.RETRY, Lane.FIRST, Lane.REPLAY)
+                        : Stream.of(Lane.SECOND, Lane.RETRY, Lane.URGENT))
+                .map(lane -> new Pair(
+                        new TaskQueue(store, format, operation, lane, Kind.MAIN),
+                        new TaskQueue(store, format, operation, lane, Kind.ASIDE)))
+                .toList();
+        this.held = new TaskQueue(store, format, operation, Lane.FIRST, Kind.HELD);
+        this.queues = Stream.concat(pairs.stream().flatMap(pair -> Stream.of(pair.main, pair.aside)), Stream.of(held))
+                .toList();
+    }
+
+    TaskQueue queueOf(Task task) {
+        Pair pair = pairOf(task);
+        return suspects(task) ? pair.aside : pair.main;
+    }
+
+    /** Whether it would overtake a task by starting now. Passing one that is suspected doesn't count, unless both are. */
+    boolean hasOthersBefore(Task task) {
+        Pair pair = pairOf(task);
+        Task aside = pair.aside.peek();
+        return pair.main.peek() != null || (aside != null && (suspects(task) || !suspects(aside)));
+    }
+
+    Lane laneOf(Task task) {
+        if (task.retryLane != null) {
+            return task.retryLane;
+        }
+        if (!forward) {
+            return Lane.URGENT;
+        }
+        return task.call.replay() == 0 ? Lane.FIRST : Lane.REPLAY;
+    }
+
+    boolean suspects(Task task) {
+        return circuit.suspects(task.traitsAt(provider));
+    }
+
+    boolean isEmpty() {
+        return queues.stream().allMatch(queue -> queue.peek() == null);
+    }
+
+    boolean anyDue() {
+        for (int index = 0; index < queues.size(); index++) {
+            if (queues.get(index).isDue()) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private Pair pairOf(Task task) {
+        Lane lane = laneOf(task);
+        int index = 0;
+        while (pairs.get(index).main.lane() != lane) {
+            index++;
+        }
+        return pairs.get(index);
+    }
+}

@@ -1,0 +1,129 @@
+package larkspur.engine.calls;
+
+import com.google.protobuf.ByteString;
+import larkspur.engine.gate.Gate;
+import larkspur.engine.transactions.ServiceStore;
+import larkspur.spi.Table;
+import larkspur.spi.v1.OutageClock;
+
+/** Keeps a store's outage clock, which runs while the gate finds the forward operation down, and tells the service of it. */
+final class OutageTimer {
+    private static final Table<OutageClock> CLOCK = new Table<>('C', OutageClock.getDefaultInstance());
+    private static final long TICK_MILLIS = 250;
+    private static final long PING_MILLIS = 1000;
+
+    /** Between calls in an inherited outage. The gate has then seen its run of failures within two seconds. */
+    private static final long INHERITED_GAP_MILLIS = 100;
+
+    private final ServiceStore store;
+    private final ProviderBinding outlet;
+    private final FencedCircuit circuit;
+    private long beganMillis;
+    private OutageClock clock;
+    private long tickedMillis;
+    /** An earlier leader found it down. This node's gate knows nothing of that, so its silence is not good news. */
+    private boolean inherited;
+
+    private long nextCallMillis;
+    private boolean originSet;
+    private boolean pinging;
+    private long pingedMillis;
+
+    OutageTimer(ServiceStore store, ProviderBinding outlet, FencedCircuit circuit) {
+        this.store = store;
+        this.outlet = outlet;
+        this.circuit = circuit;
+        this.clock = CLOCK.getOrEmpty(store.rows(), ByteString.EMPTY);
+        this.inherited = clock.getDown();
+        this.tickedMillis = store.elapsedMillis();
+        this.beganMillis = tickedMillis;
+    }
+
+    boolean isDown() {
+        return clock.getDown();
+    }
+
+    /** The clock that budgets run on, as far as it is certain. */
+    long spentMillis() {
+        return clock.getDownMillis() + clock.getUnnoticedMillis();
+    }
+
+    /** Where a new task's budget starts on that clock, so that it isn't charged for what the next tick will add. */
+    long startMillis() {
+        return spentMillis() + (clock.getDown() ? store.elapsedMillis() - tickedMillis : heldMillis());
+    }
+
+    /** Only within this term: an earlier leader's tasks may be younger than this node's trouble. */
+    private long heldMillis() {
+        return Math.min(circuit.heldFor().toMillis(), store.elapsedMillis() - beganMillis);
+    }
+
+    /** Whether calls are held to a probe's pace, since the gate would let the whole backlog out before it noticed the outage. */
+    boolean isPacing() {
+        return inherited && circuit.heldFor().isZero();
+    }
+
+    boolean allowsCall() {
+        return !isPacing() || store.elapsedMillis() >= nextCallMillis;
+    }
+
+    void called() {
+        nextCallMillis = store.elapsedMillis() + INHERITED_GAP_MILLIS;
+    }
+
+    void answered() {
+        inherited = false;
+    }
+
+    /** The group is not working, so this time is no outage's, and spends no budget. */
+    void standStill() {
+        tickedMillis = store.elapsedMillis();
+        beganMillis = tickedMillis;
+        originSet = false;
+    }
+
+    void tick() {
+        boolean down = inherited || circuit.isDown();
+        // The blame stays where it was once the outage is over, and while it is only inherited.
+        boolean elsewhere = circuit.isDown() ? circuit.waitsElsewhere() : clock.getElsewhere();
+        long now = store.elapsedMillis();
+        if (down == clock.getDown() && (!down || now - tickedMillis < TICK_MILLIS)) {
+            return;
+        }
+        long downMillis = clock.getDownMillis() + (clock.getDown() ? now - tickedMillis : 0);
+        OutageClock.Builder next =
+                clock.toBuilder().setDown(down).setElsewhere(elsewhere).setDownMillis(downMillis);
+        if (down && !clock.getDown()) {
+            next.setUnnoticedMillis(clock.getUnnoticedMillis() + heldMillis())
+                    .setNoticedAt(Math.max(
+                            clock.getNoticedAt(), store.world().wallClock().millis()));
+        }
+        if (down != clock.getDown() || elsewhere != clock.getElsewhere() || !originSet) {
+            next.setChanges(clock.getChanges() + 1)
+                    .setOrigin(store.world().wallClock().millis() - downMillis);
+            originSet = true;
+        }
+        tickedMillis = now;
+        clock = next.build();
+        CLOCK.put(store.rows(), ByteString.EMPTY, clock);
+        store.attempt(tx -> outlet.caller().onOutage(tx, clock));
+    }
+
+    /** With every call parked there is none left to probe with, and the shop would stay shut for ever. */
+    void ping() {
+        if (!isDown() || pinging || store.elapsedMillis() - pingedMillis < PING_MILLIS) {
+            return;
+        }
+        Gate.Permit permit = circuit.tryAcquire(Gate.Lane.FIRST);
+        if (permit != null) {
+            pinging = true;
+            pingedMillis = store.elapsedMillis();
+            permit.sent();
+            outlet.provider().ping(outlet.caller().forwardOperation(), up -> {
+                pinging = false;
+                inherited &= !up;
+                permit.finish(up ? Gate.Result.ANSWERED : Gate.Result.FAILED);
+            });
+        }
+    }
+}

@@ -1,0 +1,72 @@
+package larkspur.engine.calls;
+
+import larkspur.engine.transactions.ServiceStore;
+
+/** Says when a step wants one more order, to find out whether its forward operation works, once {@link LaterSteps} has no room left. */
+final class Scouting {
+    /** After a call was parked. The next may be parked too, and a short retry budget would soon fill a short disk with them. */
+    private static final long PARKED_PAUSE_MILLIS = 30_000;
+
+    /** It doubles with each extra scout that gets no verdict, since a health check may pass while many calls fail. */
+    private static final long FIRST_EXTRA_PAUSE_MILLIS = 1000;
+
+    private static final long CHECK_GAP_MILLIS = 1000;
+
+    private final ServiceStore store;
+    private final ProviderBinding outlet;
+    private long idleAtMillis;
+    private long extraAtMillis;
+    private long extraPauseMillis = FIRST_EXTRA_PAUSE_MILLIS;
+    private long checkAtMillis;
+
+    /** After the last call that failed, the provider said that the operation works. */
+    private boolean vouched;
+
+    private boolean extraWanted;
+    private boolean extraAwaited;
+
+    Scouting(ServiceStore store, ProviderBinding outlet) {
+        this.store = store;
+        this.outlet = outlet;
+    }
+
+    /** @param idle whether the step has no forward call to try */
+    boolean wantsOne(boolean idle) {
+        long now = store.elapsedMillis();
+        boolean extra = vouched && now >= extraAtMillis;
+        extraWanted |= extra;
+        return extra || (idle && now >= idleAtMillis);
+    }
+
+    void arrived() {
+        if (extraWanted) {
+            extraWanted = false;
+            extraPauseMillis *= extraAwaited ? 2 : 1;
+            extraAwaited = true;
+            extraAtMillis = store.elapsedMillis() + extraPauseMillis;
+        }
+    }
+
+    /** The order may be a bad one, which shows nothing of the others however long it is tried. */
+    void failed() {
+        if (store.isShortOfDisk() && store.elapsedMillis() >= checkAtMillis) {
+            checkAtMillis = store.elapsedMillis() + CHECK_GAP_MILLIS;
+            outlet.provider().ping(outlet.caller().forwardOperation(), up -> vouched = up);
+        }
+    }
+
+    void parked() {
+        idleAtMillis = store.elapsedMillis() + PARKED_PAUSE_MILLIS;
+    }
+
+    /** A call has left the step, so another may take its place at once. */
+    void decided() {
+        extraWanted = false;
+        extraAwaited = false;
+        extraAtMillis = 0;
+        if (!store.isShortOfDisk()) {
+            vouched = false;
+            extraPauseMillis = FIRST_EXTRA_PAUSE_MILLIS;
+        }
+    }
+}

@@ -1,0 +1,207 @@
+package larkspur.engine.calls;
+
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import larkspur.engine.calls.Task.Place;
+import larkspur.engine.gate.Gate.Lane;
+import larkspur.engine.transactions.ServiceStore;
+import larkspur.engine.v1.StoredTask;
+import larkspur.spi.Bytes;
+import larkspur.spi.Call;
+import larkspur.spi.Table;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The tasks that wait in one lane of one operation, by when they are due and then by age. All are rows of the store, and only the
+ * head of the queue is also in memory. So a backlog of millions costs disk and nothing else.
+ */
+final class TaskQueue {
+    private static final Table<StoredTask> TASKS = new Table<>('T', StoredTask.getDefaultInstance()).lenient();
+    private static final Logger LOG = LoggerFactory.getLogger(TaskQueue.class);
+    private static final int MOST_IN_MEMORY = 2048;
+
+    /** For one lane of one operation, in all the stores that a node leads. */
+    private static final int MOST_BYTES_IN_MEMORY = 4 << 20;
+
+    private static final int READS_AT_A_TIME = 256;
+
+    private static final long SWEEP_PAUSE_MILLIS = 1000;
+
+    /** Which of a lane's queues it is. */
+    enum Kind {
+        MAIN(""),
+        ASIDE("/a"),
+        HELD("/h");
+
+        private final String infix;
+
+        Kind(String infix) {
+            this.infix = infix;
+        }
+    }
+
+    /** The size is kept, since a subject may learn its body later. */
+    private record Waiting(Task task, int bytes) {}
+
+    private final ServiceStore store;
+    private final Call.Format format;
+    private final Call.Operation operation;
+    private final Lane lane;
+    private final ByteString prefix;
+    private final NavigableMap<Place, Waiting> head = new TreeMap<>();
+    private int headBytes;
+    private long growthBytes;
+
+    /** Tasks from here on are only in the store. Null if there are none. */
+    private @Nullable Place unread = new Place(0, 0);
+
+    /** Where the sweep of those goes on. Null between two passes. */
+    private @Nullable Place unswept;
+
+    private long nextSweepMillis;
+
+    TaskQueue(ServiceStore store, Call.Format format, Call.Operation operation, Lane lane, Kind kind) {
+        this.store = store;
+        this.format = format;
+        this.operation = operation;
+        this.lane = lane;
+        this.prefix = ByteString.copyFromUtf8(operation.word()
+                + kind.infix
+                + switch (lane) {
+                    case URGENT, FIRST, READ -> "/f";
+                    case SECOND -> "/s";
+                    case RETRY -> "/r";
+                    case REPLAY -> "/p";
+                });
+    }
+
+    Lane lane() {
+        return lane;
+    }
+
+    /** By how much it has grown in this term. */
+    long growthBytes() {
+        return growthBytes;
+    }
+
+    void add(Task task) {
+        growthBytes += task.bytes();
+        // With its subject in its key, a row that can't be read still names its order.
+        task.rowKey = keyOf(task.place).concat(task.subject.key());
+        TASKS.insert(store.rows(), task.rowKey, task.toRow());
+        if (unread == null || task.place.compareTo(unread) < 0) {
+            remember(task);
+            while (head.size() > MOST_IN_MEMORY || (isLarge(headBytes) && head.size() > 1)) {
+                unread = head.lastKey();
+                forget(unread);
+            }
+        }
+    }
+
+    void remove(Task task) {
+        growthBytes -= task.bytes();
+        TASKS.delete(store.rows(), task.rowKey);
+        forget(task.place);
+    }
+
+    /** The first task. */
+    @Nullable
+    Task peek() {
+        while (head.isEmpty() && unread != null) {
+            unread = scan(unread, this::remember);
+        }
+        return head.isEmpty() ? null : head.firstEntry().getValue().task;
+    }
+
+    boolean isDue() {
+        Task next = peek();
+        return next != null && next.place.dueMillis() <= store.elapsedMillis();
+    }
+
+    /** The last of those in memory. */
+    @Nullable
+    Task peekLast() {
+        return peek() == null ? null : head.lastEntry().getValue().task;
+    }
+
+    /** Those near the front that pass the test. */
+    List<Task> waiting(Predicate<Task> test, int limit) {
+        return peek() == null
+                ? List.of()
+                : head.values().stream()
+                        .map(Waiting::task)
+                        .filter(test)
+                        .limit(limit)
+                        .toList();
+    }
+
+    /** Takes a sweep of the tasks that are not in memory a little further, and returns those that it met and that pass the test. */
+    List<Task> sweep(Predicate<Task> test) {
+        if (unread == null || store.elapsedMillis() < nextSweepMillis) {
+            return List.of();
+        }
+        List<Task> met = new ArrayList<>();
+        unswept = scan(unswept == null || unswept.compareTo(unread) < 0 ? unread : unswept, met::add);
+        if (unswept == null) {
+            nextSweepMillis = store.elapsedMillis() + SWEEP_PAUSE_MILLIS;
+        }
+        return met.stream().filter(test).toList();
+    }
+
+    private void remember(Task task) {
+        head.put(task.place, new Waiting(task, task.bytes()));
+        headBytes += task.bytes();
+    }
+
+    private void forget(Place place) {
+        Waiting waiting = head.remove(place);
+        headBytes -= waiting == null ? 0 : waiting.bytes;
+    }
+
+    private boolean isLarge(int bytes) {
+        return bytes > MOST_BYTES_IN_MEMORY / store.share().stores();
+    }
+
+    /** Visits as many stored tasks as fit in memory at a time. Returns the place of the next, or null. */
+    private @Nullable Place scan(Place from, Consumer<Task> visitor) {
+        List<Task> tasks = new ArrayList<>();
+        List<Place> next = new ArrayList<>(1);
+        int[] bytes = {0};
+        TASKS.scan(store.rows(), prefix, keyOf(from), (key, row) -> {
+            Place place = new Place(Bytes.longAt(key, prefix.size()), Bytes.longAt(key, prefix.size() + Long.BYTES));
+            if (tasks.size() == READS_AT_A_TIME || isLarge(bytes[0])) {
+                next.add(place);
+                return false;
+            }
+            // Releases before 0.3.0 named it only in the row.
+            ByteString named = key.substring(prefix.size() + 2 * Long.BYTES);
+            ByteString subject = named.isEmpty() ? row.getCall().getSubject() : named;
+            if (subject.isEmpty()) {
+                LOG.error(
+                        "{} passes over a queued {} whose row can't be read, and names no order",
+                        store.id(),
+                        operation.word());
+                return true;
+            }
+            Task task =
+                    Task.load(store.number(), format, operation, store.slots().of(subject), place, row);
+            task.rowKey = key;
+            task.retryLane = lane.isFirstAttempt() ? null : lane;
+            bytes[0] += task.bytes();
+            return tasks.add(task);
+        });
+        tasks.forEach(visitor);
+        return next.isEmpty() ? null : next.getFirst();
+    }
+
+    private ByteString keyOf(Place place) {
+        return Bytes.of(prefix, place.dueMillis(), place.number());
+    }
+}

@@ -1,0 +1,81 @@
+package larkspur.engine.fence;
+
+import com.google.protobuf.ByteString;
+import java.util.List;
+import java.util.Optional;
+import larkspur.engine.v1.StoredFence;
+import larkspur.replication.Store;
+import larkspur.spi.Bytes;
+import larkspur.spi.Fence;
+import larkspur.spi.Position;
+
+/** The row that holds a group's fence, and the rules by which that row changes. */
+final class FenceRow {
+    private static final ByteString KEY = ByteString.copyFrom(new byte[] {0, 'f'});
+
+    /** Stands among the fences that a new one replaces for having none. */
+    private static final String NONE = "";
+
+    private FenceRow() {}
+
+    static Optional<StoredFence> read(Store store) {
+        return Optional.ofNullable(store.get(KEY)).map(row -> Bytes.decode(StoredFence.parser(), row));
+    }
+
+    static void write(Store store, StoredFence row) {
+        store.put(KEY, row.toByteString());
+    }
+
+    /** For a region at which the group has never had a fence. */
+    static StoredFence.Claim firstClaim(String region) {
+        return StoredFence.Claim.newBuilder()
+                .setRegion(region)
+                .addReplaces(NONE)
+                .build();
+    }
+
+    /**
+     * Replaces the row's fence. A region that has the old one may have heard of any write up to the last. One that is not known to
+     * have it was sent no call under it, so its limit stays, and the old fence joins those that it may hold.
+     */
+    static StoredFence redrawn(StoredFence row, Fence next, Position lastWrite) {
+        StoredFence.Builder redrawn = row.toBuilder().setFence(next.text());
+        for (StoredFence.Claim.Builder claim : redrawn.getClaimsBuilderList()) {
+            if (claim.getInstalled()) {
+                claim.setInstalled(false).setUpTo(lastWrite.text());
+            }
+            claim.addReplaces(row.getFence());
+        }
+        return redrawn.build();
+    }
+
+    static StoredFence.Claim installed(String region) {
+        return StoredFence.Claim.newBuilder()
+                .setRegion(region)
+                .setInstalled(true)
+                .build();
+    }
+
+    static Optional<Position> upTo(StoredFence.Claim claim) {
+        return claim.getUpTo().isEmpty() ? Optional.empty() : Optional.of(Position.parse(claim.getUpTo()));
+    }
+
+    /** For a claim that is installed, this is a repeat, which only checks that the provider still has the fence. */
+    static Witness.Installation installation(String caller, Fence fence, StoredFence.Claim claim) {
+        List<Fence> replaces = claim.getInstalled()
+                ? List.of(fence)
+                : claim.getReplacesList().stream()
+                        .filter(text -> !text.equals(NONE))
+                        .map(Fence::parse)
+                        .toList();
+        return new Witness.Installation(
+                caller, fence, replaces, claim.getReplacesList().contains(NONE), upTo(claim));
+    }
+
+    /** Whether a region that holds this fence has lost one that the group saw installed there. A fence never gives way to an older one. */
+    static boolean showsLoss(Optional<Fence> held, Fence latest, StoredFence.Claim claim) {
+        String seen = claim.getInstalled() ? latest.text() : claim.getReplaces(0);
+        return !seen.equals(NONE)
+                && held.map(fence -> fence.isOlderThan(Fence.parse(seen))).orElse(true);
+    }
+}

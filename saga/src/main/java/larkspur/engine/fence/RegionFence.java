@@ -1,0 +1,195 @@
+package larkspur.engine.fence;
+
+import java.time.Duration;
+import java.util.Objects;
+import java.util.Optional;
+import larkspur.engine.v1.StoredFence;
+import larkspur.platform.Loop;
+import larkspur.replication.v1.LogPosition;
+import larkspur.spi.Fence;
+import larkspur.spi.Position;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A group's fence at one region of one provider, during one term. It asks for the fence until the region has taken or refused it. */
+public final class RegionFence {
+    private static final Logger LOG = LoggerFactory.getLogger(RegionFence.class);
+    private static final Duration FIRST_PAUSE = Duration.ofMillis(125);
+
+    /** As often as a gate probes for orders that are about to be given up. */
+    private static final Duration LONGEST_PAUSE = Duration.ofSeconds(1);
+
+    private final GroupFence group;
+    private final Loop loop;
+    private final Region region;
+    private final String caller;
+
+    /** The group has committed that the region took its latest fence, and the region has not been found without it since. */
+    private boolean held;
+
+    /** Rises whenever the requests that are under way no longer matter. */
+    private int round;
+
+    private long askedSinceNanos;
+    private @Nullable Failure lastFailure;
+    private boolean lost;
+    private @Nullable Origin origin;
+    private @Nullable LogPosition originWrite;
+
+    private record Failure(long sentNanos, String error) {}
+
+    RegionFence(GroupFence group, Loop loop, Region region, String caller) {
+        this.group = group;
+        this.loop = loop;
+        this.region = region;
+        this.caller = caller;
+        this.askedSinceNanos = loop.nanoTime();
+    }
+
+    public Region region() {
+        return region;
+    }
+
+    /** The group's name at this region. */
+    public String caller() {
+        return caller;
+    }
+
+    /** Whether calls may rely on this region having the group's latest fence. */
+    public boolean isHeld() {
+        return held;
+    }
+
+    /** The last position at which the group knows all that this region has heard, while its latest fence is not installed there. */
+    public Optional<Position> upTo() {
+        return FenceRow.upTo(group.claimOf(region));
+    }
+
+    /** For a request that leaves now. */
+    public Origin origin() {
+        LogPosition write = group.lastWrite();
+        if (origin == null || !Objects.equals(write, originWrite)) {
+            originWrite = write;
+            origin = new Origin(caller, new Position(group.fence(), write.getTerm(), write.getIndex()).text());
+        }
+        return origin;
+    }
+
+    /** The region has answered 412 to a request from this origin, and holds the given fence. */
+    public void refused(Origin sender, Optional<Fence> current) {
+        if (held && sender.position().startsWith(group.fence().text())) {
+            if (isLoss(current)) {
+                ask();
+                group.changed();
+            } else {
+                group.close(conflict(current));
+            }
+        }
+    }
+
+    /** For how long calls have been waiting for this region to take the fence. */
+    public Duration awaitedFor() {
+        return held ? Duration.ZERO : Duration.ofNanos(loop.nanoTime() - askedSinceNanos);
+    }
+
+    /** How long ago the latest request that failed was sent, while the fence is awaited. */
+    public Optional<Duration> lastFailed() {
+        return Optional.ofNullable(lastFailure).map(failure -> Duration.ofNanos(loop.nanoTime() - failure.sentNanos));
+    }
+
+    /** Why the fence is awaited. */
+    public String error() {
+        return lastFailure == null ? region.name() + " has not answered the request for a fence" : lastFailure.error;
+    }
+
+    /** Whether the region has lost a fence that it had taken, and so probably calls too. */
+    public boolean hasLostFence() {
+        return lost;
+    }
+
+    void hold() {
+        suspend();
+        held = true;
+        lost = false;
+    }
+
+    void suspend() {
+        round++;
+        held = false;
+        origin = null;
+        lastFailure = null;
+    }
+
+    /** Begins to ask, once the fence has committed. */
+    void ask() {
+        suspend();
+        askedSinceNanos = loop.nanoTime();
+        int own = round;
+        group.whenCommitted(() -> send(own, FIRST_PAUSE));
+    }
+
+    private void send(int own, Duration pause) {
+        if (own != round) {
+            return;
+        }
+        long sentNanos = loop.nanoTime();
+        region.witness().install(FenceRow.installation(caller, group.fence(), group.claimOf(region)), answer -> {
+            if (own != round) {
+                return;
+            }
+            switch (answer) {
+                case Witness.Installed _ -> {
+                    group.noteInstalled(region);
+                    group.whenCommitted(() -> {
+                        if (own == round) {
+                            hold();
+                            group.changed();
+                        }
+                    });
+                }
+                case Witness.Refused(Optional<Fence> current, Optional<Position> _) -> {
+                    if (isLoss(current)) {
+                        retry(new Failure(sentNanos, region.name() + " has lost this shard's fence"), pause);
+                    } else {
+                        group.close(conflict(current));
+                    }
+                }
+                case Witness.Failed(String error) -> retry(new Failure(sentNanos, error), pause);
+            }
+        });
+    }
+
+    private void retry(Failure failure, Duration pause) {
+        lastFailure = failure;
+        group.changed();
+        int own = round;
+        Duration doubled = pause.multipliedBy(2);
+        loop.schedule(pause, () -> send(own, doubled.compareTo(LONGEST_PAUSE) < 0 ? doubled : LONGEST_PAUSE));
+    }
+
+    private boolean isLoss(Optional<Fence> current) {
+        boolean loss = FenceRow.showsLoss(current, group.fence(), group.claimOf(region));
+        if (loss && !lost) {
+            LOG.error(
+                    "{} has lost the fence of {}, so it may have lost calls too, and is treated as down. Check its address. If"
+                            + " its adapter has lost data, rebuild that from the provider's records and run 'larkspur recover'",
+                    region.name(),
+                    caller);
+        }
+        lost = loss;
+        return loss;
+    }
+
+    private String conflict(Optional<Fence> current) {
+        StoredFence.Claim claim = group.claimOf(region);
+        boolean ownFence = current.filter(fence -> claim.getReplacesList().contains(fence.text()))
+                .isPresent();
+        return ownFence
+                ? region.name()
+                        + " has heard calls that this shard does not know of. The nodes' folders are older than those calls"
+                : region.name()
+                        + " holds a fence that this shard did not draw. Either the nodes' folders are old, or a copy of the"
+                        + " cluster has run";
+    }
+}

@@ -1,0 +1,75 @@
+package larkspur.engine.fence;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import larkspur.spi.Fence;
+import larkspur.spi.Position;
+import larkspur.spi.v1.Verdict;
+
+/**
+ * What one region of one provider has heard from its callers. Each method makes one request, never repeats it, and calls back once,
+ * later, on the loop.
+ */
+public interface Witness {
+    /** Installs a fence, if the current one may be replaced and the provider has heard nothing above the request's limit. */
+    void install(Installation request, Consumer<InstallAnswer> callback);
+
+    /**
+     * Lists a page of the caller's calls.
+     *
+     * @param after empty to list them from the first
+     * @param cursor that of the page before, or "" for the first page
+     */
+    void calls(String caller, Optional<Position> after, String cursor, Consumer<CallsAnswer> callback);
+
+    /** Gives the fence of each caller whose name begins with the prefix. */
+    void fences(String prefix, Consumer<FencesAnswer> callback);
+
+    /**
+     * A request for a fence.
+     *
+     * @param replaces the fences that may be the current one
+     * @param replacesNone whether the caller may also have no fence yet
+     * @param upTo the highest position that the provider may have stored. Empty if it may have stored none
+     */
+    record Installation(
+            String caller, Fence fence, List<Fence> replaces, boolean replacesNone, Optional<Position> upTo) {}
+
+    sealed interface InstallAnswer {}
+
+    sealed interface CallsAnswer {}
+
+    sealed interface FencesAnswer {}
+
+    record Installed() implements InstallAnswer {}
+
+    /** The provider has changed nothing. This is what it holds for the caller. */
+    record Refused(Optional<Fence> current, Optional<Position> highest) implements InstallAnswer {}
+
+    /** The cursor is "" on the last page. */
+    record Page(List<HeardCall> calls, String nextCursor) implements CallsAnswer {}
+
+    /** The provider has deleted some of the calls that were asked for. */
+    record Forgotten() implements CallsAnswer {}
+
+    record Fences(List<CallerFence> fences) implements FencesAnswer {}
+
+    /** There was no answer, or none that can be used. A fence may have been installed all the same. */
+    record Failed(String error) implements InstallAnswer, CallsAnswer, FencesAnswer {}
+
+    record CallerFence(String caller, Fence fence, Optional<Position> highest) {}
+
+    /** A call, or the closing of its key. Text that the request lacked is "", and an amount is 0. */
+    record HeardCall(
+            Position position,
+            String order,
+            String customer,
+            String key,
+            String operation,
+            long amount,
+            String currency,
+            String clientKeyDigest,
+            String reason,
+            Optional<Verdict> verdict) {}
+}

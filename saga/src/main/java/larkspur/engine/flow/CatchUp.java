@@ -1,0 +1,111 @@
+package larkspur.engine.flow;
+
+/**
+ * Holds the work on a store's backlog to what the node can spare. The gate protects the provider, but a provider may take
+ * far more than the node, and then a backlog would crowd out the shoppers.
+ *
+ * <p>Each call that joins a queue pays for one to leave. On top of that comes an extra rate, which steers the loop's lateness to
+ * a target. It moves slowly, because most of a call's cost comes a second later, with its answer and the steps that follow.
+ *
+ * <p>An old order costs more than a new one, since its rows are on disk. So behind an outage the extra may be negative: the
+ * queue grows, and no order is turned away. Any other queue must shrink, or a node could take more than it settles for ever.
+ */
+public final class CatchUp {
+    /** About a third of the lateness at which new orders are turned away. A busy node's ticks alone can make it half of this. */
+    private static final double TARGET_LATENESS_NANOS = 15e6;
+
+    private static final double LATENESS_MEMORY_SECONDS = 0.2;
+
+    /** The whole rate rises by this part a second at half the target, and falls by it at twice the target. */
+    private static final double GAIN = 0.025;
+
+    private static final double STEEPEST_SLOPE = 0.3;
+    /** An extra that is not used is halved in 7 s. */
+    private static final double FADE = 0.1;
+
+    /** The least extra, as parts of the rate at which calls join. */
+    private static final double SHRINKING = 0.25;
+
+    private static final double GROWING = -0.8;
+
+    /** For all of a node's stores. Reads alone can keep a loop late, and those who wait for a backlog read most. */
+    private static final double LEAST_PER_SECOND = 1000;
+
+    private static final double MOST_EXTRA_PER_SECOND = 50_000;
+
+    /** The queue that a hiccup leaves goes at once: this many calls, or a second's worth. */
+    private static final double BURST = 512;
+
+    private double extraPerSecond;
+    /** Over about the last second. */
+    private double joinsPerSecond;
+
+    private int joinsSincePoll;
+
+    private double latenessNanos = TARGET_LATENESS_NANOS;
+    private double credit = BURST;
+    /** Since the last poll. */
+    private boolean ranOut;
+
+    private long polledAt;
+    private long lastSetAt;
+    /** What a new leader finds may be an outage's. */
+    private boolean afterOutage = true;
+
+    public CatchUp(long nowNanos) {
+        this.polledAt = nowNanos;
+        this.lastSetAt = nowNanos;
+    }
+
+    /** A call counts as several if it is large. */
+    public void queued(int weight) {
+        joinsSincePoll += weight;
+        credit += weight;
+    }
+
+    public boolean allows() {
+        return credit >= 1;
+    }
+
+    public void started(int weight) {
+        credit -= weight;
+        ranOut |= !allows();
+    }
+
+    /** Calls are waiting for a provider that is down. */
+    public void outage() {
+        afterOutage = true;
+    }
+
+    /** No call is due. */
+    public void caughtUp() {
+        afterOutage = false;
+    }
+
+    /** A timer has run, as one does every few milliseconds while calls wait. */
+    public void polled(long setAt, long dueAt, long now, int stores) {
+        extraPerSecond *= StrictMath.exp(-FADE * (setAt - polledAt) / 1e9);
+        // Only up to when it was set, since the calls of a stall join after the timer that it delayed.
+        joinsPerSecond = joinsPerSecond * StrictMath.exp(-(setAt - lastSetAt) / 1e9) + joinsSincePoll;
+        lastSetAt = setAt;
+        joinsSincePoll = 0;
+        polledAt = now;
+        double seconds = (now - setAt) / 1e9;
+        latenessNanos += (latenessNanos - (now - dueAt)) * StrictMath.expm1(-seconds / LATENESS_MEMORY_SECONDS);
+
+        double mostCredit = Math.max(BURST, joinsPerSecond);
+        boolean holdsBack = ranOut || credit < mostCredit / 2;
+        ranOut = false;
+        extraPerSecond += seconds * (holdsBack ? slope() * (joinsPerSecond + extraPerSecond) : -FADE * extraPerSecond);
+        double least = Math.max(
+                LEAST_PER_SECOND / stores - joinsPerSecond,
+                joinsPerSecond * (afterOutage && holdsBack ? GROWING : SHRINKING));
+        extraPerSecond = Math.max(least, Math.min(extraPerSecond, MOST_EXTRA_PER_SECOND));
+        credit = Math.min(mostCredit, credit + extraPerSecond * seconds);
+    }
+
+    private double slope() {
+        double slope = GAIN * (TARGET_LATENESS_NANOS - latenessNanos) / Math.min(TARGET_LATENESS_NANOS, latenessNanos);
+        return Math.clamp(slope, -STEEPEST_SLOPE, STEEPEST_SLOPE);
+    }
+}

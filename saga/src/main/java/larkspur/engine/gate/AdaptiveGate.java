@@ -1,0 +1,349 @@
+package larkspur.engine.gate;
+
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.IntSupplier;
+import java.util.function.LongSupplier;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A gate that learns from how its own calls end. A call needs an operation that is not {@linkplain OutageDetector silent} (or else one of
+ * the {@link Probes}), a place in the {@link RetryShare} if it keeps failing, and its {@link Turns turn} at the provider's {@link
+ * Rate}. Some orders' trouble must not pass for the provider's: the {@link HealthCheck} tells the two apart for failures, and {@link
+ * Throttling} for 429s. Where the calls in trouble have a {@link Likeness}, limits fall on that kind of call and spare the others.
+ */
+public final class AdaptiveGate implements Gate {
+    static final int MAX_IN_FLIGHT = 30_000;
+
+    /** So many calls that are unlike all the failed ones may be in flight to an operation that is silent. */
+    private static final int MOST_SCOUTS = 4;
+
+    private static final Endpoint UNKNOWN = new Endpoint() {
+        @Override
+        public void checkHealth(String operation, Consumer<Boolean> callback) {}
+
+        @Override
+        public int concurrency() {
+            return MAX_IN_FLIGHT;
+        }
+    };
+
+    private static final long DOWN_AFTER_NANOS = DOWN_AFTER.toNanos();
+
+    /** After a shorter silence the old rate is still the best guess, and a slow start would waste a flapping provider. */
+    private static final long RESTART_AFTER_NANOS = 10_000_000_000L;
+
+    private final LongSupplier clock;
+    private final Probes probes;
+    private final Rate rate;
+    private final Turns turns = new Turns();
+    private final Map<String, Operation> operations = new LinkedHashMap<>();
+    private final RecentCalls recent = new RecentCalls();
+    private final Endpoint endpoint;
+    private final Room room;
+    private long answeredAt;
+
+    /** For a provider that answers no health check, and takes any number of calls at once. */
+    public AdaptiveGate(LongSupplier nanoTime, RandomGenerator random, IntSupplier nodes) {
+        this(nanoTime, random, nodes, UNKNOWN);
+    }
+
+    /** @param nodes about how many call the provider, each through a gate of its own */
+    public AdaptiveGate(LongSupplier nanoTime, RandomGenerator random, IntSupplier nodes, Endpoint endpoint) {
+        this.endpoint = endpoint;
+        this.room = new Room(() -> Math.min(MAX_IN_FLIGHT, endpoint.concurrency()));
+        // Counting from zero lets the parts compare times directly, wherever the clock starts.
+        long origin = nanoTime.getAsLong();
+        this.clock = () -> nanoTime.getAsLong() - origin;
+        this.rate = new Rate(nodes);
+        this.probes = new Probes(random);
+    }
+
+    @Override
+    public Circuit circuit(String operation) {
+        return operations.computeIfAbsent(operation, Operation::new);
+    }
+
+    @Override
+    public Status status() {
+        var down = operations.entrySet().stream()
+                .filter(entry -> entry.getValue().isDown())
+                .map(Map.Entry::getKey)
+                .toList();
+        long now = clock.getAsLong();
+        return new Status(down, rate.limit(now), room.inFlight(), recent.calls(now), recent.failures(now));
+    }
+
+    private final class Operation implements Circuit {
+        private final HealthCheck health;
+        private final OutageDetector silence;
+        private final Throttling throttling = new Throttling();
+        private final FailingKind failingKind = new FailingKind();
+        private final ThrottledKind throttledKind = new ThrottledKind(rate);
+        private final RetryShare otherRetries = new RetryShare();
+        private final RetryShare failingKindsRetries = new RetryShare();
+        private final Probes.Prober prober = probes.newProber();
+        private final Turns.Taker taker = turns.newTaker();
+
+        /** Otherwise a few orders that keep being throttled would take the whole of a scarce rate. */
+        private final Turns.Taker secondTaker = turns.newTaker();
+
+        private final Turns.Taker readTaker = turns.newTaker();
+
+        /** Retries and probes that have failed since one was answered. */
+        private int failedInARow;
+
+        private long lastFailedSentAt;
+        private long firstAttempts;
+        private int scouts;
+
+        Operation(String name) {
+            this.health = new HealthCheck(then -> endpoint.checkHealth(name, then), clock, this::passedCheck);
+            this.silence = new OutageDetector(health::vouches, probes::hurry);
+        }
+
+        @Override
+        public @Nullable Permit tryAcquire(Lane lane, int throttles, Traits traits) {
+            long now = clock.getAsLong();
+            if (!room.admits(lane, traits, now)) {
+                return null;
+            }
+            boolean probe = silence.holds(lane, now);
+            boolean scout = probe && scouts < MOST_SCOUTS && failingKind.spares(traits, now);
+            if (!(probe ? scout || tryProbe(lane, now) : admits(lane, traits, now))) {
+                return null;
+            }
+            return new Call(lane, throttles, traits, probe, scout, now);
+        }
+
+        @Override
+        public boolean suspects(Traits traits) {
+            long now = clock.getAsLong();
+            return failingKind.includes(traits, now)
+                    || throttledKind.includes(traits, now)
+                    || room.isFilledBy(traits, now);
+        }
+
+        /** Only a real call can show that an order's last try would have been hopeless, so a check goes beside a hastened probe. */
+        private boolean tryProbe(Lane lane, long now) {
+            boolean hastened = prober.isHastened();
+            boolean mayCheck = silence.canBeExcused() && silence.holds(Lane.FIRST, now);
+            if (!prober.tryProbe(lane, now)) {
+                return false;
+            }
+            boolean checked = mayCheck && health.takesProbe(now);
+            return hastened || !checked;
+        }
+
+        private void passedCheck(long now) {
+            if (silence.canBeExcused() && silence.holds(Lane.FIRST, now)) {
+                probes.hurry(now);
+                reopen(silence.excuse(now), now);
+            }
+        }
+
+        private void reopen(long silentNanos, long now) {
+            if (silentNanos >= RESTART_AFTER_NANOS) {
+                rate.restart(now);
+            }
+        }
+
+        private boolean admits(Lane lane, Traits traits, long now) {
+            Rate kindsRate = throttledKind.rateOf(traits, now);
+            if (kindsRate != null && !kindsRate.allows(now)) {
+                return false;
+            }
+            return switch (lane) {
+                case URGENT -> rate.allowsUrgent(now);
+                case FIRST, REPLAY -> takesTurn(taker, now);
+                case READ -> takesTurn(readTaker, now);
+                case SECOND -> takesTurn(secondTaker, now);
+                case RETRY -> retriesOf(traits, now).allows(now) && takesTurn(taker, now);
+            };
+        }
+
+        private RetryShare retriesOf(Traits traits, long now) {
+            return failingKind.includes(traits, now) ? failingKindsRetries : otherRetries;
+        }
+
+        private boolean takesTurn(Turns.Taker whose, long now) {
+            return whose.tryTake(rate.allows(now), rate.burst(), now);
+        }
+
+        /** Under 429s the oldest keep every other turn, since the provider may only be full. */
+        @Override
+        public boolean wantsNewest() {
+            return isDown() || (firstAttempts % 2 == 0 && throttling.isUnexplained(clock.getAsLong()));
+        }
+
+        @Override
+        public boolean singlesOut(int throttles) {
+            return Throttling.isHopeless(throttles) && throttling.isSelective(clock.getAsLong());
+        }
+
+        @Override
+        public boolean isDown() {
+            return silence.lengthNanos(clock.getAsLong()) >= DOWN_AFTER_NANOS;
+        }
+
+        @Override
+        public Duration heldFor() {
+            return Duration.ofNanos(silence.lengthNanos(clock.getAsLong()));
+        }
+
+        @Override
+        public void hastenProbe() {
+            prober.hasten();
+        }
+
+        @Override
+        public Optional<Duration> lastFoundHopeless() {
+            return failedInARow >= (isDown() ? 1 : OutageDetector.RUN)
+                    ? Optional.of(Duration.ofNanos(clock.getAsLong() - lastFailedSentAt))
+                    : Optional.empty();
+        }
+
+        private final class Call implements Permit {
+            private final Lane lane;
+            private final int throttles;
+            private final Traits traits;
+            private final boolean probe;
+            private final boolean scout;
+            private final Room.Place place;
+            private final RetryShare retries;
+            private final @Nullable Rate kindsRate;
+
+            private final long slot;
+            private int requests = 1;
+            private boolean finished;
+            private OutageDetector.Watch watch;
+            private boolean sent;
+            private long sentAt;
+
+            Call(Lane lane, int throttles, Traits traits, boolean probe, boolean scout, long now) {
+                this.lane = lane;
+                this.throttles = throttles;
+                this.traits = traits;
+                this.probe = probe;
+                this.scout = scout;
+                this.place = room.take(lane, traits);
+                this.watch = silence.watch(lane, now);
+                this.slot = rate.spend(now);
+                this.retries = retriesOf(traits, now);
+                this.kindsRate = throttledKind.rateOf(traits, now);
+                firstAttempts += lane.isFirstAttempt() ? 1 : 0;
+                scouts += scout ? 1 : 0;
+                if (kindsRate != null) {
+                    kindsRate.spend(now);
+                }
+                if (lane == Lane.RETRY) {
+                    retries.spend();
+                }
+            }
+
+            @Override
+            public void sent() {
+                if (!sent) {
+                    sent = true;
+                    sentAt = clock.getAsLong();
+                    watch = silence.sent(watch, lane, sentAt);
+                }
+            }
+
+            @Override
+            public void countLookup() {
+                requests++;
+                rate.spendAgain(slot);
+                if (kindsRate != null) {
+                    kindsRate.spendAgain(slot);
+                }
+            }
+
+            @Override
+            public void finish(Result reported) {
+                if (finished) {
+                    throw new IllegalStateException("A permit was finished twice");
+                }
+                finished = true;
+                room.free(place);
+                scouts -= scout ? 1 : 0;
+                long now = clock.getAsLong();
+                if (reported == Result.THROTTLED) {
+                    throttling.throttled(throttles, now);
+                }
+                Result result = reported == Result.THROTTLED && singlesOut(throttles + 1) ? Result.FAILED : reported;
+                retries.settle(lane, result);
+                if (result == Result.ANSWERED) {
+                    (retries == otherRetries ? failingKindsRetries : otherRetries).settle(lane, result);
+                }
+
+                if ((probe || lane == Lane.RETRY) && result != Result.UNUSED && result != Result.LOOKED_UP) {
+                    failedInARow = result == Result.FAILED ? failedInARow + 1 : 0;
+                    lastFailedSentAt = result == Result.FAILED ? Math.max(lastFailedSentAt, sentAt) : lastFailedSentAt;
+                }
+                recent.record(result, now);
+                switch (result) {
+                    case ANSWERED -> {
+                        answeredAt = now;
+                        throttling.answered(throttles, sentAt, now);
+                        failingKind.answered(traits, now);
+                        throttledKind.answered(traits, now);
+                        heard(now);
+                    }
+                    case THROTTLED -> {
+                        slowDown(now);
+                        // A provider that others have already filled is back. Otherwise a 429 says nothing of the
+                        // operation, which may be down behind the provider's limiter.
+                        if (probe) {
+                            heard(now);
+                        } else {
+                            watch.ignore();
+                        }
+                    }
+                    case LOOKED_UP -> silence.unsent(watch);
+                    case UNUSED -> {
+                        rate.refund(slot, requests);
+                        if (kindsRate != null) {
+                            kindsRate.refund(slot, requests);
+                        }
+                        silence.unsent(watch);
+                    }
+                    // It stays unanswered, which is all that OutageDetector asks.
+                    case FAILED -> {
+                        if (traits.hashes().length > 0) {
+                            failingKind.failed(traits, now);
+                        }
+                    }
+                }
+            }
+
+            private void slowDown(long now) {
+                Rate exceeded = throttledKind.throttled(traits, now);
+                if (!isThrottledByItself(now)) {
+                    exceeded.throttled(slot, requests, throttling.isUndecided(now), now);
+                    if (exceeded != rate) {
+                        rate.refund(slot, requests);
+                    }
+                }
+            }
+
+            /** An operation with few calls has no others to compare with, so any answer of the provider's will do in the end. */
+            private boolean isThrottledByItself(long now) {
+                return throttling.isSelective(now)
+                        || throttling.wasFoundHopeless(throttles)
+                        || (Throttling.isHopeless(throttles) && Throttling.isServing(answeredAt, now));
+            }
+
+            private void heard(long now) {
+                if (probe) {
+                    probes.hurry(now);
+                }
+                reopen(silence.answered(watch, probe, now), now);
+            }
+        }
+    }
+}

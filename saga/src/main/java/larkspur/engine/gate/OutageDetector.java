@@ -1,0 +1,210 @@
+package larkspur.engine.gate;
+
+import java.util.ArrayDeque;
+import java.util.function.LongConsumer;
+import java.util.function.LongPredicate;
+import larkspur.engine.gate.Gate.Lane;
+
+/**
+ * Notices that an operation has stopped answering: a run of calls is overdue, and no later call has been answered.
+ *
+ * <p>Calls are judged in the order in which they were permitted, and a refusal counts as no answer. So one rule finds
+ * refusing and hanging alike, quick refusals of some orders can't outrun the slower answers to the others, and whatever
+ * becomes of old calls means nothing once a newer one is answered. A run is forgiven while the provider vouches for the operation.
+ */
+final class OutageDetector {
+    /** Where half of all orders fail, one call in 65,536 starts such a run, and the next probes end it. */
+    static final int RUN = 16;
+
+    /**
+     * After so many new orders in a row, the provider's word that the operation works is not believed. Where 99 orders in 100 fail,
+     * one in 23,000 of the others is followed by such a run.
+     */
+    static final int RUN_BEYOND_EXCUSE = 1000;
+
+    private static final double MIN_PATIENCE_NANOS = 50e6;
+    private static final double MAX_PATIENCE_NANOS = 10e9;
+    private static final double PATIENCE_STEP = 0.005;
+
+    /** As an outage begins only slow answers are left. Learning from every one, patience would outgrow the silence. */
+    private static final long SAMPLE_NANOS = 10_000_000;
+
+    private static final long NOT_SILENT = -1;
+
+    /** One call. Once it is judged, it knows its place among all calls and among first attempts. */
+    static final class Watch {
+        private final long permittedAt;
+        private final Lane lane;
+        private final boolean sample;
+        private boolean ignored;
+        private boolean sent;
+        private long call = -1;
+        private long first;
+
+        private Watch(long permittedAt, Lane lane, boolean sample) {
+            this.permittedAt = permittedAt;
+            this.lane = lane;
+            this.sample = sample;
+        }
+
+        /** The call never reached the operation. */
+        void ignore() {
+            ignored = true;
+        }
+    }
+
+    private final LongPredicate vouchedFor;
+    private final LongConsumer onSilence;
+
+    /** The calls permitted within the patience, so at most the rate's ceiling times that. */
+    private final ArrayDeque<Watch> young = new ArrayDeque<>();
+
+    /** When a call is overdue. It follows the lower quartile of the latency: of a run, some should be that quick. */
+    private double patienceNanos = 500e6;
+
+    private long nextSampleAt;
+    private long judgedCalls;
+    private long judgedFirsts;
+    private long answeredCall;
+    private long answeredFirst;
+    /** Since the last answer: those that were judged overdue, and then turned out never to have been sent. */
+    private long unsentCalls;
+
+    private long unsentFirsts;
+    /** Forward steps of orders that have had no trouble, since the last answer. */
+    private long unansweredOrders;
+
+    private long silentSince = NOT_SILENT;
+
+    /**
+     * @param vouchedFor is asked, with the time, whether the provider says that the operation works
+     * @param onSilence is told the time whenever a silence begins
+     */
+    OutageDetector(LongPredicate vouchedFor, LongConsumer onSilence) {
+        this.vouchedFor = vouchedFor;
+        this.onSilence = onSilence;
+    }
+
+    Watch watch(Lane lane, long now) {
+        var watch = new Watch(now, lane, now >= nextSampleAt);
+        if (watch.sample) {
+            nextSampleAt = now + SAMPLE_NANOS;
+        }
+        young.addLast(watch);
+        return watch;
+    }
+
+    /**
+     * The call is leaving. Returns the watch to go on with: a new one if its commit took so long that it would be overdue already,
+     * as when this node has lost its peers.
+     */
+    Watch sent(Watch watch, Lane lane, long now) {
+        Watch current = watch;
+        if (watch.call >= 0 || now - watch.permittedAt > patienceNanos) {
+            watch.ignore();
+            current = watch(lane, now);
+        }
+        current.sent = true;
+        return current;
+    }
+
+    /** Retries may be failing by themselves, so their silence holds back only other retries. */
+    boolean holds(Lane lane, long now) {
+        judgeOverdue(now);
+        return lane == Lane.RETRY ? judgedCalls - answeredCall - unsentCalls >= RUN : silentSince != NOT_SILENT;
+    }
+
+    /** For how long first attempts have been held, or zero. */
+    long lengthNanos(long now) {
+        return holds(Lane.FIRST, now) ? now - silentSince : 0;
+    }
+
+    /** The call has ended with no news of the provider, as when this node lost its peers after a look-up. */
+    void unsent(Watch watch) {
+        watch.ignore();
+        if (watch.sent && watch.call > answeredCall) {
+            unsentCalls++;
+            unsentFirsts += watch.lane.isFirstAttempt() && watch.first > answeredFirst ? 1 : 0;
+            if (!hasRunOfFirsts()) {
+                silentSince = NOT_SILENT;
+            }
+        }
+    }
+
+    /** Returns the length of the silence that this answer ends, or zero. */
+    long answered(Watch watch, boolean probe, long now) {
+        while (watch.call < 0) {
+            judgeOldest();
+        }
+        unansweredOrders = 0;
+        unsentCalls = 0;
+        unsentFirsts = 0;
+        answeredCall = Math.max(answeredCall, watch.call);
+        answeredFirst = Math.max(answeredFirst, watch.first);
+
+        long latency = now - watch.permittedAt;
+        if (watch.sample) {
+            patienceNanos *= latency > patienceNanos ? 1 + PATIENCE_STEP : 1 - 3 * PATIENCE_STEP;
+        }
+        if (probe && silentSince != NOT_SILENT && watch.permittedAt >= silentSince) {
+            // The operation works, perhaps only slowly. Then the probes since this one were judged too soon, and would
+            // keep it silent for as long as it stays slow.
+            patienceNanos = Math.max(patienceNanos, (double) latency);
+            answeredCall = judgedCalls;
+            answeredFirst = judgedFirsts;
+        }
+        long ended = 0;
+        if (silentSince != NOT_SILENT && !hasRunOfFirsts()) {
+            ended = now - silentSince;
+            silentSince = NOT_SILENT;
+            if (!probe) {
+                // A false alarm: the provider has become slow, and small steps would take too long to learn it.
+                patienceNanos = Math.max(patienceNanos, 2.0 * latency - patienceNanos);
+            }
+        }
+        patienceNanos = Math.clamp(patienceNanos, MIN_PATIENCE_NANOS, MAX_PATIENCE_NANOS);
+        return ended;
+    }
+
+    boolean canBeExcused() {
+        return unansweredOrders < RUN_BEYOND_EXCUSE;
+    }
+
+    /** The first attempts that have had no answer failed by themselves. Returns the length of the silence that this ends, or zero. */
+    long excuse(long now) {
+        long ended = silentSince == NOT_SILENT ? 0 : now - silentSince;
+        silentSince = NOT_SILENT;
+        answeredFirst = judgedFirsts;
+        unsentFirsts = 0;
+        return ended;
+    }
+
+    private void judgeOverdue(long now) {
+        while (!young.isEmpty() && now - young.getFirst().permittedAt > patienceNanos) {
+            judgeOldest();
+        }
+        if (silentSince == NOT_SILENT && hasRunOfFirsts()) {
+            if (canBeExcused() && vouchedFor.test(now)) {
+                excuse(now);
+            } else {
+                silentSince = now;
+                onSilence.accept(now);
+            }
+        }
+    }
+
+    private boolean hasRunOfFirsts() {
+        return judgedFirsts - answeredFirst - unsentFirsts >= RUN;
+    }
+
+    private void judgeOldest() {
+        Watch watch = young.removeFirst();
+        if (watch.sent && !watch.ignored) {
+            judgedCalls++;
+            judgedFirsts += watch.lane.isFirstAttempt() ? 1 : 0;
+            unansweredOrders += watch.lane == Lane.FIRST || watch.lane == Lane.READ ? 1 : 0;
+        }
+        watch.call = judgedCalls;
+        watch.first = judgedFirsts;
+    }
+}

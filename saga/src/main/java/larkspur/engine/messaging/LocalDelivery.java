@@ -1,0 +1,41 @@
+package larkspur.engine.messaging;
+
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Queue;
+import larkspur.spi.Message;
+
+/**
+ * Hands events to the services that share their sender's log, right after the transaction that made them. That could wait for the
+ * seal, but by then they would have left the CPU's cache, and the commit would wait for their handlers.
+ */
+public final class LocalDelivery {
+    /** Events that make events go no deeper in one entry. The rest are stored and relayed later. */
+    public static final int MOST_ROUNDS = 8;
+
+    private record Handed(int sender, long batch, Message event, List<Inbox> subscribers) {}
+
+    private final Queue<Handed> queue = new ArrayDeque<>();
+    private int round;
+
+    boolean isOpen() {
+        return round < MOST_ROUNDS;
+    }
+
+    void add(int sender, long batch, Message event, List<Inbox> subscribers) {
+        queue.add(new Handed(sender, batch, event, subscribers));
+    }
+
+    /** Delivers what has been added, and what that adds in turn. */
+    public void drain() {
+        for (; !queue.isEmpty(); round++) {
+            for (int left = queue.size(); left > 0; left--) {
+                Handed next = queue.remove();
+                for (int index = 0; index < next.subscribers.size(); index++) {
+                    next.subscribers.get(index).take(next.sender, next.batch, next.event);
+                }
+            }
+        }
+        round = 0;
+    }
+}

@@ -1,0 +1,178 @@
+package larkspur.engine.messaging;
+
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import larkspur.engine.fence.GroupFence;
+import larkspur.engine.fence.RegionFence;
+import larkspur.engine.fence.SiblingState;
+import larkspur.engine.routing.LeaderRouter;
+import larkspur.engine.transactions.Header;
+import larkspur.engine.transactions.ServiceStore;
+import larkspur.engine.transactions.StoreId;
+import larkspur.engine.transactions.TableByte;
+import larkspur.engine.v1.GroupStatement;
+import larkspur.engine.v1.SagaMessage;
+
+/**
+ * Ties together the Raft groups of a shard whose services have groups of their own.
+ *
+ * <p>After a cold start a group sends no call or event until the others have shown that it has forgotten no batch which they have taken
+ * or handed over. If it has, it closes. Each group's fence vouches only for that group, so its calls that need both fences also wait until
+ * the others have installed theirs. A shard is closed while any of its groups is.
+ *
+ * <p>A leader asks the others when its term begins, and for as long as it waits for one. Otherwise they are silent.
+ */
+public final class SiblingGroups {
+    private static final Duration PERIOD = Duration.ofMillis(100);
+
+    /** A shard may stay closed, or a provider down, for hours. */
+    private static final Duration LONGEST_PERIOD = Duration.ofSeconds(1);
+
+    private final List<ServiceStore> stores;
+    private final ServiceStore first;
+    private final GroupFence fence;
+    private final LeaderRouter router;
+
+    /** The first store of each of the other groups. */
+    private final List<StoreId> siblings;
+
+    /** The latest from each, by the service of that store. */
+    private final Map<String, GroupStatement> heard = new HashMap<>();
+
+    private Duration period = PERIOD;
+
+    public SiblingGroups(List<ServiceStore> stores, List<StoreId> siblings, LeaderRouter router) {
+        this.stores = stores;
+        this.first = stores.getFirst();
+        this.fence = first.fence();
+        this.siblings = siblings;
+        this.router = router;
+        judge();
+        if (!siblings.isEmpty()) {
+            repeat();
+        }
+    }
+
+    public void hear(GroupStatement statement) {
+        heard.put(statement.getSender(), statement);
+        if (statement.getFenceFailing()) {
+            fence.noteSiblingFailing();
+        }
+        judge();
+        if (statement.getWantsAnswer()) {
+            tell(new StoreId(statement.getSender(), first.id().shard()), false);
+        }
+    }
+
+    public boolean hasHeardAll() {
+        return heard.size() == siblings.size();
+    }
+
+    /** Whether the group is older than another, which no recovery can mend. */
+    public boolean hasForgottenEvents() {
+        return stores.stream().anyMatch(this::hasForgotten);
+    }
+
+    private boolean hasForgotten(ServiceStore own) {
+        Header header = own.header();
+        return header.hasLostEvents()
+                || heard.values().stream()
+                        .flatMap(statement -> statement.getStoresList().stream())
+                        .anyMatch(other -> other.getInboxMarks(own.number()) > header.lastBatchHandedOut()
+                                || other.getAcknowledged(own.number()) > header.markOf(other.getNumber()));
+    }
+
+    private void closeFor(ServiceStore store) {
+        fence.close(store.id().service()
+                + " has forgotten events that it exchanged with the shard's other services. Its folders"
+                + " are older than theirs, so every node must be restored from one backup");
+    }
+
+    private void judge() {
+        List<ServiceStore> forgetful =
+                stores.stream().filter(this::hasForgotten).toList();
+        forgetful.forEach(this::closeFor);
+        boolean unchecked = isUnchecked();
+        if (unchecked && forgetful.isEmpty() && heard.size() == siblings.size()) {
+            stores.forEach(store -> store.header().noteChecked());
+            unchecked = false;
+        }
+        // A statement of an earlier timeline is from before the recovery that has opened this group.
+        String closedReason = heard.values().stream()
+                .filter(other -> !other.getRecovering()
+                        && other.getTimeline() >= fence.fence().timeline())
+                .map(GroupStatement::getClosedReason)
+                .filter(reason -> !reason.isEmpty())
+                .min(String::compareTo)
+                .orElse("");
+        boolean anyClosed = heard.values().stream()
+                .anyMatch(other -> !other.getClosedReason().isEmpty());
+        fence.followSiblings(new SiblingState(closedReason, unchecked || anyClosed, judgeFences()));
+    }
+
+    private SiblingState.Fences judgeFences() {
+        if (!awaitsFences()) {
+            return SiblingState.Fences.INSTALLED;
+        }
+        if (siblings.stream().noneMatch(this::isAwaited)) {
+            stores.forEach(store -> store.header().noteSiblingsFenced());
+            return SiblingState.Fences.INSTALLED;
+        }
+        return heard.values().stream().anyMatch(GroupStatement::getFenceFailing)
+                ? SiblingState.Fences.FAILING
+                : SiblingState.Fences.AWAITED;
+    }
+
+    private boolean awaitsFences() {
+        return stores.stream().anyMatch(store -> store.header().awaitsSiblingFences());
+    }
+
+    private boolean isUnchecked() {
+        return stores.stream().anyMatch(store -> store.header().isUnchecked());
+    }
+
+    private boolean isAwaited(StoreId sibling) {
+        GroupStatement statement = heard.get(sibling.service());
+        return statement == null
+                || !statement.getClosedReason().isEmpty()
+                || (awaitsFences() && !statement.getFenced());
+    }
+
+    private void repeat() {
+        if (!first.isCurrent()) {
+            return;
+        }
+        judge();
+        List<StoreId> told = siblings.stream()
+                .filter(sibling ->
+                        isAwaited(sibling) || !fence.ownClosedReason().isEmpty())
+                .toList();
+        told.forEach(sibling -> tell(sibling, true));
+        period = told.isEmpty() ? PERIOD : period.plus(PERIOD.dividedBy(4));
+        first.world().loop().schedule(period.compareTo(LONGEST_PERIOD) < 0 ? period : LONGEST_PERIOD, this::repeat);
+    }
+
+    /** It goes to all the sibling's replicas, which pass it on, since the link between two leaders can fail by itself. */
+    private void tell(StoreId sibling, boolean wantsAnswer) {
+        GroupStatement.Builder statement = GroupStatement.newBuilder()
+                .setSender(first.id().service())
+                .setTimeline(fence.fence().timeline())
+                .setClosedReason(fence.ownClosedReason())
+                .setRecovering(fence.state() == GroupFence.State.RECOVERING)
+                .setFenced(!isUnchecked() && fence.regions().stream().allMatch(RegionFence::isHeld))
+                .setFenceFailing(fence.regions().stream()
+                        .anyMatch(region -> region.lastFailed().isPresent()))
+                .setWantsAnswer(wantsAnswer);
+        for (ServiceStore store : stores) {
+            GroupStatement.Store.Builder part = statement.addStoresBuilder().setNumber(store.number());
+            for (int other = 0; other < TableByte.MOST_SERVICES; other++) {
+                part.addInboxMarks(store.header().markOf(other))
+                        .addAcknowledged(store.header().acknowledgedBy(other));
+            }
+        }
+        first.whenConfirmed(
+                () -> router.sendToReplicas(sibling, SagaMessage.newBuilder().setStatement(statement)));
+    }
+}

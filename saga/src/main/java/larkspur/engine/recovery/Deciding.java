@@ -1,0 +1,259 @@
+package larkspur.engine.recovery;
+
+import com.google.protobuf.ByteString;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import larkspur.engine.calls.LedgerSource;
+import larkspur.engine.calls.Provider;
+import larkspur.engine.fence.Origin;
+import larkspur.engine.gate.Gate;
+import larkspur.engine.transactions.Failures;
+import larkspur.engine.v1.RecoveryReply;
+import larkspur.spi.Bytes;
+import larkspur.spi.Subject;
+import larkspur.spi.v1.Verdict;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The third step of recovery, as one pass over the undecided subjects. For each it asks one provider after the other, closes the keys
+ * that have no verdict, and has the rules decide. A subject that fails is left for the next pass, and so holds up no other.
+ */
+final class Deciding {
+    /** For one shard. At a provider's usual latency that makes thousands a second, and the gates hold a node to what providers take. */
+    private static final int MOST_AT_ONCE = 256;
+
+    /** Each scan of the undecided subjects has a fixed cost, which this many share. */
+    private static final int REFILL = 64;
+
+    /** An order that is throttled this often in a row waits for the next pass. */
+    private static final int MOST_THROTTLES = 3;
+
+    private static final Duration GATE_POLL = Duration.ofMillis(5);
+    private static final Duration GATE_POLL_WHILE_DOWN = Duration.ofMillis(100);
+    private static final String OPERATION = "lookup";
+
+    /** How a pass has ended, from best to worst. */
+    enum Result {
+        ALL_DECIDED,
+        /** Those that are left got answers which can't be used, and may never get better ones. */
+        SOME_UNUSABLE,
+        SOME_UNANSWERED,
+        /** A provider has refused to close a key, since it no longer holds the shard's fence. */
+        FENCED_OUT
+    }
+
+    private final Run run;
+    private final Consumer<Result> then;
+    /** By region. One that is missing may not be relied on, since it is not known to have the fence of each of its callers. */
+    private final Map<String, Origin> origins = new HashMap<>();
+
+    private final Set<ByteString> underWay = new HashSet<>();
+    /** By provider. */
+    private final List<Queue<Inquiry>> ready = new ArrayList<>();
+
+    private @Nullable ByteString cursor = ByteString.EMPTY;
+    private Result result = Result.ALL_DECIDED;
+    private boolean polling;
+    private boolean over;
+
+    /** One subject's way through the providers. */
+    private static final class Inquiry {
+        final Subject subject;
+        final List<Verdict> calls = new ArrayList<>();
+        final Set<String> closed = new HashSet<>();
+
+        @Nullable
+        Verdict toClose;
+
+        int provider;
+        int throttles;
+
+        Inquiry(ByteString key) {
+            this.subject = new Subject(key);
+        }
+    }
+
+    Deciding(Run run, List<RecoveryReply> groups, Predicate<RecoveryReply.Caller> isFenced, Consumer<Result> then) {
+        this.run = run;
+        this.then = then;
+        List<RecoveryReply.Caller> callers = groups.stream()
+                .flatMap(group -> group.getCallersList().stream())
+                .toList();
+        callers.forEach(caller -> origins.put(caller.getRegion(), new Origin(caller.getName(), caller.getPosition())));
+        callers.stream().filter(isFenced.negate()).forEach(caller -> origins.remove(caller.getRegion()));
+        run.providers.forEach(_ -> ready.add(new ArrayDeque<>()));
+    }
+
+    void advance() {
+        if (over) {
+            return;
+        }
+        if (underWay.size() <= MOST_AT_ONCE - REFILL) {
+            refill();
+        }
+        for (int provider = ready.size() - 1; provider >= 0; provider--) {
+            send(run.providers.get(provider), ready.get(provider));
+        }
+        if (underWay.isEmpty() && cursor == null) {
+            over = true;
+            then.accept(result);
+        } else if (underWay.isEmpty()) {
+            poll(GATE_POLL);
+        }
+    }
+
+    private void refill() {
+        List<ByteString> subjects = new ArrayList<>();
+        int room = MOST_AT_ONCE - underWay.size();
+        ByteString from = cursor;
+        if (from == null) {
+            return;
+        }
+        run.store.attempt(tx -> subjects.addAll(run.rules.takeAwaited(tx, room / 2)));
+        List<ByteString> next = new ArrayList<>();
+        if (run.store.attempt(tx -> next.addAll(run.rules.undecided(tx, from, room - subjects.size()))) == null) {
+            cursor = next.isEmpty() ? null : Bytes.next(next.getLast());
+            subjects.addAll(next);
+        }
+        for (ByteString key : subjects) {
+            Inquiry inquiry = new Inquiry(key);
+            Optional<String> unfenced = run.providers.stream()
+                    .map(source -> regionOf(source, inquiry))
+                    .filter(region -> !origins.containsKey(region))
+                    .findFirst();
+            if (unfenced.isPresent()) {
+                note(Result.SOME_UNANSWERED, unfenced.get() + " has not taken this shard's fence");
+                cursor = hasFencedRegionAtEachProvider() ? cursor : null;
+            } else if (underWay.add(key)) {
+                ready.getFirst().add(inquiry);
+            }
+        }
+    }
+
+    private boolean hasFencedRegionAtEachProvider() {
+        return run.providers.stream()
+                .allMatch(source ->
+                        source.provider().regions().stream().anyMatch(region -> origins.containsKey(region.name())));
+    }
+
+    private void send(LedgerSource source, Queue<Inquiry> queue) {
+        Gate.Circuit circuit = source.gate().circuit(OPERATION);
+        while (!queue.isEmpty()) {
+            Gate.Permit permit = circuit.tryAcquire(Gate.Lane.READ, queue.element().throttles);
+            if (permit == null) {
+                if (circuit.isDown()) {
+                    run.waitFor(regionOf(source, queue.element()) + " answers no look-ups");
+                }
+                poll(circuit.isDown() ? GATE_POLL_WHILE_DOWN : GATE_POLL);
+                return;
+            }
+            Inquiry inquiry = queue.remove();
+            Consumer<Provider.Answer> callback = answer -> {
+                permit.finish(Provider.resultOf(answer));
+                if (run.isLive()) {
+                    take(source, inquiry, answer);
+                }
+            };
+            permit.sent();
+            Origin origin = origins.get(regionOf(source, inquiry));
+            if (inquiry.toClose == null || origin == null) {
+                source.provider().lookUp(inquiry.subject, callback);
+            } else {
+                source.provider().closeAndLookUp(inquiry.subject, inquiry.toClose.getKey(), origin, callback);
+            }
+        }
+    }
+
+    private void take(LedgerSource source, Inquiry inquiry, Provider.Answer answer) {
+        String region = regionOf(source, inquiry);
+        inquiry.throttles = answer instanceof Provider.Throttled ? inquiry.throttles + 1 : 0;
+        switch (answer) {
+            case Provider.Listed listed -> take(inquiry, listed);
+            case Provider.Throttled _
+            when inquiry.throttles < MOST_THROTTLES ->
+                ready.get(inquiry.provider).add(inquiry);
+            case Provider.Unusable(String error) ->
+                giveUp(inquiry, Result.SOME_UNUSABLE, region + " gives no usable answer about an order: " + error);
+            case Provider.Refused(String error) ->
+                giveUp(inquiry, Result.SOME_UNANSWERED, region + " is down: " + error);
+            case Provider.InDoubt(String error) ->
+                giveUp(inquiry, Result.SOME_UNANSWERED, region + " is down: " + error);
+            case Provider.Fenced _ -> giveUp(inquiry, Result.FENCED_OUT, region + " holds another fence");
+            default -> giveUp(inquiry, Result.SOME_UNANSWERED, region + " turns look-ups down");
+        }
+        advance();
+    }
+
+    private void take(Inquiry inquiry, Provider.Listed listed) {
+        if (inquiry.toClose != null) {
+            inquiry.closed.add(inquiry.toClose.getKey());
+        }
+        inquiry.toClose = listed.unanswered().stream()
+                .filter(call -> !inquiry.closed.contains(call.getKey()))
+                .findFirst()
+                .orElse(null);
+        if (inquiry.toClose == null) {
+            inquiry.calls.addAll(listed.verdicts());
+            inquiry.calls.addAll(listed.unanswered());
+            inquiry.provider++;
+        }
+        if (inquiry.provider < ready.size()) {
+            ready.get(inquiry.provider).add(inquiry);
+        } else {
+            run.whenRoom(() -> decide(inquiry));
+        }
+    }
+
+    private void decide(Inquiry inquiry) {
+        ByteString key = inquiry.subject.key();
+        RuntimeException failure = run.store.attempt(tx -> run.rules.decide(tx, tx.subject(key), inquiry.calls));
+        if (failure != null) {
+            note(Result.SOME_UNUSABLE, "an order can't be decided: " + Failures.describe(failure));
+        } else if (result == Result.ALL_DECIDED) {
+            run.waitFor("");
+        }
+        underWay.remove(key);
+        poll(GATE_POLL);
+    }
+
+    private void giveUp(Inquiry inquiry, Result how, String reason) {
+        underWay.remove(inquiry.subject.key());
+        note(how, reason);
+    }
+
+    private void note(Result how, String reason) {
+        if (how.compareTo(result) > 0) {
+            result = how;
+            run.waitFor(reason);
+        }
+    }
+
+    private void poll(Duration wait) {
+        if (!polling) {
+            polling = true;
+            run.after(wait, () -> {
+                polling = false;
+                advance();
+            });
+        }
+    }
+
+    private static String regionOf(LedgerSource source, Inquiry inquiry) {
+        int number = source.provider().regionOf(inquiry.subject);
+        return source.provider().regions().stream()
+                .filter(region -> region.number() == number)
+                .findFirst()
+                .orElseThrow()
+                .name();
+    }
+}

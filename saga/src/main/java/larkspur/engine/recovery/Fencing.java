@@ -1,0 +1,275 @@
+package larkspur.engine.recovery;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import larkspur.engine.fence.Region;
+import larkspur.engine.fence.Witness;
+import larkspur.engine.fence.Witness.CallerFence;
+import larkspur.engine.v1.RecoveryReply;
+import larkspur.engine.v1.RecoveryRequest;
+import larkspur.spi.Fence;
+import larkspur.spi.Position;
+import larkspur.spi.v1.RecoveryReport.Phase;
+
+/** The first step of recovery. It reads the providers' fences, and replaces them with those of a higher timeline. */
+final class Fencing {
+    /** How long the providers' positions must stand still before it is assumed that no other copy of the shard is at work. */
+    private static final Duration QUIET = Duration.ofSeconds(2);
+
+    /** How long an open shard waits for a provider to show that it still has the shard's fences. */
+    private static final Duration PATIENCE_WHILE_OPEN = Duration.ofMinutes(1);
+
+    /** One name under which a region may have heard calls that the shard does not know. */
+    record Caller(Region region, String name, Optional<Position> upTo) {}
+
+    /**
+     * From here on, no call of an earlier timeline is accepted.
+     *
+     * @param listsSuffice false if the providers' lists can't show all that has happened, so that every open order must be looked up
+     */
+    record Fenced(int timeline, List<RecoveryReply> groups, List<Caller> callers, boolean listsSuffice) {}
+
+    /** What one region holds of the shard's callers. */
+    private record Survey(Region region, List<CallerFence> fences) {
+        Optional<CallerFence> of(String caller) {
+            return fences.stream().filter(each -> each.caller().equals(caller)).findFirst();
+        }
+    }
+
+    private final Run run;
+    private final List<Region> regions;
+    private final Consumer<Fenced> then;
+    private final long beganMillis;
+    private List<RecoveryReply> groups = List.of();
+
+    Fencing(Run run, Consumer<Fenced> then) {
+        this.run = run;
+        this.then = then;
+        this.beganMillis = run.store.elapsedMillis();
+        this.regions = run.providers.stream()
+                .flatMap(source -> source.provider().regions().stream())
+                .toList();
+    }
+
+    void start() {
+        run.enter(Phase.CHECKING);
+        describe();
+    }
+
+    private void describe() {
+        run.askAll(RecoveryRequest.newBuilder(), replies -> {
+            groups = replies;
+            if (groups.stream().anyMatch(RecoveryReply::getForgotEvents)) {
+                run.finish(
+                        Phase.NEEDS_WHOLE_RESTORE,
+                        "one service's folders are older than another's, so every node must be restored from one backup");
+            } else if (groups.stream().allMatch(RecoveryReply::getCompared)) {
+                survey(this::check);
+            } else {
+                run.after(Run.RETRY, this::describe);
+            }
+        });
+    }
+
+    /** A request that waited for good would one day recover a shard that nobody has looked at. */
+    private void checkAgain() {
+        if (run.store.elapsedMillis() - beganMillis < PATIENCE_WHILE_OPEN.toMillis()) {
+            describe();
+        } else {
+            leaveOpen();
+        }
+    }
+
+    private void leaveOpen() {
+        // A leader may have opened the shard and lost its term before it said so.
+        run.changeRow(row -> row.clearUnfinishedSince().clearDoubtsAll());
+        run.finish(run.row().getUpgrading() ? Phase.UPGRADING : Phase.OPEN, "");
+    }
+
+    private boolean groupsAreSound() {
+        return groups.stream().allMatch(group -> group.getOpen() && !group.getLostFence());
+    }
+
+    private void survey(Consumer<List<Survey>> next) {
+        Run.inTurn(regions, this::survey, next);
+    }
+
+    private void survey(Region region, Consumer<Survey> next) {
+        region.witness().fences(run.store.fence().callerPrefix(), run.whileLive(answer -> {
+            switch (answer) {
+                case Witness.Fences(List<CallerFence> fences) -> {
+                    run.waitFor("");
+                    next.accept(new Survey(region, fences));
+                }
+                case Witness.Failed(String error) -> {
+                    run.waitFor(region.name() + " gives no list of fences: " + error);
+                    run.after(Run.RETRY, groupsAreSound() ? this::checkAgain : () -> survey(region, next));
+                }
+            }
+        }));
+    }
+
+    /** The fences that the groups know this region to have taken. */
+    private List<CallerFence> ownFencesAt(Region region) {
+        return callersAt(region, groups)
+                .filter(each -> each.getValue().getHeld())
+                .map(each -> new CallerFence(each.getValue().getName(), each.getKey(), Optional.empty()))
+                .toList();
+    }
+
+    private void check(List<Survey> first) {
+        if (groupsAreSound() && first.stream().noneMatch(this::hasLostAFence)) {
+            leaveOpen();
+        } else if (isFromBeforeTheUpgrade(first) && !run.row().getAsked().getForgetLostOrders()) {
+            run.finish(
+                    Phase.NEEDS_FORGET_LOST_ORDERS,
+                    "its data is from before the cluster's upgrade. No provider can list the calls that the earlier release made"
+                            + " afterwards, so orders that the shard has lost can't all be found, and a repeat of their keys would be charged again");
+        } else if (run.row().getAsked().getTakeOver()) {
+            raise(first);
+        } else {
+            run.after(QUIET, () -> survey(second -> raiseIfQuiet(first, second)));
+        }
+    }
+
+    /** A run that starts over may find its own earlier fence, and has passed this test before. */
+    private boolean isFromBeforeTheUpgrade(List<Survey> surveys) {
+        return groups.stream().anyMatch(RecoveryReply::getUpgrading)
+                && !run.row().getDoubtsAll()
+                && surveys.stream().flatMap(survey -> survey.fences.stream()).anyMatch(held -> !isOwn(held.fence()));
+    }
+
+    private boolean hasLostAFence(Survey survey) {
+        return ownFencesAt(survey.region).stream()
+                .anyMatch(own -> survey.of(own.caller())
+                        .map(held -> held.fence().isOlderThan(own.fence()))
+                        .orElse(true));
+    }
+
+    private void raiseIfQuiet(List<Survey> first, List<Survey> second) {
+        for (int index = 0; index < second.size() && !run.row().getAsked().getTakeOver(); index++) {
+            Survey before = first.get(index);
+            if (second.get(index).fences.stream()
+                    .anyMatch(now -> !before.fences.contains(now) && !isOwn(now.fence()))) {
+                run.finish(
+                        Phase.NEEDS_TAKE_OVER, "another copy of this shard is still calling " + before.region.name());
+                return;
+            }
+        }
+        raise(second);
+    }
+
+    private boolean isOwn(Fence fence) {
+        return groups.stream().anyMatch(group -> group.getFence().equals(fence.text()));
+    }
+
+    private void raise(List<Survey> surveys) {
+        run.enter(Phase.FENCING);
+        int timeline = 1
+                + Stream.concat(
+                                groups.stream().map(group -> Fence.parse(group.getFence())),
+                                surveys.stream()
+                                        .flatMap(survey -> survey.fences.stream())
+                                        .map(CallerFence::fence))
+                        .mapToInt(Fence::timeline)
+                        .max()
+                        .orElseThrow();
+        if (groups.stream().anyMatch(group -> group.getLostFence() || group.getUpgrading())
+                || surveys.stream().anyMatch(survey -> hasLostAFence(survey) || lacksACaller(survey))) {
+            // Once the new fence stands, a run that starts over could no longer tell.
+            run.changeRow(row -> row.setDoubtsAll(true));
+        }
+        run.whenCommitted(() -> run.askAll(RecoveryRequest.newBuilder().setRaiseTo(timeline), raised -> {
+            if (raised.stream().allMatch(group -> isRecoveringIn(timeline, group))) {
+                groups = raised;
+                Run.<Survey, List<Caller>>inTurn(
+                        surveys,
+                        this::install,
+                        callers -> then.accept(new Fenced(
+                                timeline,
+                                raised,
+                                callers.stream().flatMap(List::stream).toList(),
+                                !run.row().getDoubtsAll())));
+            } else {
+                run.startOver("one of its groups has changed its leader");
+            }
+        }));
+    }
+
+    static boolean isRecoveringIn(int timeline, RecoveryReply group) {
+        return group.getRecovering() && Fence.parse(group.getFence()).timeline() == timeline;
+    }
+
+    private boolean lacksACaller(Survey survey) {
+        return callersAt(survey.region, groups)
+                .anyMatch(each -> survey.of(each.getValue().getName()).isEmpty());
+    }
+
+    /** A region may also hold names that no group uses there any more, since the list of regions has changed. They are fenced too. */
+    private void install(Survey survey, Consumer<List<Caller>> next) {
+        List<Map.Entry<Fence, Caller>> callers = new ArrayList<>();
+        callersAt(survey.region, groups)
+                .forEach(each -> callers.add(Map.entry(
+                        each.getKey(), new Caller(survey.region, each.getValue().getName(), upToOf(each.getValue())))));
+        for (CallerFence held : survey.fences) {
+            if (callers.stream().noneMatch(each -> each.getValue().name.equals(held.caller()))) {
+                callers.add(Map.entry(
+                        run.store.fence().fence(),
+                        new Caller(survey.region, held.caller(), lowestUpTo(held.caller()))));
+            }
+        }
+        Run.<Map.Entry<Fence, Caller>, Caller>inTurn(
+                callers,
+                (each, installed) -> install(
+                        each.getValue(),
+                        each.getKey(),
+                        survey.of(each.getValue().name).map(CallerFence::fence),
+                        installed),
+                next);
+    }
+
+    private void install(Caller caller, Fence fence, Optional<Fence> current, Consumer<Caller> next) {
+        Witness.Installation request = new Witness.Installation(
+                caller.name, fence, current.stream().toList(), current.isEmpty(), Optional.of(Position.HIGHEST));
+        caller.region.witness().install(request, run.whileLive(answer -> {
+            switch (answer) {
+                case Witness.Installed _ -> {
+                    run.waitFor("");
+                    next.accept(caller);
+                }
+                case Witness.Refused _ -> run.startOver("the fence at " + caller.region.name() + " has just changed");
+                case Witness.Failed(String error) -> {
+                    run.waitFor(caller.region.name() + " has not taken the new fence: " + error);
+                    run.after(Run.RETRY, () -> install(caller, fence, current, next));
+                }
+            }
+        }));
+    }
+
+    /** Among the callers of the same group. Positions of different groups can't be compared. */
+    private Optional<Position> lowestUpTo(String caller) {
+        String group = caller.substring(0, caller.lastIndexOf('/') + 1);
+        return groups.stream()
+                .flatMap(each -> each.getCallersList().stream())
+                .filter(each -> each.getName().startsWith(group))
+                .flatMap(each -> upToOf(each).stream())
+                .min(Position::compareTo);
+    }
+
+    private static Optional<Position> upToOf(RecoveryReply.Caller caller) {
+        return Optional.of(caller.getUpTo()).filter(text -> !text.isEmpty()).map(Position::parse);
+    }
+
+    /** Each with its group's fence. */
+    private static Stream<Map.Entry<Fence, RecoveryReply.Caller>> callersAt(Region region, List<RecoveryReply> groups) {
+        return groups.stream()
+                .flatMap(group -> group.getCallersList().stream()
+                        .filter(caller -> caller.getRegion().equals(region.name()))
+                        .map(caller -> Map.entry(Fence.parse(group.getFence()), caller)));
+    }
+}

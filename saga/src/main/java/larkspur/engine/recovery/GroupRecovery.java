@@ -1,0 +1,125 @@
+package larkspur.engine.recovery;
+
+import java.time.Duration;
+import java.util.List;
+import larkspur.engine.fence.GroupFence;
+import larkspur.engine.fence.RegionFence;
+import larkspur.engine.messaging.SiblingGroups;
+import larkspur.engine.routing.LeaderRouter;
+import larkspur.engine.transactions.ServiceStore;
+import larkspur.engine.transactions.StoreId;
+import larkspur.engine.v1.RecoveryReply;
+import larkspur.engine.v1.RecoveryRequest;
+import larkspur.engine.v1.SagaMessage;
+import larkspur.spi.Position;
+
+/** One Raft group's part in its shard's recovery, during one term. It does what the {@link ShardRecovery} asks, wherever that runs. */
+public final class GroupRecovery {
+    private static final Duration PAUSE = Duration.ofMillis(10);
+
+    private final List<DroppedWork.Part> parts;
+    private final ServiceStore store;
+    private final GroupFence fence;
+    private final SiblingGroups siblings;
+    private final LeaderRouter router;
+    private DroppedWork dropped;
+
+    public GroupRecovery(List<DroppedWork.Part> parts, SiblingGroups siblings, LeaderRouter router) {
+        this.siblings = siblings;
+        this.parts = parts;
+        this.store = parts.getFirst().store();
+        this.fence = store.fence();
+        this.router = router;
+        this.dropped = new DroppedWork(parts);
+    }
+
+    /** Once the group's services have started. */
+    public void start() {
+        drop(dropped);
+    }
+
+    public void serve(int node, RecoveryRequest request) {
+        RecoveryReply.Builder reply = RecoveryReply.newBuilder().setId(request.getId());
+        switch (request.getKindCase()) {
+            case RAISE_TO -> raise(request.getRaiseTo());
+            case DROPPED_FROM -> {
+                if (dropped.isDone()) {
+                    reply.addAllDropped(dropped.subjectsFrom(request.getDroppedFrom()));
+                }
+            }
+            case OPEN_IN -> open(request.getOpenIn());
+            case KIND_NOT_SET -> {}
+        }
+        reply.setDropping(isPaused() && !dropped.isDone());
+        String drawn = fence.fence().text();
+        store.whenConfirmed(() -> {
+            // A fence that was drawn meanwhile has not committed yet. The request will come again.
+            if (drawn.equals(fence.fence().text())) {
+                router.send(
+                        node,
+                        new StoreId(request.getAsker(), store.id().shard()),
+                        SagaMessage.newBuilder().setRecoveryReply(describe(reply)));
+            }
+        });
+    }
+
+    private void raise(int timeline) {
+        if (timeline > fence.fence().timeline()) {
+            fence.raiseTimeline(timeline - 1);
+            dropped = new DroppedWork(parts);
+            drop(dropped);
+        }
+    }
+
+    private void open(int timeline) {
+        if (isPaused() && dropped.isDone() && timeline == fence.fence().timeline()) {
+            dropped.forgetSubjects();
+            fence.finishUpgrade();
+            if (isRecovering()) {
+                fence.open();
+            }
+        }
+    }
+
+    private void drop(DroppedWork work) {
+        if (!store.isCurrent() || !work.equals(dropped) || !isPaused() || work.isDone()) {
+            return;
+        }
+        if (work.awaitsWorkInFlight()) {
+            store.world().loop().schedule(PAUSE, () -> drop(work));
+        } else {
+            work.advance(isRecovering() ? fence.fence().timeline() : 0);
+            store.world().loop().execute(() -> {
+                if (store.isCurrent()) {
+                    store.backpressure().whenRoom(() -> drop(work));
+                }
+            });
+        }
+    }
+
+    private boolean isRecovering() {
+        return fence.state() == GroupFence.State.RECOVERING;
+    }
+
+    private boolean isPaused() {
+        return isRecovering() || (fence.isOpen() && fence.isUpgrading());
+    }
+
+    private RecoveryReply.Builder describe(RecoveryReply.Builder reply) {
+        for (RegionFence region : fence.regions()) {
+            reply.addCallersBuilder()
+                    .setRegion(region.region().name())
+                    .setName(region.caller())
+                    .setHeld(region.isHeld())
+                    .setUpTo(region.upTo().map(Position::text).orElse(""))
+                    .setPosition(region.origin().position());
+        }
+        return reply.setFence(fence.fence().text())
+                .setCompared(siblings.hasHeardAll())
+                .setForgotEvents(siblings.hasForgottenEvents())
+                .setOpen(fence.isOpen())
+                .setRecovering(isRecovering())
+                .setUpgrading(fence.isUpgrading())
+                .setLostFence(fence.regions().stream().anyMatch(RegionFence::hasLostFence));
+    }
+}

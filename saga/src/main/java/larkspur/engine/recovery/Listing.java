@@ -1,0 +1,142 @@
+package larkspur.engine.recovery;
+
+import com.google.protobuf.ByteString;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import larkspur.engine.fence.Witness;
+import larkspur.engine.fence.Witness.HeardCall;
+import larkspur.engine.transactions.StoreId;
+import larkspur.engine.v1.RecoveryReply;
+import larkspur.engine.v1.RecoveryRequest;
+import larkspur.spi.Bytes;
+import larkspur.spi.RecoveryRow;
+import larkspur.spi.RecoveryRules.ListedCall;
+import larkspur.spi.Transaction;
+import larkspur.spi.v1.RecoveryFindings;
+import larkspur.spi.v1.RecoveryReport.Phase;
+
+/** The second step of recovery. It collects the subjects to decide, a page at a time, and keeps none of them in memory. */
+final class Listing {
+    private static final Duration WHILE_DROPPING = Duration.ofMillis(20);
+
+    private final Run run;
+
+    Listing(Run run) {
+        this.run = run;
+    }
+
+    /** Takes the subjects of the calls that the providers have heard and the shard does not know. */
+    void takeUnknownCalls(List<Fencing.Caller> callers, Runnable then) {
+        run.changeRow(
+                row -> row.getReportBuilder().getFindingsBuilder().clearCalls().clearOrders());
+        // A list waits mostly for its provider, so all are read side by side.
+        Set<Fencing.Caller> unfinished = new HashSet<>(callers);
+        for (Fencing.Caller caller : callers) {
+            list(caller, "", () -> {
+                unfinished.remove(caller);
+                if (unfinished.isEmpty()) {
+                    then.run();
+                }
+            });
+        }
+    }
+
+    /**
+     * Takes the subjects that the groups had work outstanding for, and then goes through those that wait for an operator.
+     *
+     * @param inStep whether a group is still part of this run
+     */
+    void takeOwnWork(Predicate<RecoveryReply> inStep, boolean doubtsParked, Runnable then) {
+        Run.<StoreId, Boolean>inTurn(
+                run.groups,
+                (group, next) -> takeDropped(group, ByteString.EMPTY, inStep, next),
+                _ -> takeParked(ByteString.EMPTY, doubtsParked, then));
+    }
+
+    private void list(Fencing.Caller caller, String cursor, Runnable then) {
+        String region = caller.region().name();
+        caller.region().witness().calls(caller.name(), caller.upTo(), cursor, run.whileLive(answer -> {
+            switch (answer) {
+                case Witness.Page(List<HeardCall> calls, String next) -> {
+                    run.waitFor("");
+                    run.write(tx -> take(tx, calls), _ -> {
+                        if (next.isEmpty()) {
+                            then.run();
+                        } else {
+                            list(caller, next, then);
+                        }
+                    });
+                }
+                case Witness.Forgotten _
+                when run.row().getAsked().getForgetLostOrders() -> {
+                    run.changeRow(
+                            row -> row.getReportBuilder().getFindingsBuilder().setForgotLostOrders(true));
+                    then.run();
+                }
+                case Witness.Forgotten _ ->
+                    run.finish(
+                            Phase.NEEDS_FORGET_LOST_ORDERS,
+                            region
+                                    + " has deleted calls that are later than this shard's data, so orders that the shard has"
+                                    + " lost can't be found, and a repeat of their keys would be charged again");
+                case Witness.Failed(String error) -> {
+                    run.waitFor(region + " gives no list of calls: " + error);
+                    run.after(Run.RETRY, () -> list(caller, cursor, then));
+                }
+            }
+        }));
+    }
+
+    private boolean take(Transaction tx, List<HeardCall> calls) {
+        for (HeardCall call : calls) {
+            run.rules.take(
+                    tx,
+                    new ListedCall(
+                            call.order(),
+                            call.customer(),
+                            call.operation(),
+                            call.amount(),
+                            call.currency(),
+                            call.clientKeyDigest()));
+        }
+        RecoveryRow.change(tx, row -> {
+            RecoveryFindings.Builder findings = row.getReportBuilder().getFindingsBuilder();
+            findings.setCalls(findings.getCalls() + calls.size());
+        });
+        return true;
+    }
+
+    private void takeDropped(StoreId group, ByteString from, Predicate<RecoveryReply> inStep, Consumer<Boolean> then) {
+        run.ask(group, RecoveryRequest.newBuilder().setDroppedFrom(from), reply -> {
+            List<ByteString> subjects = reply.getDroppedList();
+            if (!inStep.test(reply)) {
+                run.startOver(group + " has changed its leader, or has closed");
+            } else if (reply.getDropping()) {
+                run.after(WHILE_DROPPING, () -> takeDropped(group, from, inStep, then));
+            } else if (subjects.isEmpty()) {
+                run.waitFor("");
+                then.accept(true);
+            } else {
+                run.write(
+                        tx -> {
+                            subjects.forEach(subject -> run.rules.take(tx, subject));
+                            return Bytes.next(subjects.getLast());
+                        },
+                        next -> takeDropped(group, next, inStep, then));
+            }
+        });
+    }
+
+    private void takeParked(ByteString from, boolean doubted, Runnable then) {
+        run.write(
+                tx -> run.rules.takeParked(tx, from, doubted),
+                next -> next.ifPresentOrElse(key -> takeParked(key, doubted, then), () -> {
+                    run.changeRow(row -> row.clearCollectingThrough());
+                    run.whenCommitted(then);
+                }));
+    }
+}

@@ -1,0 +1,234 @@
+package larkspur.engine.recovery;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import larkspur.engine.calls.LedgerSource;
+import larkspur.engine.fence.GroupFence;
+import larkspur.engine.routing.LeaderRouter;
+import larkspur.engine.transactions.ServiceStore;
+import larkspur.engine.transactions.StoreId;
+import larkspur.engine.v1.RecoveryReply;
+import larkspur.engine.v1.RecoveryRequest;
+import larkspur.spi.RecoveryRow;
+import larkspur.spi.RecoveryRules;
+import larkspur.spi.v1.RecoveryReport;
+import larkspur.spi.v1.RecoveryReport.Phase;
+import larkspur.spi.v1.StoredRecovery;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs a shard's recovery, on the leader of the service that has the {@link RecoveryRules}.
+ *
+ * <pre>
+ * on request:  fence ─▶ list ─▶ decide ─▶ open
+ * at upgrade:           list ─▶ open ───▶ decide
+ * </pre>
+ *
+ * The subjects that have yet to be decided are rows, and everything else is in memory. So the next leader starts over. An open shard
+ * withholds the subjects that are undecided, and goes on deciding them.
+ */
+public final class ShardRecovery {
+    private static final Logger LOG = LoggerFactory.getLogger(ShardRecovery.class);
+
+    /** Between two passes over subjects about which a provider gives no usable answer. */
+    private static final Duration AFTER_UNUSABLE = Duration.ofSeconds(5);
+
+    private static final Set<Phase> STOPPED =
+            Set.of(Phase.NEEDS_TAKE_OVER, Phase.NEEDS_FORGET_LOST_ORDERS, Phase.NEEDS_WHOLE_RESTORE);
+
+    private final ServiceStore store;
+    private final GroupFence fence;
+    private final RecoveryRules rules;
+    private final Supplier<Run> newRun;
+    private @Nullable Run run;
+    /** Whether the run is one that an operator has asked for. Any other gives way to such a request. */
+    private boolean requested;
+
+    /** @param others one store of each of the shard's other groups */
+    public ShardRecovery(
+            ServiceStore store,
+            RecoveryRules rules,
+            List<LedgerSource> providers,
+            List<StoreId> others,
+            LeaderRouter router) {
+        this.store = store;
+        this.fence = store.fence();
+        this.rules = rules;
+        List<StoreId> groups =
+                Stream.concat(others.stream(), Stream.of(store.id())).toList();
+        this.newRun = () -> new Run(store, rules, providers, groups, router);
+    }
+
+    /** Call it before the shard serves a request. */
+    public void start(boolean coldStart) {
+        if (coldStart) {
+            // The request may be in an old copy, and the cause of the closing may be a missing mount.
+            RecoveryRow.change(store.rows(), row -> row.clearAsked());
+            if (RecoveryRow.read(store.rows()).hasReport()) {
+                show(Phase.CLOSED, "");
+            }
+        }
+        if (fence.isUpgrading()) {
+            store.attempt(rules::beginUpgrade);
+            RecoveryRow.change(
+                    store.rows(),
+                    row -> row.setUpgrading(true)
+                            .getReportBuilder()
+                            .setTimeline(fence.fence().timeline()));
+        }
+        upkeep();
+    }
+
+    /** Call it several times a second. */
+    public void upkeep() {
+        StoredRecovery row = RecoveryRow.read(store.rows());
+        // New orders get no further until an upgrade has taken the old work, so that goes first.
+        boolean wanted = row.hasAsked() && !(fence.isOpen() && fence.isUpgrading());
+        if (run != null && run.isLive() && (requested || (!wanted && fence.isOpen()))) {
+            return;
+        }
+        if (run != null) {
+            run.end();
+            run = null;
+        }
+        requested = wanted;
+        Phase phase = row.getReport().getPhase();
+        if (requested) {
+            Run next = begin();
+            new Fencing(next, fenced -> list(next, fenced)).start();
+        } else if (!fence.isOpen()) {
+            if (!STOPPED.contains(phase)) {
+                show(Phase.CLOSED, fence.closedReason());
+            }
+        } else if (fence.isUpgrading()) {
+            upgrade(begin());
+        } else if (row.getUpgrading() || row.getReport().getUndecided() > 0) {
+            decideWhileOpen(begin());
+        } else {
+            show(Phase.OPEN, "");
+        }
+    }
+
+    public void take(RecoveryReply reply) {
+        if (run != null) {
+            run.take(reply);
+        }
+    }
+
+    private Run begin() {
+        run = newRun.get();
+        return run;
+    }
+
+    private void show(Phase phase, String reason) {
+        RecoveryReport report = RecoveryRow.read(store.rows()).getReport();
+        if (report.getPhase() != phase || !report.getReason().equals(reason)) {
+            RecoveryRow.change(
+                    store.rows(), row -> row.getReportBuilder().setPhase(phase).setReason(reason));
+        }
+    }
+
+    private void list(Run run, Fencing.Fenced fenced) {
+        run.enter(Phase.LISTING);
+        run.changeRow(row -> {
+            // A run that starts over finds the orders that an earlier one has decided unchanged, so their counts stay.
+            if (row.getUnfinishedSince() == 0) {
+                row.setUnfinishedSince(fenced.timeline()).getReportBuilder().clearFindings();
+            }
+            row.getReportBuilder()
+                    .setTimeline(fenced.timeline())
+                    .getFindingsBuilder()
+                    .setEarlierRelease(fence.isUpgrading());
+        });
+        Listing listing = new Listing(run);
+        listing.takeUnknownCalls(
+                fenced.callers(),
+                () -> listing.takeOwnWork(
+                        group -> Fencing.isRecoveringIn(fenced.timeline(), group),
+                        !fenced.listsSuffice()
+                                || run.row().getReport().getFindings().getForgotLostOrders(),
+                        () -> {
+                            run.enter(Phase.DECIDING);
+                            decide(run, fenced);
+                        }));
+    }
+
+    private void decide(Run run, Fencing.Fenced fenced) {
+        new Deciding(run, fenced.groups(), _ -> true, result -> {
+                    switch (result) {
+                        case ALL_DECIDED, SOME_UNUSABLE -> run.whenCommitted(() -> open(run, fenced.timeline()));
+                        case SOME_UNANSWERED -> run.after(Run.RETRY, () -> decide(run, fenced));
+                        case FENCED_OUT -> run.startOver("another copy of the shard has replaced its fence");
+                    }
+                })
+                .advance();
+    }
+
+    private void open(Run run, int timeline) {
+        openGroups(run, timeline, () -> {
+            run.changeRow(row -> row.clearUnfinishedSince().clearDoubtsAll().clearUpgrading());
+            RecoveryReport report = run.row().getReport();
+            LOG.info(
+                    "Shard {} is recovered: {} unknown calls, {} orders decided, of which {} were lost, and {} undecided",
+                    store.id().shard(),
+                    report.getFindings().getCalls(),
+                    report.getFindings().getOrders(),
+                    report.getFindings().getLost(),
+                    report.getUndecided());
+            run.finish(Phase.OPEN, report.getUndecided() == 0 ? "" : report.getReason());
+        });
+    }
+
+    /** This leader's group opens last, so that it is still closed if the run has to start over. */
+    private void openGroups(Run run, int timeline, Runnable then) {
+        Run.<StoreId, Boolean>inTurn(
+                run.groups,
+                (group, next) -> run.ask(group, RecoveryRequest.newBuilder().setOpenIn(timeline), reply -> {
+                    if (reply.getOpen() && !reply.getUpgrading()) {
+                        next.accept(true);
+                    } else {
+                        run.startOver(group + " has changed its leader, or has closed");
+                    }
+                }),
+                _ -> then.run());
+    }
+
+    private void upgrade(Run run) {
+        run.enter(Phase.UPGRADING);
+        new Listing(run)
+                .takeOwnWork(
+                        RecoveryReply::getOpen,
+                        true,
+                        () -> openGroups(run, fence.fence().timeline(), run::end));
+    }
+
+    private void decideWhileOpen(Run run) {
+        run.changeRow(row -> row.getReportBuilder().setPhase(row.getUpgrading() ? Phase.UPGRADING : Phase.OPEN));
+        run.askAll(
+                RecoveryRequest.newBuilder(),
+                groups -> new Deciding(run, groups, RecoveryReply.Caller::getHeld, result -> {
+                            switch (result) {
+                                case ALL_DECIDED -> finishUpgrade(run, Duration.ZERO);
+                                case SOME_UNUSABLE -> finishUpgrade(run, AFTER_UNUSABLE);
+                                case SOME_UNANSWERED, FENCED_OUT -> run.after(Run.RETRY, run::end);
+                            }
+                        })
+                        .advance());
+    }
+
+    private void finishUpgrade(Run run, Duration pause) {
+        if (run.row().getUpgrading()) {
+            LOG.info(
+                    "Shard {} has taken over the {} open orders of an earlier release",
+                    store.id().shard(),
+                    run.row().getReport().getFindings().getOrders());
+            run.changeRow(row -> row.clearUpgrading());
+        }
+        run.after(pause, run::end);
+    }
+}

@@ -1,0 +1,273 @@
+package larkspur.engine.routing;
+
+import com.google.protobuf.MessageLite;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.function.Function;
+import larkspur.engine.flow.Admission;
+import larkspur.engine.flow.Backpressure;
+import larkspur.engine.transactions.NodeContext;
+import larkspur.engine.transactions.OpenTransaction;
+import larkspur.engine.transactions.ServiceStore;
+import larkspur.engine.transactions.StoreId;
+import larkspur.engine.v1.Question;
+import larkspur.engine.v1.Response.Trouble;
+import larkspur.platform.Loop;
+import larkspur.platform.MemoryBudget;
+import larkspur.platform.ReadRate;
+import larkspur.spi.RequestHandler;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Serves requests on the stores that this node leads. Every reply, a refusal too, waits until what it rests on has committed
+ * and a majority has confirmed that this node still led after the request came. A deposed leader stays silent.
+ */
+public final class RequestServer<Q extends MessageLite, R extends MessageLite> {
+
+    /** Hears how a request ended, on this node or for another. */
+    interface Requester<R> {
+        /** The same for each copy of a request. */
+        long id();
+
+        /** Whether it is known that nobody waits for the reply. */
+        boolean isGone();
+
+        void reply(int term, R reply);
+
+        void trouble(Trouble trouble);
+    }
+
+    /** An allowance for the question, the watch and the timer of a request that waits for a change. */
+    private static final int WAIT_BYTES = 768;
+
+    /** A page of orders lies in a block or two of each of a dozen files. After this many, the request reads on the loop. */
+    private static final int MOST_FETCHES = 32;
+
+    /** For a reply that has a follow-up, or whose writes found no room. It ends before the asker's patience. */
+    private static final Duration GRACE = Duration.ofSeconds(2);
+
+    private static final Duration LEAST_PAUSE = Duration.ofMillis(10);
+
+    private static final Duration PAUSE_FOR_ROOM = Duration.ofMillis(50);
+
+    private final Loop loop;
+    private final MemoryBudget budget;
+    private final ReadRate rate;
+    /** Those with a large reply that is not confirmed, oldest first. A deposed store never calls back, so they are looked at. */
+    private final Queue<Visit> holding = new ArrayDeque<>();
+
+    private final RequestHandler<Q, R> service;
+    private final Function<StoreId, @Nullable ServiceStore> stores;
+    private final Admission admission;
+    private final Map<ServiceStore, ForwardedWrites> forwarded = new HashMap<>();
+    /** So that a request which is sent again, in case it was lost, doesn't wait twice. */
+    private final Map<Long, Visit> waitingById = new HashMap<>();
+
+    private int waitingCount;
+
+    public RequestServer(
+            NodeContext world,
+            RequestHandler<Q, R> service,
+            Function<StoreId, @Nullable ServiceStore> stores,
+            Admission admission) {
+        this.loop = world.loop();
+        this.budget = world.budget();
+        this.rate = new ReadRate(loop);
+        this.service = service;
+        this.stores = stores;
+        this.admission = admission;
+    }
+
+    /** The term is only handed back with the reply. */
+    void serve(StoreId id, Q request, int term, long waitNanos, Requester<R> requester) {
+        while (!holding.isEmpty() && holding.element().isOver()) {
+            holding.remove().release();
+        }
+        ServiceStore store = stores.apply(id);
+        if (store == null) {
+            requester.trouble(Trouble.NOT_LEADER);
+            return;
+        }
+        Visit earlier = waitNanos > 0 ? waitingById.get(requester.id()) : null;
+        if (earlier != null && earlier.store.isCurrent()) {
+            return;
+        }
+        Backpressure backpressure = store.backpressureOn(service.weightOf(request));
+        if (!admits(backpressure, request) || (waitNanos > 0 && waitingCount >= Requests.MOST_WAITING)) {
+            requester.trouble(Trouble.OVERLOADED);
+        } else {
+            // Even a read may write, and its reply would wait for the same commits anyway.
+            backpressure.whenRoom(new Visit(store, request, term, waitNanos, requester));
+        }
+    }
+
+    /** Whether this term has had the question before. From now on it has. */
+    boolean isRepeat(StoreId id, Question question) {
+        ServiceStore store = stores.apply(id);
+        if (store != null && !forwarded.containsKey(store)) {
+            forwarded.keySet().removeIf(earlier -> !earlier.isCurrent());
+        }
+        return store != null
+                && !forwarded.computeIfAbsent(store, _ -> new ForwardedWrites()).add(question);
+    }
+
+    private boolean admits(Backpressure backpressure, Q request) {
+        if (!service.isSheddable(request)) {
+            return true;
+        }
+        boolean room = !backpressure.isBackedUp() && admission.hasRoom();
+        if (room) {
+            admission.take();
+        }
+        return room;
+    }
+
+    private final class Visit implements Runnable {
+        private final ServiceStore store;
+        private Q request;
+        private final long cameNanos = loop.nanoTime();
+        private final long waitUntilNanos;
+        private final boolean mayWait;
+        private final int term;
+        private final Requester<R> requester;
+        private final String reader;
+        private Loop.@Nullable Timer timer;
+        private int heldBytes;
+        private int fetches;
+        private Duration waitedForRoom = Duration.ZERO;
+
+        Visit(ServiceStore store, Q request, int term, long waitNanos, Requester<R> requester) {
+            this.store = store;
+            this.request = request;
+            this.reader = service.readerOf(request);
+            this.mayWait = waitNanos > 0;
+            this.waitUntilNanos = mayWait ? cameNanos + waitNanos : 0;
+            this.term = term;
+            this.requester = requester;
+        }
+
+        @Override
+        public void run() {
+            if (timer != null) {
+                timer.cancel();
+                timer = null;
+                waitingCount--;
+                waitingById.remove(requester.id(), this);
+                release();
+            }
+            if (!store.isCurrent()) {
+                return;
+            }
+            if (requester.isGone() || (!mayWait && loop.nanoTime() - cameNanos >= Requests.PATIENCE.toNanos())) {
+                requester.trouble(Trouble.FAILED);
+            } else if (!store.fence().isOpen() && !service.isServedWhileClosed(request)) {
+                requester.trouble(Trouble.CLOSED);
+            } else if (store.fence().awaitsFirstAnswers() && loop.nanoTime() - cameNanos < GRACE.toNanos()) {
+                answerAfterAPause();
+            } else if (!reader.isEmpty() && !rate.allows(reader)) {
+                requester.trouble(Trouble.OVERLOADED);
+            } else if (attempt() != null) {
+                requester.trouble(Trouble.FAILED);
+            }
+        }
+
+        /** An operator's request is rare, and may read far more than it would pay to fetch block by block. */
+        private @Nullable RuntimeException attempt() {
+            return fetches < MOST_FETCHES && (!reader.isEmpty() || service.isSheddable(request))
+                    ? store.attemptWithoutWaiting(this::answer, this::retry)
+                    : store.attempt(this::answer);
+        }
+
+        private void retry() {
+            fetches++;
+            answerAnew();
+        }
+
+        private void answerAnew() {
+            store.backpressureOn(service.weightOf(request)).whenRoom(this);
+        }
+
+        private void answer(OpenTransaction tx) {
+            R reply = service.answer(tx, request);
+            if (service.lacksRoom(reply) && store.roomWait().goesOnAfter(waitedForRoom)) {
+                tx.drop();
+                awaitRoom();
+                return;
+            }
+            long waitNanos = mayWait && !tx.awaited().isEmpty() ? waitUntilNanos - loop.nanoTime() : 0;
+            long ageNanos = loop.nanoTime() - cameNanos;
+            Optional<Q> followUp = service.followUp(request, reply);
+            if (followUp.isPresent()) {
+                request = followUp.get();
+                waitNanos = GRACE.toNanos() - ageNanos;
+            }
+            // A read may bring its order up to date, and the reads of a whole backlog would fill a short disk.
+            boolean dropped = !reader.isEmpty() && tx.dropIfStalled();
+            if (dropped && ageNanos < GRACE.toNanos()) {
+                answerAfterAPause();
+            } else if (dropped
+                    || (!reader.isEmpty() && !(waitNanos > 0 ? holdWait() : holdReply(service.sizeOf(reply))))) {
+                requester.trouble(Trouble.OVERLOADED);
+            } else if (waitNanos > 0) {
+                waitingCount++;
+                waitingById.put(requester.id(), this);
+                timer = loop.schedule(
+                        Duration.ofNanos(Math.min(waitNanos, service.nanosUntilChange(reply))),
+                        store.watchers().watch(tx.awaited(), this)::fire);
+            } else {
+                // This waits for the whole of the tick's entry, which the transaction's effects are about to join.
+                store.whenConfirmed(() -> {
+                    release();
+                    requester.reply(term, reply);
+                });
+            }
+        }
+
+        /** The pauses grow with the request's age, so that a long wait costs few tries. */
+        private void answerAfterAPause() {
+            long ageNanos = loop.nanoTime() - cameNanos;
+            long pauseNanos = Math.max(LEAST_PAUSE.toNanos(), Math.min(ageNanos / 2, GRACE.toNanos() - ageNanos));
+            loop.schedule(Duration.ofNanos(pauseNanos), this::answerAnew);
+        }
+
+        /** No room can come while nothing commits, so a stall counts as one pause. */
+        private void awaitRoom() {
+            long dueNanos = loop.nanoTime() + PAUSE_FOR_ROOM.toNanos();
+            waitedForRoom = waitedForRoom.plus(PAUSE_FOR_ROOM);
+            store.whenCommitted(() ->
+                    loop.schedule(Duration.ofNanos(Math.max(0, dueNanos - loop.nanoTime())), this::answerAnew));
+        }
+
+        private boolean holdWait() {
+            heldBytes = budget.tryHoldForLong(reader, WAIT_BYTES) ? WAIT_BYTES : 0;
+            return heldBytes > 0;
+        }
+
+        /** Small replies are bounded by the requests for them, which were charged where they came in. */
+        private boolean holdReply(int bytes) {
+            if (bytes <= ReadRate.SMALL_BYTES) {
+                return true;
+            }
+            if (!rate.charge(reader, bytes) || !budget.tryHold(reader, bytes)) {
+                return false;
+            }
+            heldBytes = bytes;
+            return holding.add(this);
+        }
+
+        boolean isOver() {
+            return heldBytes == 0 || !store.isCurrent();
+        }
+
+        void release() {
+            if (heldBytes > 0) {
+                budget.release(reader, heldBytes);
+                heldBytes = 0;
+            }
+        }
+    }
+}

@@ -1,0 +1,506 @@
+package larkspur.engine.routing;
+
+import com.google.protobuf.MessageLite;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import larkspur.engine.flow.Admission;
+import larkspur.engine.transactions.NodeContext;
+import larkspur.engine.transactions.StoreId;
+import larkspur.engine.v1.Question;
+import larkspur.engine.v1.Response;
+import larkspur.engine.v1.Response.Trouble;
+import larkspur.engine.v1.SagaMessage;
+import larkspur.platform.Loop;
+import larkspur.platform.MemoryBudget;
+import larkspur.platform.Pauses;
+import larkspur.replication.Stores.Leadership;
+import larkspur.spi.Bytes;
+import larkspur.spi.RequestHandler;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Takes requests to the leader of a service's shard, here or on another node. While the leader changes it holds them, and
+ * then sends again those that may be repeated, so that a failover costs clients time rather than an error.
+ *
+ * <p>A refusal promises that a write had no effect, so no stray copy of the write may be served after it. A write is
+ * therefore addressed to one term, which takes it at most once, and only the reply of the latest term that was asked counts.
+ * By the time that term replies, no earlier one can commit.
+ */
+public final class Requests<Q extends MessageLite, R extends MessageLite> {
+    /** Longer than a failover. */
+    static final Duration PATIENCE = Duration.ofSeconds(3);
+
+    private static final Duration SWEEP_PERIOD = Duration.ofMillis(20);
+    private static final Duration SUSPICIOUS_SILENCE = Duration.ofMillis(200);
+    /** A node that hears none of a shard's replicas for this long is cut off, and its clients had better try another. */
+    private static final Duration CUT_OFF = Duration.ofSeconds(1);
+    /** The same if only the leader is silent. Had it died, the others would have named another by now. */
+    private static final Duration LINK_CUT = Duration.ofSeconds(2);
+
+    /** How often a route with waiting requests looks for lost messages. A lost one would leave its request asleep. */
+    private static final Duration LOSS_CHECK_PERIOD = Duration.ofMillis(500);
+
+    private static final int MOST_HURRIED = 200_000;
+
+    /** For those that a node has asked, and again for those that it serves. The bound is their own, so they crowd out no order. */
+    public static final int MOST_WAITING = 100_000;
+
+    /** Why a request has no reply. It may have had its effect all the same. */
+    public enum Failure {
+        OVERLOADED,
+        UNAVAILABLE,
+        /** The shard serves nobody until it has been recovered. */
+        CLOSED
+    }
+
+    private final NodeContext world;
+    private final Loop loop;
+    private final LeaderRouter router;
+    private final RequestHandler<Q, R> service;
+    private final RequestServer<Q, R> server;
+    private final Admission admission;
+    private final Pauses pauses;
+    private final Map<Integer, Route> routes = new HashMap<>();
+    /** Tells this life of the node from others. Ids count on from it, so a reply to an earlier life matches nothing. */
+    private final long life;
+
+    private long lastId;
+
+    private int hurriedCount;
+    private int waitingCount;
+    private boolean sweeping;
+    private boolean stopping;
+
+    public Requests(
+            NodeContext world,
+            LeaderRouter router,
+            RequestHandler<Q, R> service,
+            RequestServer<Q, R> server,
+            Admission admission) {
+        this.world = world;
+        this.loop = world.loop();
+        this.router = router;
+        this.service = service;
+        this.server = server;
+        this.admission = admission;
+        this.pauses = new Pauses(loop);
+        this.life = world.random().nextLong();
+        this.lastId = life;
+    }
+
+    /** Calls one of the two callbacks, once. {@code wait} is how long the request may wait for a change. */
+    public void ask(int shard, Q request, Duration wait, Consumer<R> onReply, Consumer<Failure> onFailure) {
+        ask(shard, request, wait, () -> false, onReply, onFailure);
+    }
+
+    /** Likewise, but a request that has been abandoned is neither sent on nor begun here. */
+    public void ask(
+            int shard,
+            Q request,
+            Duration wait,
+            BooleanSupplier abandoned,
+            Consumer<R> onReply,
+            Consumer<Failure> onFailure) {
+        if (wait.isZero() ? hurriedCount >= MOST_HURRIED : waitingCount >= MOST_WAITING) {
+            onFailure.accept(Failure.OVERLOADED);
+            return;
+        }
+        Route route = routes.computeIfAbsent(shard, Route::new);
+        route.add(new Pending(route, request, wait, abandoned, onReply, onFailure));
+        if (!sweeping) {
+            sweeping = true;
+            sweepLater();
+        }
+    }
+
+    /**
+     * Lets a caller turn new work away before it spends anything on reading it.
+     *
+     * @return for how long this node has been overloaded, or nothing if the caller may {@link #ask}
+     */
+    public Optional<Duration> overloadedFor() {
+        return admission.hasRoom() ? Optional.empty() : Optional.of(admission.spell());
+    }
+
+    /** See {@link Pauses#recent}. */
+    public Duration recentPause() {
+        return pauses.recent();
+    }
+
+    public MemoryBudget budget() {
+        return world.budget();
+    }
+
+    /** The node is about to stop. Requests that wait for a change get the answer of this moment, and so do later ones. */
+    public void stopWaiting() {
+        stopping = true;
+        for (Route route : List.copyOf(routes.values())) {
+            route.waiting.toList().forEach(Pending::stopWaiting);
+        }
+    }
+
+    public void serve(int fromNode, StoreId store, Question question) {
+        RemoteRequester requester = new RemoteRequester(fromNode, store, question.getId(), question.getTerm());
+        if (question.hasTerm() && !leads(store, question.getTerm())) {
+            requester.trouble(Trouble.NOT_LEADER);
+            return;
+        }
+        if (question.hasTerm() && server.isRepeat(store, question)) {
+            return;
+        }
+        if (question.hasTerm() && pauses.recent().compareTo(PATIENCE) >= 0) {
+            // The node that asked has probably given it up.
+            requester.trouble(Trouble.FAILED);
+        } else {
+            server.serve(
+                    store,
+                    Bytes.decode(service.requests(), question.getRequest()),
+                    question.getTerm(),
+                    Duration.ofMillis(question.getWaitMillis()).toNanos(),
+                    requester);
+        }
+    }
+
+    public void take(int shard, Response response) {
+        Route route = routes.get(shard);
+        Pending pending = route == null ? null : route.forwarded.get(response.getId());
+        if (pending == null || !pending.heeds(response.getTerm())) {
+            return;
+        }
+        if (response.hasReply()) {
+            pending.reply(response.getTerm(), Bytes.decode(service.replies(), response.getReply()));
+        } else {
+            pending.trouble(response.getTrouble());
+        }
+    }
+
+    private void sweepLater() {
+        long dueNanos = loop.nanoTime() + SWEEP_PERIOD.toNanos();
+        loop.schedule(SWEEP_PERIOD, () -> sweep(loop.nanoTime() - dueNanos));
+    }
+
+    private void sweep(long lateNanos) {
+        long stalledNanos = lateNanos > SWEEP_PERIOD.toNanos() ? lateNanos : 0;
+        List.copyOf(routes.values()).forEach(route -> route.sweep(stalledNanos));
+        sweeping = hurriedCount + waitingCount > 0;
+        if (sweeping) {
+            sweepLater();
+        }
+    }
+
+    private boolean leads(StoreId store, int term) {
+        Leadership leader = router.leadership(store);
+        return leader.node() == world.node() && leader.term() == term;
+    }
+
+    /** The node that forwarded a request. */
+    private final class RemoteRequester implements RequestServer.Requester<R> {
+        private final int node;
+        private final StoreId store;
+        private final Response.Builder response;
+
+        RemoteRequester(int node, StoreId store, long id, int term) {
+            this.node = node;
+            this.store = store;
+            this.response = Response.newBuilder().setId(id).setTerm(term);
+        }
+
+        @Override
+        public long id() {
+            return response.getId();
+        }
+
+        @Override
+        public boolean isGone() {
+            return false;
+        }
+
+        @Override
+        public void reply(int term, R reply) {
+            router.send(node, store, SagaMessage.newBuilder().setResponse(response.setReply(reply.toByteString())));
+        }
+
+        @Override
+        public void trouble(Trouble trouble) {
+            router.send(node, store, SagaMessage.newBuilder().setResponse(response.setTrouble(trouble)));
+        }
+    }
+
+    /** The requests on their way to one shard, and the leader that they were sent to. */
+    private final class Route {
+        final StoreId store;
+        /** Oldest first. All have the same patience, so the sweep stands in for a timer for each. */
+        final IntrusiveList<Pending> hurried = new IntrusiveList<>();
+        /** Those that may wait for a change, and have timers. */
+        final IntrusiveList<Pending> waiting = new IntrusiveList<>();
+        /** Those of either kind that have been sent as messages, by id. */
+        final Map<Long, Pending> forwarded = new HashMap<>();
+
+        final List<Pending> turnedAway = new ArrayList<>();
+        Leadership leader;
+        long heardNanos;
+        long inTouchNanos;
+        long leaderInTouchNanos;
+        /** Until then a new request gets no patience of its own. */
+        long cutOffUntilNanos = loop.nanoTime();
+
+        long lossCheckedNanos = loop.nanoTime();
+        long lostWithLeader;
+        boolean inUse;
+
+        Route(int shard) {
+            store = new StoreId(service.name(), shard);
+            leader = router.leadership(store);
+        }
+
+        void add(Pending request) {
+            if (!inUse) {
+                inUse = true;
+                leader = router.leadership(store);
+                lostWithLeader = router.lostWith(leader.node());
+                heardNanos = loop.nanoTime();
+                if (heardNanos - cutOffUntilNanos >= 0) {
+                    inTouchNanos = heardNanos;
+                    leaderInTouchNanos = heardNanos;
+                }
+                if (leader.term() == 0) {
+                    router.doubt(store);
+                }
+            }
+            request.count(1);
+            request.list().addLast(request);
+            request.send();
+        }
+
+        private List<Pending> all() {
+            return Stream.concat(hurried.toList().stream(), waiting.toList().stream())
+                    .toList();
+        }
+
+        /** While this node was stalled, as one that is starting can be, it could hear nobody. That is not held against them. */
+        void sweep(long stalledNanos) {
+            if (!inUse) {
+                return;
+            }
+            inTouchNanos += Math.min(stalledNanos, loop.nanoTime() - inTouchNanos);
+            leaderInTouchNanos += Math.min(stalledNanos, loop.nanoTime() - leaderInTouchNanos);
+            for (Pending oldest = hurried.first(); oldest != null && oldest.isOverdue(); oldest = hurried.first()) {
+                oldest.fail(Failure.UNAVAILABLE);
+            }
+            if (!router.isUnanswered(store)) {
+                inTouchNanos = loop.nanoTime();
+            }
+            long silenceNanos = Math.min(
+                    loop.nanoTime() - leaderInTouchNanos,
+                    router.silenceNanos(router.leadership(store).node()));
+            if (loop.nanoTime() - inTouchNanos > CUT_OFF.toNanos() || silenceNanos > LINK_CUT.toNanos()) {
+                cutOffUntilNanos = loop.nanoTime() + CUT_OFF.toNanos();
+                router.doubt(store);
+                all().forEach(request -> request.fail(Failure.UNAVAILABLE));
+            }
+            Leadership now = router.leadership(store);
+            List<Pending> again = now.equals(leader) ? List.copyOf(turnedAway) : all();
+            if (!turnedAway.isEmpty() || loop.nanoTime() - heardNanos > SUSPICIOUS_SILENCE.toNanos()) {
+                heardNanos = loop.nanoTime();
+                router.doubt(store);
+            }
+            if (!now.equals(leader)) {
+                lostWithLeader = router.lostWith(now.node());
+            }
+            leader = now;
+            turnedAway.clear();
+            again.forEach(Pending::sendAgain);
+            resendWaitsAfterALoss();
+            inUse = !hurried.isEmpty() || !waiting.isEmpty();
+        }
+
+        private void resendWaitsAfterALoss() {
+            if (waiting.isEmpty()
+                    || leader.node() == world.node()
+                    || loop.nanoTime() - lossCheckedNanos < LOSS_CHECK_PERIOD.toNanos()) {
+                return;
+            }
+            lossCheckedNanos = loop.nanoTime();
+            router.doubt(store);
+            if (lostWithLeader != router.lostWith(leader.node())) {
+                lostWithLeader = router.lostWith(leader.node());
+                waiting.toList().forEach(Pending::sendAgain);
+            }
+        }
+    }
+
+    private final class Pending extends IntrusiveList.Element<Pending> implements RequestServer.Requester<R> {
+        final long id = ++lastId;
+        private final long askedNanos = loop.nanoTime();
+        private final Route route;
+        private final Q request;
+        private final long waitUntilNanos;
+        private final BooleanSupplier abandoned;
+        private final Consumer<R> onReply;
+        private final Consumer<Failure> onFailure;
+        private final boolean writes;
+        private Loop.@Nullable Timer deadline;
+        /** A guess at the leader has term 0, which is not enough for a write. */
+        private int latestTerm = 1;
+
+        private boolean mayHaveBeenServed;
+        private boolean wasForwarded;
+        private boolean finished;
+
+        Pending(
+                Route route,
+                Q request,
+                Duration wait,
+                BooleanSupplier abandoned,
+                Consumer<R> onReply,
+                Consumer<Failure> onFailure) {
+            this.route = route;
+            this.abandoned = abandoned;
+            this.request = request;
+            this.writes = service.isSheddable(request) || !service.isRepeatable(request);
+            this.waitUntilNanos = wait.isZero() ? 0 : askedNanos + wait.toNanos();
+            this.onReply = onReply;
+            this.onFailure = onFailure;
+            this.deadline = wait.isZero() ? null : failAfter(stopping ? PATIENCE : PATIENCE.plus(wait));
+        }
+
+        private Loop.Timer failAfter(Duration delay) {
+            return loop.schedule(delay, () -> fail(Failure.UNAVAILABLE));
+        }
+
+        void stopWaiting() {
+            if (deadline != null && !finished) {
+                deadline.cancel();
+                deadline = failAfter(PATIENCE);
+                sendAgain();
+            }
+        }
+
+        @Override
+        public long id() {
+            return id;
+        }
+
+        IntrusiveList<Pending> list() {
+            return deadline == null ? route.hurried : route.waiting;
+        }
+
+        void count(int change) {
+            if (deadline == null) {
+                hurriedCount += change;
+            } else {
+                waitingCount += change;
+            }
+        }
+
+        boolean isOverdue() {
+            return loop.nanoTime() - askedNanos >= PATIENCE.toNanos();
+        }
+
+        @Override
+        public boolean isGone() {
+            return finished || abandoned.getAsBoolean();
+        }
+
+        void send() {
+            if (isGone()) {
+                fail(Failure.UNAVAILABLE);
+                return;
+            }
+            int term = route.leader.term();
+            if (writes && term < latestTerm) {
+                route.turnedAway.add(this);
+                return;
+            }
+            latestTerm = term;
+            mayHaveBeenServed = true;
+            long waitNanos = waitUntilNanos == 0 || stopping ? 0 : Math.max(0, waitUntilNanos - loop.nanoTime());
+            if (route.leader.node() == world.node() && (!writes || leads(route.store, term))) {
+                server.serve(route.store, request, term, waitNanos, this);
+            } else {
+                wasForwarded = true;
+                route.forwarded.put(id, this);
+                Question.Builder question = Question.newBuilder()
+                        .setId(id)
+                        .setRequest(request.toByteString())
+                        .setWaitMillis((int) (waitNanos / 1_000_000));
+                if (writes) {
+                    question.setTerm(term).setAsker(life);
+                }
+                router.send(
+                        route.leader.node(),
+                        route.store,
+                        SagaMessage.newBuilder().setQuestion(question));
+            }
+        }
+
+        boolean heeds(int term) {
+            return !writes || term == latestTerm;
+        }
+
+        void sendAgain() {
+            if (mayHaveBeenServed && !service.isRepeatable(request)) {
+                fail(Failure.UNAVAILABLE);
+            } else {
+                send();
+            }
+        }
+
+        @Override
+        public void reply(int term, R reply) {
+            if (!heeds(term)) {
+                return;
+            }
+            route.heardNanos = loop.nanoTime();
+            route.inTouchNanos = route.heardNanos;
+            route.leaderInTouchNanos = route.heardNanos;
+            if (finish()) {
+                onReply.accept(reply);
+            }
+        }
+
+        @Override
+        public void trouble(Trouble trouble) {
+            switch (trouble) {
+                case NOT_LEADER -> {
+                    if (mayHaveBeenServed) {
+                        mayHaveBeenServed = false;
+                        route.turnedAway.add(this);
+                    }
+                }
+                case OVERLOADED -> fail(Failure.OVERLOADED);
+                case CLOSED -> fail(Failure.CLOSED);
+                case FAILED, UNRECOGNIZED -> fail(Failure.UNAVAILABLE);
+            }
+        }
+
+        void fail(Failure failure) {
+            if (finish()) {
+                onFailure.accept(failure);
+            }
+        }
+
+        private boolean finish() {
+            if (finished) {
+                return false;
+            }
+            finished = true;
+            list().remove(this);
+            if (wasForwarded) {
+                route.forwarded.remove(id);
+            }
+            count(-1);
+            if (deadline != null) {
+                deadline.cancel();
+            }
+            return true;
+        }
+    }
+}

@@ -1,0 +1,61 @@
+package larkspur.engine.transactions;
+
+import java.time.InstantSource;
+import java.util.random.RandomGenerator;
+import larkspur.engine.fence.Lineage;
+import larkspur.platform.Loop;
+import larkspur.platform.MemoryBudget;
+import larkspur.platform.Network;
+import larkspur.platform.Ticker;
+
+/** All that the runtime takes from the world, but for stores and providers. A simulation supplies seeded ones. */
+public record NodeContext(
+        int node,
+        Loop loop,
+        Ticker ticker,
+        Network network,
+        InstantSource wallClock,
+        RandomGenerator random,
+        MemoryBudget budget,
+        FaultHook drill,
+        ProviderTime providerTime,
+        Lineage lineage) {
+    /** With a provider whose clock is this node's. */
+    public NodeContext(
+            int node,
+            Loop loop,
+            Ticker ticker,
+            Network network,
+            InstantSource wallClock,
+            RandomGenerator random,
+            MemoryBudget budget,
+            FaultHook drill) {
+        this(node, loop, ticker, network, wallClock, random, budget, drill, _ -> wallClock.millis(), Lineage.SOLE);
+    }
+
+    /** With the budget of the default heap, whatever this process has. */
+    public NodeContext(
+            int node, Loop loop, Ticker ticker, Network network, InstantSource wallClock, RandomGenerator random) {
+        this(
+                node,
+                loop,
+                ticker,
+                network,
+                wallClock,
+                random,
+                new MemoryBudget(MemoryBudget.DEFAULT_HEAP_BYTES),
+                FaultHook.NONE);
+    }
+
+    public NodeContext with(FaultHook other) {
+        return new NodeContext(node, loop, ticker, network, wallClock, random, budget, other, providerTime, lineage);
+    }
+
+    public NodeContext withProviderTime(ProviderTime time) {
+        return new NodeContext(node, loop, ticker, network, wallClock, random, budget, drill, time, lineage);
+    }
+
+    public NodeContext withLineage(Lineage other) {
+        return new NodeContext(node, loop, ticker, network, wallClock, random, budget, drill, providerTime, other);
+    }
+}

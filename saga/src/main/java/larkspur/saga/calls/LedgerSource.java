@@ -1,6 +1,0 @@
-package larkspur.saga.calls;
-
-import larkspur.saga.gate.Gate;
-
-/** A provider that is only asked what it has done. */
-public record LedgerSource(Provider provider, Gate gate) {}

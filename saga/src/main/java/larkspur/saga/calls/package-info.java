@@ -1,5 +1,0 @@
-/** Calls to providers: when they are made, and how each executes at most once. */
-@NullMarked
-package larkspur.saga.calls;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,5 +1,0 @@
-/** A service's store during one term, its slots, and the transactions that run on them. */
-@NullMarked
-package larkspur.saga.transactions;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,96 @@
+package larkspur.engine.flow;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import larkspur.testkit.Simulation;
+import org.junit.jupiter.api.Test;
+
+/** A node that works off 5,000 orders a second, and hears 100 ms late that it is 50 ms behind. */
+class AdmissionTest {
+    private static final int CAPACITY_A_MILLI = 5;
+
+    private final Simulation simulation = new Simulation(1);
+    private double lagMillis;
+    private boolean slow;
+    private final Admission admission = new Admission(simulation.loop(), () -> slow || lagMillis > 50, 300);
+    private int queued;
+    private int mostQueued;
+
+    @Test
+    void aLittleTooMuchAsksNobodyToStayAwayForLong() {
+        offer(4, 2000);
+
+        assertThat(offer(6, 20_000)).isBetween(95_000, 110_000);
+        assertThat(admission.spell()).isZero();
+    }
+
+    @Test
+    void tenTimesTooMuchNeitherIdlesNorBuriesTheNode() {
+        offer(4, 2000);
+        offer(50, 5000);
+        mostQueued = 0;
+
+        assertThat(offer(50, 10_000)).isGreaterThan(9_500 * CAPACITY_A_MILLI);
+        assertThat(mostQueued).isLessThan(150 * CAPACITY_A_MILLI);
+        assertThat(admission.spell()).isGreaterThan(Duration.ofSeconds(10));
+
+        offer(4, 3000);
+        assertThat(offer(4, 1000)).isEqualTo(4000);
+        assertThat(admission.spell()).isZero();
+    }
+
+    @Test
+    void aHiccupCostsLittleMoreThanItsOwnLength() {
+        offer(4, 2000);
+        lagMillis = 130;
+
+        assertThat(offer(4, 2000)).isGreaterThan(1850 * 4);
+    }
+
+    @Test
+    void aShortSpellOfLagTurnsNobodyAway() {
+        offer(4, 3000);
+        slow = true;
+        assertThat(offer(4, 900)).isEqualTo(3600);
+        slow = false;
+        assertThat(offer(4, 2000)).isEqualTo(8000);
+    }
+
+    @Test
+    void norDoesOneThatBeginsWithTheNodesFirstOrders() {
+        offer(1, 1);
+        slow = true;
+        assertThat(offer(2, 1000)).isEqualTo(2000);
+    }
+
+    @Test
+    void aNodeThatStaysSlowTakesItsFloorEvenInBursts() {
+        slow = true;
+        for (int pause = 0; pause < 50; pause++) {
+            offer(0, 199);
+            assertThat(offer(50, 1)).isEqualTo(50);
+        }
+        offer(4, 1000);
+        assertThat(offer(4, 10_000)).isBetween(2990, 3010);
+    }
+
+    /** Returns how many were taken. */
+    private int offer(int eachMilli, int millis) {
+        int taken = 0;
+        for (int milli = 0; milli < millis; milli++) {
+            for (int order = 0; order < eachMilli; order++) {
+                if (admission.hasRoom()) {
+                    admission.take();
+                    taken++;
+                    queued++;
+                }
+            }
+            mostQueued = Math.max(mostQueued, queued);
+            queued = Math.max(0, queued - CAPACITY_A_MILLI);
+            lagMillis += ((double) queued / CAPACITY_A_MILLI - lagMillis) / 100;
+            simulation.runFor(Duration.ofMillis(1));
+        }
+        return taken;
+    }
+}

@@ -1,0 +1,159 @@
+package larkspur.engine.flow;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class CatchUpTest {
+    @ParameterizedTest
+    @CsvSource({"2000, 4000", "2000, 8000", "0, 3000", "8000, 20000"})
+    void aBacklogGetsWhatTheNodeCanSpareAndNoMore(int arrivals, int capacity) {
+        Node node = new Node(arrivals, capacity);
+        node.run(15);
+
+        assertThat(node.run(60)).as("calls a second").isGreaterThan(0.6 * capacity);
+        assertThat(node.worstLatenessMillis).isLessThan(50);
+    }
+
+    @Test
+    void aNodeThatIsAlwaysLateStillGainsOnItsBacklog() {
+        Node node = new Node(2000, 1_000_000);
+        node.idleLatenessMillis = 10;
+
+        assertThat(node.run(30)).isGreaterThan(2200);
+    }
+
+    @Test
+    void oneThatIsLaterThanItsTargetGainsOnlyAQuarter() {
+        Node node = new Node(2000, 1_000_000);
+        node.idleLatenessMillis = 20;
+        node.catchUp.caughtUp();
+        node.run(30);
+
+        assertThat(node.run(30)).isBetween(2450.0, 2550.0);
+    }
+
+    @Test
+    void aNodeWhoseTicksAloneMakeItLateStillUsesWhatItCanSpare() {
+        Node node = new Node(1000, 5000);
+        node.idleLatenessMillis = 7;
+        node.run(30);
+
+        assertThat(node.run(30)).isGreaterThan(2300);
+        assertThat(node.worstLatenessMillis).isLessThan(50);
+    }
+
+    @Test
+    void mostOfTheQueueOfASecondsHiccupGoesAtOnce() {
+        CatchUp catchUp = new CatchUp(0);
+        catchUp.caughtUp();
+        for (long now = 0; now < 1_000_000_000; now += 5_000_000) {
+            IntStream.range(0, 25).forEach(_ -> catchUp.queued(1));
+            catchUp.polled(now, now + 5_000_000, now + 5_000_000, 8);
+        }
+        int started = 0;
+        for (; catchUp.allows(); started++) {
+            catchUp.started(1);
+        }
+        assertThat(started).isGreaterThan(3000);
+    }
+
+    @Test
+    void readsThatKeepTheLoopLateDoNotStarveTheBacklog() {
+        Node node = new Node(0, 1_000_000);
+        node.idleLatenessMillis = 20;
+        node.run(10);
+
+        assertThat(node.run(30)).isBetween(900.0, 1100.0);
+    }
+
+    @Test
+    void aNodeThatCannotKeepUpLetsItsBacklogGrow() {
+        Node node = new Node(2000, 1800);
+        node.run(30);
+        node.worstLatenessMillis = 0;
+
+        assertThat(node.run(30)).isBetween(1200.0, 1800.0);
+        assertThat(node.worstLatenessMillis).isLessThan(50);
+    }
+
+    @Test
+    void butNotOneThatNoOutageLeft() {
+        Node node = new Node(2000, 1800);
+        node.catchUp.caughtUp();
+        node.run(30);
+
+        assertThat(node.run(30)).isGreaterThan(2000);
+    }
+
+    @Test
+    void aPaceFoundInAQuietHourIsForgotten() {
+        Node node = new Node(0, 20_000);
+        node.run(30);
+        node.now += 60_000_000_000L;
+
+        assertThat(node.run(1)).as("the least rate, and one burst").isLessThan(1600);
+        assertThat(node.run(1)).as("with the burst spent").isLessThan(1200);
+    }
+
+    /** Has an endless backlog. A call's cost comes a second after it starts, and timers are later the busier the loop is. */
+    private static final class Node {
+        private static final long POLL_NANOS = 5_000_000;
+
+        private record Cost(long dueAt, int calls) {}
+
+        private final CatchUp catchUp = new CatchUp(0);
+        private final Deque<Cost> costs = new ArrayDeque<>();
+        private final int arrivals;
+        private final int capacity;
+        private double arrived;
+        private double busyShare;
+        /** As measured on a lightly loaded node. Timers are then 5 ms late at 70% of the capacity. */
+        double idleLatenessMillis = 1.5;
+
+        double worstLatenessMillis;
+        long now;
+
+        Node(int arrivals, int capacity) {
+            this.arrivals = arrivals;
+            this.capacity = capacity;
+        }
+
+        /** Returns the calls started a second. */
+        double run(int seconds) {
+            long started = 0;
+            for (long end = now + seconds * 1_000_000_000L; now < end; ) {
+                double latenessMillis = idleLatenessMillis / Math.max(0.001, 1 - busyShare);
+                worstLatenessMillis = Math.max(worstLatenessMillis, latenessMillis);
+                long setAt = now;
+                now += POLL_NANOS + (long) (latenessMillis * 1e6);
+                catchUp.polled(setAt, setAt + POLL_NANOS, now, 1);
+                started += work((now - setAt) / 1e9);
+            }
+            return (double) started / seconds;
+        }
+
+        private int work(double seconds) {
+            for (arrived += arrivals * seconds; arrived >= 1; arrived--) {
+                catchUp.queued(1);
+            }
+            int calls = 0;
+            for (; catchUp.allows(); calls++) {
+                catchUp.started(1);
+            }
+            costs.add(new Cost(now + 1_000_000_000, calls));
+            double due = 0;
+            while (costs.getFirst().dueAt() <= now) {
+                due += costs.removeFirst().calls();
+            }
+            // Answers are spread over about half a second.
+            busyShare += (due / capacity - busyShare * seconds) / 0.5;
+            return calls;
+        }
+    }
+}
