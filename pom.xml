@@ -8,35 +8,19 @@
   <description>An order pipeline: a choreographed saga on replicated stores</description>
 
   <modules>
-    <module>platform</module>
-    <module>certs</module>
-    <module>transport</module>
-    <module>testkit</module>
-    <module>storage</module>
-    <module>replication</module>
-    <module>directory</module>
-    <module>rules</module>
-    <module>saga</module>
-    <module>events</module>
-    <module>services/intake</module>
-    <module>services/step</module>
-    <module>services/payment</module>
-    <module>services/stock</module>
-    <module>services/shipping</module>
-    <module>examples/loyalty</module>
-    <module>providers</module>
-    <module>api</module>
-    <module>archive</module>
-    <module>feed</module>
-    <module>pages</module>
-    <module>node</module>
-    <module>simulators</module>
+    <module>runtime/core</module>
+    <module>runtime/certs</module>
+    <module>runtime/transport</module>
+    <module>runtime/replication</module>
+    <module>runtime/testkit</module>
+    <module>runtime/engine</module>
+    <module>orders</module>
+    <module>server</module>
     <module>client</module>
-    <module>shop</module>
-    <module>load</module>
-    <module>verify</module>
-    <module>simulation</module>
+    <module>tools</module>
     <module>cli</module>
+    <module>tests/simulation</module>
+    <module>examples/loyalty</module>
   </modules>
 
   <properties>
@@ -266,10 +250,10 @@
               <incrementalCompilation>false</incrementalCompilation>
               <cleanOutputDirectories>true</cleanOutputDirectories>
               <importPaths>
-                <importPath>${maven.multiModuleProjectDirectory}/events/src/main/protobuf</importPath>
-                <importPath>${maven.multiModuleProjectDirectory}/rules/src/main/protobuf</importPath>
-                <importPath>${maven.multiModuleProjectDirectory}/directory/src/main/protobuf</importPath>
-                <importPath>${maven.multiModuleProjectDirectory}/replication/src/main/protobuf</importPath>
+                <importPath>${maven.multiModuleProjectDirectory}/orders/src/main/protobuf</importPath>
+                <importPath>${maven.multiModuleProjectDirectory}/runtime/core/src/main/protobuf</importPath>
+                <importPath>${maven.multiModuleProjectDirectory}/runtime/engine/src/main/protobuf</importPath>
+                <importPath>${maven.multiModuleProjectDirectory}/runtime/replication/src/main/protobuf</importPath>
               </importPaths>
             </configuration>
             <executions>

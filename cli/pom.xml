@@ -7,7 +7,7 @@
     <version>0.3.0</version>
   </parent>
   <artifactId>cli</artifactId>
-  <description>The larkspur command, and the tests of the whole</description>
+  <description>The larkspur command, the demo shop, and the tests of the whole</description>
   <properties>
     <cloudevents.version>4.0.1</cloudevents.version>
     <tests.parallel>false</tests.parallel>
@@ -16,33 +16,27 @@
   <dependencies>
     <dependency>
       <groupId>larkspur</groupId>
-      <artifactId>node</artifactId>
+      <artifactId>client</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>
       <groupId>larkspur</groupId>
-      <artifactId>simulators</artifactId>
+      <artifactId>server</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>
       <groupId>larkspur</groupId>
-      <artifactId>shop</artifactId>
-      <version>${project.version}</version>
-    </dependency>
-    <dependency>
-      <groupId>larkspur</groupId>
-      <artifactId>load</artifactId>
-      <version>${project.version}</version>
-    </dependency>
-    <dependency>
-      <groupId>larkspur</groupId>
-      <artifactId>verify</artifactId>
+      <artifactId>tools</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>
       <groupId>larkspur</groupId>
       <artifactId>certs</artifactId>
       <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>com.nimbusds</groupId>
+      <artifactId>nimbus-jose-jwt</artifactId>
     </dependency>
     <dependency>
       <groupId>info.picocli</groupId>
@@ -58,7 +52,7 @@
     </dependency>
     <dependency>
       <groupId>larkspur</groupId>
-      <artifactId>api</artifactId>
+      <artifactId>server</artifactId>
       <version>${project.version}</version>
       <type>test-jar</type>
       <scope>test</scope>
@@ -104,7 +98,6 @@
       </exclusions>
     </dependency>
   </dependencies>
-
   <build>
     <plugins>
       <plugin>
@@ -166,7 +159,6 @@
       </plugin>
     </plugins>
   </build>
-
   <profiles>
     <profile>
       <id>release</id>

@@ -25,7 +25,7 @@ A touch now calls the scroll off.
 **Another**, found by an independent model tester who attacked the fix. The key now outlived the guest's cookie, and a key counts only for its customer, so "it won't be placed twice" could be false.
 The checkout remembers its guest. Under another it is emptied, and says that the last order may have been placed.
 
-**Tests.** `checks/pages/shop.test.js`. Against the previous release every case but the first failed. Playwright's routing turns the browser's cache off, which
+**Tests.** `tests/pages/shop.test.js`. Against the previous release every case but the first failed. Playwright's routing turns the browser's cache off, which
 would hide the cache lock, so that case uses a small server of its own.
 
 **Cost.** The shop needs `localStorage`. A shopper must fill the basket again for each order.

@@ -23,6 +23,6 @@ A model that audited the fix found three parts left:
 | The counters of orders dropped a few seconds at each change of leader, since a node counted the difference between its own readings | A shard keeps what no node has counted yet, and its leader takes that (`OrderCountsTest`). It costs a small write every 2 s in a shard that has orders. With two nodes frozen in turn, the nodes counted 5,997 of 6,000 accepted, and 5,887 before. An answer that was lost still lost its count, so a node now says what it has counted, is told the rest again, and asks on after it has lost the lead. That adds up to 80 bytes to a shard's totals. What a node had counted and no scrape had read still dies with it, as with any counter |
 | A replay job is `finished`, with all `done`, though its orders get stuck again | Not changed, on a second look too. `finished` says that each shard has done its part, and `done` that an order was replayed, and both are true. A job that waited for its orders would keep `dead-letters replay` for a whole retry budget in an outage, and scripts wait on that state. An order that sticks again has a new dead letter, which raises the alarm. The API's page now says so |
 
-**Tests.** `checks/pages/console.test.js`, all of whose cases failed against the previous release; `logic.test.js`; `ClusterTest`, `StatusTest`, `OperatorActionsTest`; `deploy/alerts-test.yml`.
+**Tests.** `tests/pages/console.test.js`, all of whose cases failed against the previous release; `logic.test.js`; `ClusterTest`, `StatusTest`, `OperatorActionsTest`; `deploy/alerts-test.yml`.
 
 **Cost.** New fields in `/v1/cluster`, and more series of `larkspur_dead_letters`. After a bulk action the console lists jobs at every reading for 40 s.

@@ -8,4 +8,4 @@
 
 **Fix.** The card goes, and the page says that an order can no longer be found.
 
-**Test.** "an order that is no longer found" in `checks/pages/truth.test.js`.
+**Test.** "an order that is no longer found" in `tests/pages/truth.test.js`.

@@ -6,6 +6,6 @@
 
 **Fix.** A page that did not come over HTTP/2 or HTTP/3 waits for 2 s at a time. Locks between windows would need a secure context, which is just what such a page may lack.
 
-**Test.** "over HTTP/1.1 two windows' waits don't keep a new order out of sight", in `checks/pages/truth.test.js`.
+**Test.** "over HTTP/1.1 two windows' waits don't keep a new order out of sight", in `tests/pages/truth.test.js`.
 
 **Cost.** Such a page reads each order that it follows every 2 s, and not every 20 s. A list can still queue for about 2 s for every two windows.

@@ -61,7 +61,7 @@ All on a busy 32-core AMD EPYC guest with ext4.
 One node's six stores, filled with made-up finished orders of two rows each. Times are CPU, for one replica. After `mvn package`:
 
 ```sh
-java -Xmx300m -cp "storage/target/test-classes:cli/target/larkspur/lib/*" -Djava.library.path=cli/target/larkspur/lib/native \
+java -Xmx300m -cp "runtime/replication/target/test-classes:cli/target/larkspur/lib/*" -Djava.library.path=cli/target/larkspur/lib/native \
   larkspur.storage.GrowthBench /tmp/growth 6 2500000 31250
 ```
 

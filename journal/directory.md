@@ -22,7 +22,7 @@ dead node for ever. Removing first costs nothing, since the two survivors were b
 
 ## Wrong guesses
 
-All were found by reading the rule against the model, before any run. [models/](../models/README.md) has the counterexamples.
+All were found by reading the rule against the model, before any run. [tests/models/](../tests/models/README.md) has the counterexamples.
 
 - *A node with no replica should stay silent, to be safe.* That deadlocks: a leader adds a learner whose map no longer names it,
   the power fails, and every gate waits for a node that is up. It now answers "nothing here", with the members that its map records.

@@ -77,7 +77,7 @@ A second copy that was started beside a cluster under load closed, asked for `--
 
 ## The model
 
-[fence.pml](../models/fence.pml) has one shard and one client key. `models/check.sh fence` took 3 minutes on one core.
+[fence.pml](../tests/models/fence.pml) has one shard and one client key. `tests/models/check.sh fence` took 3 minutes on one core.
 
 | Bounds | States | Result |
 |---|---|---|

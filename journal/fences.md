@@ -29,7 +29,7 @@ and then look it up. The first verdict owns the slot, so an old copy finds its n
 4. Finding lost orders needed a new request anyway, so adapters would have changed after all.
 
 With fences the check is exact, and costs a call two headers. In short runs on PostgreSQL 15 with one caller, an adapter that takes a shared advisory lock made 6,200 to 7,400 inserts a second, against 7,100 to 7,800
-for plain inserts. One that updates a shared row for the highest position made about 1,100, which is why the protocol reads that from an index. `models/fence.pml` has the exact rule, and shows what breaks without each part of it.
+for plain inserts. One that updates a shared row for the highest position made about 1,100, which is why the protocol reads that from an index. `tests/models/fence.pml` has the exact rule, and shows what breaks without each part of it.
 
 ## Choices in the engine
 

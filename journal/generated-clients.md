@@ -13,7 +13,7 @@ The shared schema changes nothing on the wire. Its cost is that a start's `id` i
 
 ## The check
 
-`checks/openapi/test` generates OpenAPI Generator's default Java client, and makes each call with no key, a customer's token and both keys. It writes each answer out again and compares that with the wire, since a client can cut a number short without throwing.
+`tests/openapi/test` generates OpenAPI Generator's default Java client, and makes each call with no key, a customer's token and both keys. It writes each answer out again and compares that with the wire, since a client can cut a number short without throwing.
 The list of operations comes from the node, so a route without a call fails it. Dismissing an order, draining a node and declaring one gone are called where they must get 409. Their successes have the same types as a replay's and a resume's.
 
 It is a Maven project outside the product's build, so `./larkspur` never downloads the generator. Its 145 tests took 7 s, and the whole script 58 s on three cores, with the first downloads. No other language's generator was tried.

@@ -7,7 +7,7 @@ peers are, and the map that would tell it was on the same disk. The rule for tha
 
 ## The model
 
-[models/membership.pml](../models/membership.pml) has no directory. A leader makes any change that the rule allows, and a map
+[tests/models/membership.pml](../tests/models/membership.pml) has no directory. A leader makes any change that the rule allows, and a map
 holds any membership that was ever committed, which covers whatever a directory could ask for. Logs are paths in one tree, so a
 log is one byte. Late messages stay in the first model.
 
@@ -24,7 +24,7 @@ Being able to elect is checked as a property of each state: if everybody restart
 - **A learner is promoted only once it holds its own addition.** Being within 64 entries is not enough: a voter whose log
   doesn't name it may delete itself.
 
-No part of the first rule was needless. [models/README.md](../models/README.md) lists what goes wrong without each.
+No part of the first rule was needless. [tests/models/README.md](../tests/models/README.md) lists what goes wrong without each.
 
 ## Bounds
 

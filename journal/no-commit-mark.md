@@ -10,7 +10,7 @@ own writes beyond that mark. A commit took three syncs in a row. Two cases staye
 
 The group that dropped the write went on in a later term. If it then did anything that the write contradicts, it made a call, and that call's position is above any position of the old term. So the provider refuses the
 restored group's [fence](fences.md), and recovery decides the order from the providers' records, whatever status the revived write gave it. If the group made no call, nobody outside can tell which of the two histories was
-kept. `models/fence.pml` has revived calls, wishes and answers, and fails if a position leaves out the term. This also covers the two cases that the mark could not.
+kept. `tests/models/fence.pml` has revived calls, wishes and answers, and fails if a position leaves out the term. This also covers the two cases that the mark could not.
 
 `RecoveryTest.aWriteThatOnlyOneDiskOfTheCopyHasDoesNotChangeAnEnding` holds without the mark. The cases of `CommitMarkTest` in which an answered write must be kept are now in `LastWriteTest`.
 

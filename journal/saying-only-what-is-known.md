@@ -1,7 +1,7 @@
 # Pages and jobs that claim no more than they know
 
 Using the first release as a shopper and an operator would turned up several false statements. Each is now a test in
-`checks/pages/truth.test.js`. The options below were weighed on paper, and none was timed.
+`tests/pages/truth.test.js`. The options below were weighed on paper, and none was timed.
 
 ## A bulk job takes only what was previewed
 

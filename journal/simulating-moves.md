@@ -100,7 +100,7 @@ whole share, except in a run with a refusal while a shard had no leader. There i
 
 ## 1,000 nodes in release 0.1.0
 
-`simulation/run 1 --fleet 1000` plays one script with 2,000 shards and four zones, in 11 minutes of one core and a heap of 18 GB
+`tests/simulation/run 1 --fleet 1000` plays one script with 2,000 shards and four zones, in 11 minutes of one core and a heap of 18 GB
 (`JAVA_TOOL_OPTIONS=-Xmx18g`). It is closed and judged as a seed is, and passed at commit 06652f7. Times are simulated and the replicas are nearly
 empty, so they show the directory's own pace and not that of copying data.
 

@@ -98,7 +98,7 @@ the optimizing compiler brought the first to 24 s, but the whole module to 190 s
 
 | Sweep | Commit | Failed |
 |---|---|---|
-| `simulation/run 2000000 100000`: 3.0 million orders, 2.9 million terms | 90629c8 | 2. In 2067131 a node was called drained too soon, which is fixed. In 2019951 the check of P8 was wrong about lent allowance, and now asks for less there |
-| `simulation/run 3000000 20000` | f11d620 | 0 |
+| `tests/simulation/run 2000000 100000`: 3.0 million orders, 2.9 million terms | 90629c8 | 2. In 2067131 a node was called drained too soon, which is fixed. In 2019951 the check of P8 was wrong about lent allowance, and now asks for less there |
+| `tests/simulation/run 3000000 20000` | f11d620 | 0 |
 
 No seed lost an order, charged twice or showed a wrong status.

@@ -10,7 +10,7 @@ number and command.
 
 ## The model
 
-[models/start-gate.pml](../models/start-gate.pml) has three nodes, logs of two entries, restarts with any earlier disk, and one
+[tests/models/start-gate.pml](../tests/models/start-gate.pml) has three nodes, logs of two entries, restarts with any earlier disk, and one
 message that can be delayed and repeated at will. It checks that no committed entry is lost, that no term has two leaders, and
 that somebody can be elected.
 
@@ -31,7 +31,7 @@ that somebody can be elected.
 
 A gate may open in a later term than any that it heard of, to depose a leader or by a leap. That model now lets it open in any later term, and with 2 terms and 2 restarts the rule holds in all 36 million states.
 
-[models/cold-start.pml](../models/cold-start.pml) has the conditions as the code has them, and lets any number of disks go back. It has no late messages and no changes of members, and its leap is 3.
+[tests/models/cold-start.pml](../tests/models/cold-start.pml) has the conditions as the code has them, and lets any number of disks go back. It has no late messages and no changes of members, and its leap is 3.
 
 | Restarts, elections, entries | Spin |
 |---|---|

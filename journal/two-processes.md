@@ -7,7 +7,7 @@ each start, and the thawed process had passed it long before. Its peers took its
 
 ## What we tried in the model
 
-[models/twins.pml](../models/twins.pml) has two terms, four epochs, one restart of a peer and one late reply.
+[tests/models/twins.pml](../tests/models/twins.pml) has two terms, four epochs, one restart of a peer and one late reply.
 
 | Rule | Spin |
 |---|---|

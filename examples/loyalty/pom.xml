@@ -12,36 +12,12 @@
   <dependencies>
     <dependency>
       <groupId>larkspur</groupId>
-      <artifactId>events</artifactId>
+      <artifactId>orders</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>
       <groupId>larkspur</groupId>
-      <artifactId>intake</artifactId>
-      <version>${project.version}</version>
-      <scope>test</scope>
-    </dependency>
-    <dependency>
-      <groupId>larkspur</groupId>
-      <artifactId>payment</artifactId>
-      <version>${project.version}</version>
-      <scope>test</scope>
-    </dependency>
-    <dependency>
-      <groupId>larkspur</groupId>
-      <artifactId>stock</artifactId>
-      <version>${project.version}</version>
-      <scope>test</scope>
-    </dependency>
-    <dependency>
-      <groupId>larkspur</groupId>
-      <artifactId>shipping</artifactId>
-      <version>${project.version}</version>
-      <scope>test</scope>
-    </dependency>
-    <dependency>
-      <groupId>larkspur</groupId>
-      <artifactId>saga</artifactId>
+      <artifactId>engine</artifactId>
       <version>${project.version}</version>
       <scope>test</scope>
     </dependency>

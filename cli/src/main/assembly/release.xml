@@ -32,7 +32,7 @@
         <include>journal/**</include>
         <include>deploy/*.*</include>
         <!-- The manual and the journal link to these. -->
-        <include>models/*.*</include>
+        <include>tests/models/*.*</include>
         <include>experiments/**/*.md</include>
       </includes>
       <excludes>

@@ -1,0 +1,327 @@
+package larkspur.engine.fence;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.random.RandomGenerator;
+import larkspur.engine.v1.StoredFence;
+import larkspur.platform.Loop;
+import larkspur.replication.GroupId;
+import larkspur.replication.Store;
+import larkspur.replication.v1.LogPosition;
+import larkspur.spi.Fence;
+import larkspur.spi.Position;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A Raft group's fence during one term, and whether the group is open.
+ *
+ * <p>Nothing on a disk can show that the disk is an old copy, but the providers can. So the group's first write after each cold start
+ * commits a new fence, and each region takes that fence only if it has heard no call that the group has forgotten. A refusal closes the
+ * group, and only recovery opens it again. The rules are checked in tests/models/.
+ */
+public final class GroupFence {
+    private static final Logger LOG = LoggerFactory.getLogger(GroupFence.class);
+
+    /** How long requests wait for the providers' first answers, so that an old copy is usually closed before it has served any. */
+    private static final Duration REQUESTS_WAIT = Duration.ofSeconds(3);
+
+    /** What the group may do. */
+    public enum State {
+        OPEN,
+        /** It answers no shopper, makes no call, passes on no event and deletes nothing. */
+        CLOSED,
+        /** It is closed, but passes on the events of a recovery. The next leader finds it {@link #CLOSED}. */
+        RECOVERING
+    }
+
+    private final Store store;
+    private final GroupId id;
+    private final Loop loop;
+    private final RandomGenerator random;
+    private final Lineage lineage;
+    private final List<RegionFence> regions;
+    private final List<Runnable> listeners = new ArrayList<>();
+    private final long beganNanos;
+    private StoredFence row;
+    private Fence fence;
+    private State state;
+    private boolean holdsAll;
+    private boolean upgrading;
+    private SiblingState siblings = SiblingState.NONE;
+    private long siblingFailedNanos;
+
+    /**
+     * Call it before anything else writes in this term.
+     *
+     * @param hasData whether an earlier leader has written to the group
+     */
+    public GroupFence(
+            Store store,
+            GroupId id,
+            Loop loop,
+            RandomGenerator random,
+            Lineage lineage,
+            List<Region> called,
+            boolean hasData) {
+        this.store = store;
+        this.id = id;
+        this.loop = loop;
+        this.random = random;
+        this.lineage = lineage;
+        this.beganNanos = loop.nanoTime();
+        Optional<StoredFence> stored = FenceRow.read(store);
+        // An earlier release's data may be a backup, so its upgrade is a recovery, with a timeline of its own.
+        this.row = stored.orElseGet(() -> StoredFence.newBuilder()
+                .setLineage(lineage.id())
+                .setFence(new Fence(hasData ? 1 : 0, hasData ? 2 : 1, random.nextLong()).text())
+                .setUpgrading(hasData)
+                .build());
+        this.fence = Fence.parse(row.getFence());
+        this.upgrading = row.getUpgrading();
+        this.state = row.getClosedReason().isEmpty() ? State.OPEN : State.CLOSED;
+        this.regions = called.stream()
+                .map(region -> new RegionFence(this, loop, region, callerPrefix() + id.name() + "/" + region.name()))
+                .toList();
+        if (stored.isEmpty()) {
+            save(row.toBuilder());
+        } else if (store.isColdStart()) {
+            draw(fence.timeline());
+        }
+        claimRegions();
+        closeIfMarked();
+        for (RegionFence region : state == State.OPEN ? regions : List.<RegionFence>of()) {
+            if (claimOf(region.region()).getInstalled()) {
+                region.hold();
+            } else {
+                region.ask();
+            }
+        }
+        changed();
+    }
+
+    public State state() {
+        return state == State.OPEN && !siblings.closedReason().isEmpty() ? State.CLOSED : state;
+    }
+
+    public boolean isOpen() {
+        return state() == State.OPEN;
+    }
+
+    /** Whether the group may make calls, do background work, and pass events to other groups. */
+    public boolean isWorking() {
+        return isOpen() && !siblings.paused() && !upgrading;
+    }
+
+    /** Whether no call waits for any fence, as is usual. */
+    public boolean holdsAll() {
+        return holdsAll;
+    }
+
+    /** Why the shard is closed, or "" if it is open. */
+    public String closedReason() {
+        return ownClosedReason().isEmpty() ? siblings.closedReason() : ownClosedReason();
+    }
+
+    /** The same, but "" if only another of the shard's groups has closed. */
+    public String ownClosedReason() {
+        return row.getClosedReason();
+    }
+
+    /** Takes the news of the shard's other groups. */
+    public void followSiblings(SiblingState news) {
+        if (!news.equals(siblings)) {
+            siblings = news;
+            changed();
+        }
+    }
+
+    /** Another of the shard's groups has just said that a provider does not take its fence. */
+    public void noteSiblingFailing() {
+        siblingFailedNanos = loop.nanoTime();
+    }
+
+    /** What calls that need both fences wait for at the shard's other groups, or null if nothing. */
+    public @Nullable FenceWait waitForSiblings() {
+        if (siblings.fences() == SiblingState.Fences.INSTALLED) {
+            return null;
+        }
+        long now = loop.nanoTime();
+        return new FenceWait(
+                Duration.ofNanos(now - beganNanos),
+                siblings.fences() == SiblingState.Fences.FAILING
+                        ? Optional.of(Duration.ofNanos(now - siblingFailedNanos))
+                        : Optional.empty(),
+                "another of the shard's services is waiting for its provider to take its fence");
+    }
+
+    /** The latest that the group has drawn. */
+    public Fence fence() {
+        return fence;
+    }
+
+    /** The regions that the group calls. */
+    public List<RegionFence> regions() {
+        return regions;
+    }
+
+    /** How the names of all this shard's callers begin. */
+    public String callerPrefix() {
+        return row.getLineage() + "/s" + id.shard() + "/";
+    }
+
+    /** Whether the group has data of a release before fences, whose outstanding work recovery has yet to take. */
+    public boolean isUpgrading() {
+        return upgrading;
+    }
+
+    /** The group works once this has committed. */
+    public void finishUpgrade() {
+        save(row.toBuilder().setUpgrading(false));
+        store.whenCommitted(() -> {
+            upgrading = false;
+            changed();
+        });
+    }
+
+    /** Whether a request had better wait, since a provider may be about to show that the group's data is old. */
+    public boolean awaitsFirstAnswers() {
+        for (int index = 0; index < regions.size(); index++) {
+            RegionFence region = regions.get(index);
+            if (!region.isHeld() && region.lastFailed().isEmpty()) {
+                return isOpen() && hasJustBegun();
+            }
+        }
+        return (siblings.paused() || siblings.fences() == SiblingState.Fences.AWAITED) && isOpen() && hasJustBegun();
+    }
+
+    private boolean hasJustBegun() {
+        return loop.nanoTime() - beganNanos < REQUESTS_WAIT.toNanos();
+    }
+
+    /** Has the task run whenever the group closes or opens, or a region answers a request for the fence. */
+    public void onChange(Runnable task) {
+        listeners.add(task);
+    }
+
+    /** Closes the group, unless it is closed already. */
+    public void close(String reason) {
+        if (!row.getClosedReason().isEmpty()) {
+            return;
+        }
+        state = State.CLOSED;
+        regions.forEach(RegionFence::suspend);
+        save(row.toBuilder().setClosedReason(reason));
+        // A deposed leader meets the next leader's fence, and can't commit.
+        store.whenCommitted(() -> LOG.error("Shard {} is closed: {}. See 'larkspur recover'", id.shard(), reason));
+        changed();
+    }
+
+    /**
+     * Begins a recovery, or begins it anew, with a fence of a higher timeline. It closes the group if that is open. Send the fence to
+     * the providers only once it has committed.
+     *
+     * @param highestSeen the highest timeline that a provider or another group of the shard has
+     */
+    public Fence raiseTimeline(int highestSeen) {
+        close("an operator has begun its recovery");
+        siblings = new SiblingState("", siblings.paused(), siblings.fences());
+        draw(Math.max(highestSeen, fence.timeline()) + 1);
+        state = State.RECOVERING;
+        changed();
+        return fence;
+    }
+
+    /** Ends a recovery that has installed its fence at every region. The group is open once this has committed. */
+    public void open() {
+        if (state != State.RECOVERING) {
+            throw new IllegalStateException(id + " is not being recovered");
+        }
+        StoredFence.Builder next = row.toBuilder().clearClosedReason().clearClaims();
+        regions.forEach(
+                region -> next.addClaims(FenceRow.installed(region.region().name())));
+        save(next);
+        Fence installed = fence;
+        store.whenCommitted(() -> {
+            if (fence.equals(installed) && row.getClosedReason().isEmpty()) {
+                LOG.info("Shard {} is open again, in timeline {}", id.shard(), fence.timeline());
+                state = State.OPEN;
+                regions.forEach(RegionFence::hold);
+                changed();
+            }
+        });
+    }
+
+    /** Call it several times a second, since the mark may be on another node's folder. */
+    public void closeIfMarked() {
+        if (lineage.restores() > row.getRestores()) {
+            save(row.toBuilder().setRestores(lineage.restores()));
+            close("its folders were marked by 'larkspur restore'");
+        }
+    }
+
+    /** The term is over. */
+    public void depose() {
+        regions.forEach(RegionFence::suspend);
+    }
+
+    StoredFence.Claim claimOf(Region region) {
+        return row.getClaims(indexOf(region));
+    }
+
+    void noteInstalled(Region region) {
+        save(row.toBuilder().setClaims(indexOf(region), FenceRow.installed(region.name())));
+    }
+
+    LogPosition lastWrite() {
+        return store.lastWrite();
+    }
+
+    void whenCommitted(Runnable task) {
+        store.whenCommitted(task);
+    }
+
+    void changed() {
+        holdsAll = regions.stream().allMatch(RegionFence::isHeld) && siblings.fences() == SiblingState.Fences.INSTALLED;
+        List.copyOf(listeners).forEach(Runnable::run);
+    }
+
+    /** A customer's calls are looked up in the region that has that customer now, so other regions would hide what was done. */
+    private void claimRegions() {
+        List<String> before = claimed();
+        List<String> now =
+                regions.stream().map(region -> region.region().name()).toList();
+        StoredFence.Builder next = row.toBuilder();
+        now.stream().filter(name -> !before.contains(name)).forEach(name -> next.addClaims(FenceRow.firstClaim(name)));
+        if (next.getClaimsCount() > before.size()) {
+            save(next);
+        }
+        if (!before.isEmpty() && !before.equals(now)) {
+            close("it has called the regions %s, and this node would call %s".formatted(before, now));
+        }
+    }
+
+    private List<String> claimed() {
+        return row.getClaimsList().stream().map(StoredFence.Claim::getRegion).toList();
+    }
+
+    private int indexOf(Region region) {
+        return claimed().indexOf(region.name());
+    }
+
+    private void draw(int timeline) {
+        LogPosition write = store.lastWrite();
+        Position last = new Position(fence, write.getTerm(), write.getIndex());
+        fence = new Fence(timeline, fence.starts() + 1, random.nextLong());
+        save(FenceRow.redrawn(row, fence, last).toBuilder());
+        regions.forEach(RegionFence::suspend);
+    }
+
+    private void save(StoredFence.Builder next) {
+        row = next.build();
+        FenceRow.write(store, row);
+    }
+}

@@ -1,0 +1,434 @@
+package larkspur.replication;
+
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.BiConsumer;
+import java.util.function.IntConsumer;
+import java.util.function.IntPredicate;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+import larkspur.replication.v1.Answer;
+import larkspur.replication.v1.Ask;
+import larkspur.replication.v1.ColdStart;
+import larkspur.replication.v1.Envelope;
+import larkspur.replication.v1.Membership;
+import larkspur.replication.v1.NodeEpoch;
+import larkspur.replication.v1.Raft;
+import larkspur.replication.v1.Superseded;
+import larkspur.replication.v1.UnknownTicket;
+import larkspur.storage.GroupLog;
+import larkspur.storage.Position;
+
+/**
+ * Keeps a replica whose disk is old or empty from undoing a commit. It can't tell that it is one, so every start is gated.
+ *
+ * <p>Any vote or acknowledgement that it forgot, and that counted, is on a peer's disk. So it asks every peer for its term and
+ * last position before it takes part. It treats its vote in the highest term as spent. Until its own log reaches the highest
+ * position, the floor, it does not stand, and votes only for logs that do.
+ *
+ * <p>It may also have forgotten who its peers are. They are the members of the latest membership that anybody knows to be
+ * committed, and of any later one that anybody holds. Learners are among them, since one may have been promoted.
+ *
+ * <p>A forgotten message that is still on its way must never count. An answer therefore carries a new ticket, and from then
+ * on the peer hears only messages that show it.
+ *
+ * <p>Another process may claim the same node's number, before or after this one started. Each gate therefore has an
+ * {@link Epochs epoch}. A peer that knows of a later one gives this gate no ticket and takes none from it, and the replica must
+ * then pass a new gate. The rules are checked in tests/models/.
+ */
+final class StartGate {
+    private static final long NO_TICKET = 0;
+    /** Every log that is not empty reaches this. */
+    private static final Position FIRST_ENTRY = new Position(1, 1);
+
+    /** More elections than a group sees between two backups. */
+    private static final int TERM_LEAP = 1 << 10;
+    /** A million cold starts in a crash loop must not use the terms up. */
+    private static final int LAST_TERM_TO_LEAP_FROM = 1 << 30;
+
+    private static final class Peer {
+        long life;
+        long ticketGiven = NO_TICKET;
+        long ticketHeld = NO_TICKET;
+        /** A message for it was dropped for want of a ticket. */
+        boolean missed;
+
+        boolean answered;
+
+        /** It votes, and each of its answers said that it had stayed up. */
+        boolean stayedUp;
+
+        Position reported = Position.START;
+        Membership members = Membership.getDefaultInstance();
+    }
+
+    private final Group group;
+    private final GroupLog log;
+    private final Epochs epochs;
+    private final Set<Integer> gone;
+    private final RandomGenerator random;
+    private final BiConsumer<Integer, Envelope.Builder> send;
+    private final IntConsumer onPeerRestart;
+    private final Map<Integer, Peer> peers = new TreeMap<>();
+    private final long life;
+    private final long epoch;
+    private int highestTerm;
+    /** Those whose logs make the floor. Empty until it opens. */
+    private List<Integer> witnesses = List.of();
+
+    private boolean open;
+    private boolean pastFloor;
+    /** The leaders of this term and of later ones have been at work while this process was. */
+    private int firstLiveTerm = Integer.MAX_VALUE;
+
+    private boolean stayedUp;
+
+    /** The doubts that came with votes for this replica. */
+    private final Set<NodeEpoch> sharedDoubts = new LinkedHashSet<>();
+
+    /**
+     * @param gone the nodes whose disks an operator has declared gone, which count as empty
+     * @param onPeerRestart told of a peer that may have restarted, so that nothing that it acknowledged counts any longer
+     */
+    StartGate(
+            Group group,
+            GroupLog log,
+            Epochs epochs,
+            Set<Integer> gone,
+            RandomGenerator random,
+            BiConsumer<Integer, Envelope.Builder> send,
+            IntConsumer onPeerRestart) {
+        this.group = group;
+        this.log = log;
+        this.gone = gone;
+        this.random = random;
+        this.send = send;
+        this.epochs = epochs;
+        this.onPeerRestart = onPeerRestart;
+        this.life = random.nextLong();
+        this.epoch = epochs.takeNext(random);
+    }
+
+    /** Asks the peers whose ticket this replica lacks, and those that it depends on. */
+    void ask() {
+        // One that has answered may since have learnt that a silent one is no longer a member.
+        Set<Integer> asked = open ? new TreeSet<>(waitingFor()) : required();
+        // A leader adds only a node that can hear it, and that node's own asking may have ended.
+        Stream.concat(Memberships.members(group.members()).stream(), group.assignment().target().stream())
+                .filter(node -> node != group.self() && !gone.contains(node) && !canBeHeardBy(node))
+                .forEach(asked::add);
+        peers.forEach((node, peer) -> {
+            if (peer.missed) {
+                peer.missed = false;
+                asked.add(node);
+            }
+        });
+        asked.forEach(this::ask);
+    }
+
+    private void ask(int node) {
+        send.accept(
+                node,
+                Envelope.newBuilder().setAsk(Ask.newBuilder().setLife(life).setEpoch(epoch)));
+    }
+
+    void answer(int from, Ask ask) {
+        if (!admitEpoch(from, ask.getEpoch())) {
+            return;
+        }
+        Peer peer = peer(from);
+        if (peer.ticketGiven == NO_TICKET || peer.life != ask.getLife()) {
+            onPeerRestart.accept(from);
+            peer.life = ask.getLife();
+            peer.ticketGiven = random.nextLong() | 1;
+            peer.ticketHeld = NO_TICKET;
+            ask(from);
+        }
+        Answer.Builder answer = Answer.newBuilder()
+                .setLife(ask.getLife())
+                .setEpoch(epoch)
+                .addAllEpochs(epochsOfMembers())
+                .setTicket(peer.ticketGiven)
+                .setTerm(log.term())
+                .setLast(Positions.write(log.last()))
+                .setCommitted(group.roster().committed())
+                .setEffective(group.members())
+                .setStayedUp(hasStayedUp());
+        send.accept(from, Envelope.newBuilder().setAnswer(answer));
+    }
+
+    /** Returns false, and tells the sender so, if a later epoch of its node is known. */
+    private boolean admitEpoch(int from, long claimed) {
+        long latest = epochs.latest(from);
+        // A node without a replica has no epoch, nor has one that was rolled back to the first release.
+        if (claimed != Epochs.NONE && claimed < latest) {
+            send.accept(
+                    from,
+                    Envelope.newBuilder().setSuperseded(Superseded.newBuilder().setEpoch(latest)));
+            return false;
+        }
+        learnEpoch(from, claimed);
+        return true;
+    }
+
+    private void learnEpoch(int node, long latest) {
+        if (node != group.self() && epochs.raise(node, latest)) {
+            peer(node).ticketGiven = NO_TICKET;
+            peer(node).ticketHeld = NO_TICKET;
+            onPeerRestart.accept(node);
+        }
+    }
+
+    /** Peers pass epochs on, since this replica may be new to the group or may have lost them with its disk. */
+    private void learnEpochs(List<NodeEpoch> reported) {
+        reported.forEach(each -> learnEpoch(each.getNode(), each.getEpoch()));
+    }
+
+    private List<NodeEpoch> epochsOfMembers() {
+        return required().stream()
+                .map(node -> nodeEpoch(node, epochs.latest(node)))
+                .toList();
+    }
+
+    private static NodeEpoch nodeEpoch(int node, long epoch) {
+        return NodeEpoch.newBuilder().setNode(node).setEpoch(epoch).build();
+    }
+
+    /** Returns whether a peer has admitted a later epoch than this gate's. The next gate's will then be later still. */
+    boolean yieldsTo(Superseded notice) {
+        return epochs.raise(group.self(), notice.getEpoch());
+    }
+
+    /** From a node that holds nothing of the group. If it once did, its map says where the group has gone. */
+    static Envelope.Builder answerWithoutReplica(Ask ask, Membership recorded) {
+        return Envelope.newBuilder()
+                .setAnswer(Answer.newBuilder()
+                        .setLife(ask.getLife())
+                        .setCommitted(recorded)
+                        .setEffective(recorded));
+    }
+
+    /** Returns whether this replica can now be heard by a peer that could not hear it before. */
+    boolean take(int from, Answer answer) {
+        if (answer.getLife() != life || !admitEpoch(from, answer.getEpoch())) {
+            return false;
+        }
+        learnEpochs(answer.getEpochsList());
+        Peer peer = peer(from);
+        // Any one answer is enough. The lowest is kept, or it could wait for an entry that has since gone with a peer's
+        // disk. A learner's log has never counted, and could be a floor that no voter reaches.
+        boolean votes = answer.getEffective().getVotersList().contains(from);
+        Position last = votes ? Positions.read(answer.getLast()) : Position.START;
+        peer.reported = peer.answered && last.reaches(peer.reported) ? peer.reported : last;
+        peer.stayedUp = votes && answer.getStayedUp() && (peer.stayedUp || !peer.answered);
+        peer.answered = true;
+        peer.members = answer.getEffective();
+        group.roster().learn(answer.getCommitted());
+        highestTerm = Math.max(highestTerm, answer.getTerm());
+        boolean isNew = peer.ticketHeld != answer.getTicket();
+        peer.ticketHeld = answer.getTicket();
+        return isNew;
+    }
+
+    void ticketRefused(int from) {
+        ask(from);
+    }
+
+    /** Returns true once, when every peer has answered. Raft may then start. */
+    boolean tryOpen() {
+        if (open || !waitingFor().isEmpty()) {
+            return false;
+        }
+        open = true;
+        witnesses = List.copyOf(required());
+        int term = Math.max(highestTerm, Math.max(log.term(), log.last().term()));
+        // A peer that stayed up may still lead in a term that the others had left behind before they were restored.
+        // A new term deposes it, and this replica's vote then tells the next leader of the doubt.
+        boolean deposes = isVoter(group.self()) && countVouching() > 0 && !areWitnessesEnough();
+        int openedInTerm = Math.max(term, floor().term()) + (deposes ? 1 : 0);
+        firstLiveTerm = Math.min(firstLiveTerm, openedInTerm + 1);
+        log.vote(Math.max(openedInTerm, termAfterLeap()), group.self());
+        return true;
+    }
+
+    long epoch() {
+        return epoch;
+    }
+
+    /**
+     * If no peer has stayed up, all may have been restored. The terms that follow must then be later than those of the future that
+     * was given up, or an entry of that future could pass for one of this, or win an election.
+     */
+    private int termAfterLeap() {
+        int last = Math.max(floor().term(), log.last().term());
+        boolean cold = !witnesses.isEmpty() && witnesses.stream().noneMatch(node -> peer(node).stayedUp);
+        return cold && last > 0 && last <= LAST_TERM_TO_LEAP_FROM ? last + TERM_LEAP : last;
+    }
+
+    boolean isOpen() {
+        return open;
+    }
+
+    boolean isPastFloor() {
+        if (!pastFloor && open && log.positionOf(log.syncedIndex()).reaches(floor())) {
+            pastFloor = true;
+            stayedUp |= areWitnessesEnough();
+        }
+        return pastFloor;
+    }
+
+    /** Whether every majority has a voter that stayed up. One such voter is too few, since the others may have committed without it. */
+    private boolean areWitnessesEnough() {
+        return 2 * countVouching() >= Math.max(1, group.members().getVotersCount());
+    }
+
+    private long countVouching() {
+        return witnesses.stream()
+                .filter(node -> isVoter(node) && !gone.contains(node) && peer(node).stayedUp)
+                .count();
+    }
+
+    private boolean isVoter(int node) {
+        return group.members().getVotersList().contains(node);
+    }
+
+    /** The starts at which a majority may have lost a commit together, if no leader's write is known to have recorded that. */
+    List<NodeEpoch> doubts() {
+        Set<NodeEpoch> doubts = new LinkedHashSet<>(sharedDoubts);
+        if (isPastFloor() ? !stayedUp : !areWitnessesEnough()) {
+            doubts.add(nodeEpoch(group.self(), epoch));
+        }
+        return List.copyOf(doubts);
+    }
+
+    /** This replica is being elected with a vote that has {@link #doubts}, which its term must settle. */
+    void shareDoubts(int term, List<NodeEpoch> doubts) {
+        sharedDoubts.addAll(doubts);
+        firstLiveTerm = term;
+    }
+
+    /** What a cold start settles, if this replica makes one now. */
+    ColdStart coldStart() {
+        return ColdStart.newBuilder()
+                .addEpochs(nodeEpoch(group.self(), epoch))
+                .addAllEpochs(epochsOfMembers())
+                .build();
+    }
+
+    /**
+     * Whether this replica can vouch for the group's log: it has caught up with enough peers that could, or it has applied a write of a
+     * leader that it has heard from since it caught up, or that was elected since it started. That leader's first write recorded the cold start, if there was one.
+     */
+    boolean hasStayedUp() {
+        return isPastFloor() && stayedUp && sharedDoubts.isEmpty();
+    }
+
+    /** Takes each applied entry that a leader's store wrote. */
+    void appliedWrite(Position entry) {
+        if (open && entry.term() >= firstLiveTerm) {
+            stayedUp = true;
+            sharedDoubts.clear();
+        }
+    }
+
+    /** The peers that have not answered, or else those whose logs it must reach. */
+    List<Integer> waitingFor() {
+        if (!open) {
+            return required().stream().filter(node -> !peer(node).answered).toList();
+        }
+        return isPastFloor()
+                ? List.of()
+                : witnesses.stream()
+                        .filter(node ->
+                                !gone.contains(node) && peer(node).reported.equals(floor()))
+                        .toList();
+    }
+
+    boolean admits(int from, Raft message) {
+        if (message.getTicket() != peer(from).ticketGiven) {
+            send.accept(from, Envelope.newBuilder().setUnknownTicket(UnknownTicket.getDefaultInstance()));
+            return false;
+        }
+        learnEpochs(message.getEpochsList());
+        if (message.hasAppend() && message.getTerm() >= log.term() && isPastFloor()) {
+            // Its peers may have elected this leader before this gate opened. Below the floor it proves nothing,
+            // since the peers may yet be restored, and lower the floor to what this replica has.
+            firstLiveTerm = Math.min(firstLiveTerm, message.getTerm());
+        }
+        return !message.hasVoteRequest()
+                || isPastFloor()
+                || Positions.read(message.getVoteRequest().getLast()).reaches(floor());
+    }
+
+    /** Sends a Raft message, unless the peer would refuse it. */
+    void pass(int to, Raft.Builder message) {
+        Peer peer = peer(to);
+        if (peer.ticketHeld == NO_TICKET) {
+            peer.missed = true;
+            return;
+        }
+        // A learner may have passed its gate before a member restarted, and that member need not have asked it.
+        boolean toLearner =
+                message.hasAppend() && group.members().getLearnersList().contains(to);
+        // A cold start settles only the epochs that its leader knows of, and a peer's answer may be the only news of
+        // one.
+        if (toLearner || message.getDoubtsCount() > 0) {
+            message.addAllEpochs(epochsOfMembers());
+        }
+        send.accept(to, Envelope.newBuilder().setRaft(message.setTicket(peer.ticketHeld)));
+    }
+
+    boolean canBeHeardBy(int node) {
+        return peer(node).ticketHeld != NO_TICKET;
+    }
+
+    /**
+     * See {@link Stores#forgetfulPeers}. A voter that answers without a replica has forgotten it, whatever is thought of its node.
+     * Until all have answered, this replica can't know that it never voted itself.
+     */
+    Stream<Integer> forgetfulPeers(IntPredicate remembers) {
+        List<Integer> voters =
+                memberships().flatMap(Memberships::possibleVoters).toList();
+        boolean mayHaveVoted = voters.contains(group.self());
+        return voters.stream()
+                .filter(node -> node != group.self() && !gone.contains(node))
+                .filter(node -> !canBeHeardBy(node) || (mayHaveVoted && !remembers.test(node)));
+    }
+
+    private Set<Integer> required() {
+        Set<Integer> required = new TreeSet<>();
+        memberships().map(Memberships::members).forEach(required::addAll);
+        required.remove(group.self());
+        required.removeAll(gone);
+        return required;
+    }
+
+    /** The latest that is known to be committed, and any later one that this replica or a peer holds. */
+    private Stream<Membership> memberships() {
+        Membership committed = group.roster().committed();
+        return Stream.concat(
+                Stream.of(committed, group.members()),
+                peers.values().stream().map(peer -> peer.members).filter(held -> Memberships.isLater(held, committed)));
+    }
+
+    private Position floor() {
+        Position floor = Positions.read(group.roster().committed().getPosition());
+        if (group.assignment().started() && !floor.reaches(FIRST_ENTRY)) {
+            floor = FIRST_ENTRY;
+        }
+        for (int node : witnesses) {
+            if (!gone.contains(node) && !floor.reaches(peer(node).reported)) {
+                floor = peer(node).reported;
+            }
+        }
+        return floor;
+    }
+
+    private Peer peer(int node) {
+        return peers.computeIfAbsent(node, _ -> new Peer());
+    }
+}

@@ -1,0 +1,83 @@
+package larkspur.archive;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.Arrays;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfEnvironmentVariable;
+import org.junit.jupiter.api.io.TempDir;
+
+class ObjectStoreTest {
+    @TempDir
+    Path folder;
+
+    @Test
+    void aFolderKeepsTheContract() throws IOException {
+        keepsTheContract(new FolderObjectStore(folder));
+    }
+
+    @Test
+    void aMissingFolderIsNotMade() {
+        Path missing = folder.resolve("unmounted");
+        assertThatThrownBy(() -> new FolderObjectStore(missing).put("a/label", new byte[1]))
+                .hasMessage(missing + " is not a folder");
+        assertThat(missing).doesNotExist();
+    }
+
+    @Test
+    void aFileKeepsItsIdentityWhenItsFolderIsRenamedAndItsCopyHasAnother() throws IOException {
+        Path original = Files.createDirectory(folder.resolve("original"));
+        new FolderObjectStore(original).put("a/label", new byte[1]);
+        String identity = new FolderObjectStore(original).identityOf("a/label");
+
+        Path copy = Files.createDirectory(folder.resolve("a")).resolve("label");
+        Files.copy(original.resolve("a/label"), copy, StandardCopyOption.COPY_ATTRIBUTES);
+        Path renamed = Files.move(original, folder.resolve("renamed"));
+
+        assertThat(new FolderObjectStore(renamed).identityOf("a/label")).isEqualTo(identity);
+        assertThat(new FolderObjectStore(folder).identityOf("a/label")).isNotEqualTo(identity);
+    }
+
+    /** {@code server/with-seaweedfs} starts the store and sets the variables. */
+    @Test
+    @EnabledIfEnvironmentVariable(named = "S3_ENDPOINT", matches = ".+")
+    void aBucketKeepsTheContract() throws IOException {
+        keepsTheContract(bucket(System.getenv("S3_SECRET_KEY")));
+
+        assertThatThrownBy(() -> bucket("mistyped").read("a/b/file", 0, 1))
+                .isInstanceOf(IOException.class)
+                .isNotInstanceOf(NoSuchFileException.class)
+                .hasMessageContaining("403");
+    }
+
+    private static ObjectStore bucket(String secretKey) {
+        return new S3ObjectStore(
+                URI.create("s3://" + System.getenv("S3_BUCKET") + "/a/prefix/"),
+                URI.create(System.getenv("S3_ENDPOINT")),
+                "us-east-1",
+                System.getenv("S3_ACCESS_KEY"),
+                secretKey);
+    }
+
+    private static void keepsTheContract(ObjectStore vault) throws IOException {
+        byte[] bytes = new byte[10 << 20];
+        new Random(1).nextBytes(bytes);
+        assertThat(vault.folders()).isEmpty();
+        vault.put("a/b/file", bytes);
+
+        assertThat(vault.folders()).containsExactly("a");
+        assertThat(vault.read("a/b/file", 0, bytes.length)).isEqualTo(bytes);
+        assertThat(vault.read("a/b/file", 70_000, 300)).isEqualTo(Arrays.copyOfRange(bytes, 70_000, 70_300));
+        assertThat(vault.read("a/b/file", bytes.length - 2, 10)).hasSize(2);
+        assertThat(vault.read("a/b/file", bytes.length, 10)).isEmpty();
+        assertThatThrownBy(() -> vault.read("a/b/other", 0, 1)).isInstanceOf(NoSuchFileException.class);
+    }
+}

@@ -1,0 +1,118 @@
+#!/bin/sh
+# Checks the models with Spin and a C compiler: each rule must hold, and must fail without any one of its parts.
+# Usage: tests/models/check.sh [quick | start-gate | cold-start | membership | twins | fence] [OPTION...]. The options go to every run, such as -DTERMS=3.
+set -eu
+models="$(cd "$(dirname "$0")" && pwd)"
+work="$(mktemp -d)"
+trap 'rm -rf "$work"' EXIT
+cd "$work"
+cp "$models"/*.pml .
+
+check() {
+  expected=$1
+  shift
+  spin "$@" -a "$model.pml" >/dev/null
+  cc -O2 -w -DSAFETY -DNOREDUCE -DMEMLIM=16000 -o pan pan.c
+  ./pan -E -m1000000 -w27 >out
+  printf '%s %s: %s states, %s\n' "$model" "${*:-as it is}" "$(awk '/states, stored/ { print $1 }' out)" \
+    "$(grep -m1 -o 'assertion violated.\{0,60\}' out || echo 'no violation')"
+  grep -q "errors: $expected" out
+  if grep -q 'depth too small\|MEMLIM bound' out; then
+    echo 'The search was cut short' >&2
+    exit 1
+  fi
+}
+
+start_gate() {
+  model=start-gate
+  check 1 "$@" -DNO_GATE -DONLY_KEPT
+  check 1 "$@" -DNO_FLOOR
+  check 1 "$@" -DNO_SPENT_VOTE
+  check 1 "$@" -DNO_TICKETS
+  check 1 "$@" -DNO_ASKING_AGAIN
+  check 1 "$@" -DONE_PEER -DONLY_KEPT
+  check 0 "$@"
+}
+
+cold_start() {
+  model=cold-start
+  check 1 "$@" -DNO_DOUBTS_IN_VOTES
+  check 1 "$@" -DNO_DEPOSING
+  check 1 "$@" -DONE_WITNESS
+  check 1 "$@" -DNO_ROW
+  check 1 "$@" -DNO_EPOCHS_IN_VOTES
+  check 1 "$@" -DALL_AT_ONCE -DRESTARTS=0 -DNO_LEAP
+  check 0 "$@" -DALL_AT_ONCE -DRESTARTS=0 -DELECTIONS=3 -DENTRIES=4
+  check 0 "$@"
+}
+
+membership() {
+  model=membership
+  check 1 "$@" -DNO_ASKING_LEARNERS -DONLY_KEPT
+  check 1 "$@" -DNO_ASKING_UNCOMMITTED -DONLY_KEPT
+  check 1 "$@" -DNO_WHOLE_LOG -DONLY_KEPT
+  check 1 "$@" -DNO_DELETION_GUARD -DONLY_KEPT
+  check 1 "$@" -DNO_CATCHING_UP -DONLY_KEPT
+  check 1 "$@" -DNO_INFERENCE -DONLY_KEPT -DFOUNDERS=2
+  check 1 "$@" -DNO_VOTERS_ONLY_FLOOR
+  check 1 "$@" -DNO_ANSWER_WITHOUT_REPLICA
+  check 0 "$@" -DFOUNDERS=2
+  check 0 "$@"
+}
+
+twins() {
+  model=twins
+  check 1 "$@" -DNO_EPOCHS -DONLY_KEPT -DRESTARTS=0
+  check 1 "$@" -DNO_ORDER -DRESTARTS=0
+  check 1 "$@" -DNO_DISK
+  check 1 "$@" -DNO_PASSING_ON
+  check 1 "$@" -DNO_EPOCH_IN_ANSWER -DRESTARTS=0
+  check 0 "$@"
+}
+
+fence() {
+  model=fence
+  for rule in NO_REFUSAL NO_MARK NO_EXPECTED_FENCE NO_TERM NO_NUMBER NO_RANDOM BOUND_MOVES ACT_BEFORE_STORE CHECK_APART \
+    ONE_FENCE_FOR_BOOKING ONE_FENCE_FOR_CAPTURE ONE_FENCE_FOR_NOTES NO_NOTE NO_LIST LIST_BEFORE_FENCE LISTED_ONLY NO_CLOSING NO_DIGEST; do
+    check 1 "$@" "-D$rule" -DFAULTS=1
+  done
+  for rule in INSTALL_THEN_JUDGE FORGET_FENCES_IN_DOUBT REUSE_FENCE EMPTY_ENTRY_COUNTS TRUST_EMPTY_ADAPTER; do
+    check 1 "$@" "-D$rule" -DFAULTS=2 -DTWINS=0 -DFAILOVERS=0
+  done
+  # These fail too. They are the limits that docs/runbook.md states.
+  for promise in FRESH_READS TRUE_CLUSTER_OPEN NO_BOOKING_BY_TWIN MEMORY_SNAPSHOTS SILENT_ADAPTER_RESTORE; do
+    check 1 "$@" "-DWANT_$promise" -DFAULTS=1
+  done
+  check 0 "$@" -DFAULTS=1
+  check 0 "$@" -DFAULTS=2 -DTWINS=0
+  check 0 "$@" -DFAULTS=2 -DFAILOVERS=0 -DRECOVERIES=1
+}
+
+# Each model within bounds that take seconds, and that are still wide enough to show the loss of one part.
+quick() {
+  model=start-gate
+  check 1 -DTERMS=1 -DNO_GATE
+  check 0 -DTERMS=1
+  model=cold-start
+  check 1 -DALL_AT_ONCE -DRESTARTS=0 -DNO_LEAP
+  check 0 -DALL_AT_ONCE -DRESTARTS=0
+  model=membership
+  check 1 -DFOUNDERS=2 -DCHANGES=1 -DNO_ANSWER_WITHOUT_REPLICA
+  check 0 -DFOUNDERS=2 -DCHANGES=1
+  model=twins
+  check 1 -DRESTARTS=0 -DEPOCHS=2 -DNO_EPOCHS
+  check 0 -DRESTARTS=0 -DEPOCHS=2
+  model=fence
+  check 1 -DFAULTS=1 -DNO_REFUSAL
+  check 0 -DFAULTS=1
+}
+
+case "${1:-}" in
+  quick) quick ;;
+  start-gate) shift; start_gate "$@" ;;
+  cold-start) shift; cold_start "$@" ;;
+  membership) shift; membership "$@" ;;
+  twins) shift; twins "$@" ;;
+  fence) shift; fence "$@" ;;
+  *) start_gate "$@"; cold_start "$@"; membership "$@"; twins "$@"; fence "$@" ;;
+esac
