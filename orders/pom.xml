@@ -19,4 +19,19 @@
       <artifactId>jackson-core</artifactId>
     </dependency>
   </dependencies>
+  <build>
+    <plugins>
+      <!-- The node's tests use the same fixtures. -->
+      <plugin>
+        <artifactId>maven-jar-plugin</artifactId>
+        <executions>
+          <execution>
+            <goals>
+              <goal>test-jar</goal>
+            </goals>
+          </execution>
+        </executions>
+      </plugin>
+    </plugins>
+  </build>
 </project>

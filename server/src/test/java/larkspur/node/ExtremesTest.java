@@ -18,6 +18,7 @@ import larkspur.intake.v1.PlaceOrder;
 import larkspur.intake.v1.ReadOrder;
 import larkspur.intake.v1.Request;
 import larkspur.intake.v1.Status;
+import larkspur.orders.RulesBench;
 import larkspur.platform.Buckets;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;

@@ -10,6 +10,7 @@ import java.util.Optional;
 import java.util.stream.Stream;
 import larkspur.intake.v1.Reply;
 import larkspur.intake.v1.Request;
+import larkspur.orders.RulesBench;
 import org.junit.jupiter.api.Test;
 
 /** What a shard hands to the metrics of whichever node leads it. Both nodes count in one registry, as a sum over nodes does. */

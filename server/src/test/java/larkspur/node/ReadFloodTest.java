@@ -16,6 +16,7 @@ import larkspur.intake.v1.OrderPage;
 import larkspur.intake.v1.PlaceOrder;
 import larkspur.intake.v1.ReadOrder;
 import larkspur.intake.v1.Request;
+import larkspur.orders.RulesBench;
 import org.junit.jupiter.api.Test;
 
 /** One customer reads far more than a node can hold. */

@@ -35,6 +35,7 @@ import larkspur.intake.v1.Reply;
 import larkspur.intake.v1.Request;
 import larkspur.intake.v1.StartJob;
 import larkspur.intake.v1.Verb;
+import larkspur.orders.RulesBench;
 import larkspur.spi.Bytes;
 import larkspur.spi.v1.RecoverShard;
 import larkspur.spi.v1.RecoveryReport;

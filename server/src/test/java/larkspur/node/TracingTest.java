@@ -16,6 +16,7 @@ import larkspur.intake.v1.Order;
 import larkspur.intake.v1.PlaceOrder;
 import larkspur.intake.v1.Reply;
 import larkspur.intake.v1.Request;
+import larkspur.orders.RulesBench;
 import larkspur.transport.HttpClient;
 import larkspur.transport.HttpRequest;
 import larkspur.transport.HttpResponse;

@@ -1,4 +1,4 @@
-package larkspur.node;
+package larkspur.orders;
 
 import static java.util.Map.entry;
 import static larkspur.intake.v1.HistoryEntry.Outcome.AUTHORIZED;
@@ -39,7 +39,7 @@ import larkspur.intake.v1.Request;
 import larkspur.intake.v1.StartJob;
 import larkspur.intake.v1.Status;
 import larkspur.intake.v1.Verb;
-import larkspur.node.RulesBench.Sent;
+import larkspur.orders.RulesBench.Sent;
 import larkspur.spi.UnreadableException;
 import larkspur.spi.v1.Envelope;
 import larkspur.spi.v1.OutageClock;

@@ -1,4 +1,4 @@
-package larkspur.node;
+package larkspur.orders;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
@@ -53,36 +53,36 @@ import larkspur.step.StepService;
 import larkspur.stock.Stock;
 
 /** The four services' rules with no runtime: a test decides which event is delivered next and how each call ends. */
-final class RulesBench {
-    static final Duration KEY_WINDOW = Duration.ofHours(24);
+public final class RulesBench {
+    public static final Duration KEY_WINDOW = Duration.ofHours(24);
 
-    final Random random;
-    final Intake intakeRules;
-    final Place intake;
-    final Place payment = new Place(new StepService(new Payment()));
-    final Place stock = new Place(new StepService(new Stock()));
-    final Place shipping = new Place(new StepService(new Shipping()));
-    final List<Place> places;
-    long wallMillis = 1_800_000_000_000L;
-    long elapsedMillis;
-    boolean shortOfDisk;
-    int shard;
-    int starts = 1;
-    int timeline;
+    public final Random random;
+    public final Intake intakeRules;
+    public final Place intake;
+    public final Place payment = new Place(new StepService(new Payment()));
+    public final Place stock = new Place(new StepService(new Stock()));
+    public final Place shipping = new Place(new StepService(new Shipping()));
+    public final List<Place> places;
+    public long wallMillis = 1_800_000_000_000L;
+    public long elapsedMillis;
+    public boolean shortOfDisk;
+    public int shard;
+    public int starts = 1;
+    public int timeline;
 
-    RulesBench(long seed, long backlogLimit) {
+    public RulesBench(long seed, long backlogLimit) {
         random = new Random(seed);
         intakeRules = new Intake(backlogLimit, 1, KEY_WINDOW, _ -> shortOfDisk, _ -> {}, _ -> FeedMode.AS_IT_IS);
         intake = new Place(intakeRules);
         places = List.of(intake, payment, stock, shipping);
     }
 
-    Reply ask(Request.Builder request) {
+    public Reply ask(Request.Builder request) {
         return intakeRules.answer(intake, request.build());
     }
 
     /** Asks as a node does, which waits for the note of a cancellation or a dismissal. The providers take those at once. */
-    Reply decide(Request.Builder request) {
+    public Reply decide(Request.Builder request) {
         Reply first = ask(request);
         takeNotes();
         return intakeRules
@@ -91,14 +91,14 @@ final class RulesBench {
                 .orElse(first);
     }
 
-    void takeNotes() {
+    public void takeNotes() {
         deliverAll();
         payment.takeNotes();
         shipping.takeNotes();
     }
 
     /** A piece that meets an unreadable row is undone: its rows, and the events that it sent. */
-    boolean upkeep() {
+    public boolean upkeep() {
         Transactions pieces = piece -> {
             deliverAll();
             var before = new TreeMap<>(intake.rows);
@@ -115,7 +115,7 @@ final class RulesBench {
         return intakeRules.upkeep(pieces);
     }
 
-    Reply place(String customer, String key, String token) {
+    public Reply place(String customer, String key, String token) {
         Basket.Builder basket = Basket.newBuilder()
                 .addLines(Line.newBuilder().setSku("TEAPOT").setQuantity(2).setUnitPrice(1999))
                 .setCurrency("USD");
@@ -127,12 +127,12 @@ final class RulesBench {
                         .setBasket(basket)));
     }
 
-    Order place(String key) {
+    public Order place(String key) {
         return place("ada", key, "tok").getOrder();
     }
 
     /** Returns an order that is confirmed, and whose capture has found no hold. */
-    Order failCapture() {
+    public Order failCapture() {
         Order order = place("key");
         payment.answer("authorized");
         stock.answer("reserved");
@@ -141,19 +141,19 @@ final class RulesBench {
         return read(order);
     }
 
-    Order read(Order order) {
+    public Order read(Order order) {
         return ask(Request.newBuilder().setRead(ReadOrder.newBuilder().setOrder(nameOf(order))))
                 .getOrder();
     }
 
-    static OrderName nameOf(Order order) {
+    public static OrderName nameOf(Order order) {
         return OrderName.newBuilder()
                 .setCustomer(order.getCustomer())
                 .setId(order.getId())
                 .build();
     }
 
-    void deliverAll() {
+    public void deliverAll() {
         while (places.stream().anyMatch(place -> !place.waitingSenders().isEmpty())) {
             for (Place place : places) {
                 place.waitingSenders().forEach(events -> place.hear(events.remove()));
@@ -161,17 +161,17 @@ final class RulesBench {
         }
     }
 
-    record Sent(Subject subject, Call call) {
-        String operation() {
+    public record Sent(Subject subject, Call call) {
+        public String operation() {
             return call.operation().word();
         }
 
-        String key() {
+        public String key() {
             return text(call.key(), call.operation());
         }
 
         /** The key of the call that it captures or undoes, or "". */
-        String of() {
+        public String of() {
             CallKey of = CallRequest.in(call).of();
             return of == null ? "" : text(of, Operation.of(call).forward());
         }
@@ -192,84 +192,84 @@ final class RulesBench {
     }
 
     /** One service's store, and the transaction on it. Each state and call passes through both of its stored forms. */
-    final class Place implements Transaction {
-        final Service service;
-        final NavigableMap<ByteString, ByteString> rows = new TreeMap<>(Bytes::compare);
-        final List<Sent> calls = new ArrayList<>();
-        final Map<ByteString, List<Envelope>> parked = new HashMap<>();
+    public final class Place implements Transaction {
+        public final Service service;
+        public final NavigableMap<ByteString, ByteString> rows = new TreeMap<>(Bytes::compare);
+        public final List<Sent> calls = new ArrayList<>();
+        public final Map<ByteString, List<Envelope>> parked = new HashMap<>();
         private final Map<String, Deque<Envelope>> inbox = new LinkedHashMap<>();
         /** The states that are held as in a slot, and so are newer than their rows. */
         private final Map<ByteString, Held<?>> slots = new HashMap<>();
 
         private boolean holding;
 
-        Place(Service service) {
+        public Place(Service service) {
             this.service = service;
         }
 
-        Caller caller() {
+        public Caller caller() {
             return (Caller) service;
         }
 
-        List<Deque<Envelope>> waitingSenders() {
+        public List<Deque<Envelope>> waitingSenders() {
             return inbox.values().stream().filter(events -> !events.isEmpty()).toList();
         }
 
-        void park(Envelope event) {
+        public void park(Envelope event) {
             parked.computeIfAbsent(event.getSubject(), _ -> new ArrayList<>()).add(event);
             service.onParked(this, new Message(subject(event.getSubject()), event), "poison");
         }
 
         /** As the inbox does with a failed event that it may not park. Any other may overtake it. */
-        void tryAgainLater(Envelope event) {
+        public void tryAgainLater(Envelope event) {
             inbox.computeIfAbsent("failed", _ -> new ArrayDeque<>()).add(event);
         }
 
-        void hear(Envelope event) {
+        public void hear(Envelope event) {
             service.onEvent(this, new Message(subject(event.getSubject()), event));
         }
 
         /** From now until {@link #spill}, a state that changes stays out of its row, as while a call is in flight. */
-        void holdInSlots() {
+        public void holdInSlots() {
             holding = true;
         }
 
-        void spill() {
+        public void spill() {
             slots.values().forEach(held -> held.store(this));
             slots.clear();
             holding = false;
         }
 
         /** The provider finds the oldest call invalid. */
-        void refuse(String error) {
+        public void refuse(String error) {
             Sent sent = calls.removeFirst();
             caller().onInvalid(this, sent.subject(), sent.call(), error);
         }
 
-        void giveUp(boolean inDoubt) {
+        public void giveUp(boolean inDoubt) {
             Sent sent = calls.removeFirst();
             caller().onAbandoned(this, sent.subject(), sent.call().withDoubt(inDoubt), "down", false);
         }
 
         /** Answers the oldest call, and lets all that follows from it happen. */
-        void answer(String result) {
+        public void answer(String result) {
             answer(Verdict.newBuilder().setResult(result));
         }
 
-        void answer(Verdict.Builder verdict) {
+        public void answer(Verdict.Builder verdict) {
             deliverAll();
             Sent sent = calls.removeFirst();
             caller().onVerdict(this, sent.subject(), sent.call(), verdict.build());
             deliverAll();
         }
 
-        List<Sent> notes() {
+        public List<Sent> notes() {
             return calls.stream()
                     .filter(sent -> CallRequest.in(sent.call()).reason() != null)
                     .toList();
         }
 
-        void takeNotes() {
+        public void takeNotes() {
             deliverAll();
             for (Sent note : notes()) {
                 calls.remove(note);
@@ -282,7 +282,7 @@ final class RulesBench {
             deliverAll();
         }
 
-        void abandon(boolean inDoubt) {
+        public void abandon(boolean inDoubt) {
             deliverAll();
             giveUp(inDoubt);
             deliverAll();
@@ -424,8 +424,8 @@ final class RulesBench {
             return events;
         }
 
-        final Deque<Envelope> redelivered = new ArrayDeque<>();
-        final Deque<Envelope> deferred = new ArrayDeque<>();
+        public final Deque<Envelope> redelivered = new ArrayDeque<>();
+        public final Deque<Envelope> deferred = new ArrayDeque<>();
 
         @Override
         public void redeliver(Envelope event) {

@@ -1,4 +1,4 @@
-package larkspur.node;
+package larkspur.orders;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -21,8 +21,8 @@ import larkspur.intake.v1.Hold;
 import larkspur.intake.v1.Order;
 import larkspur.intake.v1.Request;
 import larkspur.intake.v1.Status;
-import larkspur.node.RulesBench.Place;
-import larkspur.node.RulesBench.Sent;
+import larkspur.orders.RulesBench.Place;
+import larkspur.orders.RulesBench.Sent;
 import larkspur.spi.Call;
 import larkspur.spi.Subject;
 import larkspur.spi.v1.Envelope;

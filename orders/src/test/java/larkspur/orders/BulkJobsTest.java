@@ -1,4 +1,4 @@
-package larkspur.node;
+package larkspur.orders;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
