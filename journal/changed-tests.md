@@ -138,7 +138,7 @@ a lost order or a false answer. Most judges became stricter (bug-17-checkers-exc
 | `RestoreTest` allows a cancelled order one more hold if payment had never heard of it, and asks later | The mark is only at the warehouse. Orders now stick before their look-up | Commands at once after a restore are no longer sent there | Narrowed to one hold and its void, and nothing else. The hold is a known issue, with a test that is expected to fail |
 | `GrowthTest` without stalled writes | It failed 2 of 30 seeds at e63b189 | A fault was taken out | A second test has the stalls, and up to 60 s more for orders to leave |
 | `RandomFaultsTest` plants its late sync under 200 cuts of power, not 20 | The old log gave up everything over one lost frame, so 20 caught it in 20 of 20 seeds, and now in 11 | It is a changed workload, and shows a tenth of the sensitivity | Replaced: the sound cluster and the planted one both play the 20 cuts on all 25 seeds, and at least a fifth must lose an acknowledged write |
-| `BadOrdersTest` gives throttled orders 40 s to stick, not 25 | They now pause between tries | A timing was changed to keep a new test passing | The 25 s are back, as [the system was at fault](bug-throttled-order-waits-twice.md) |
+| `BadOrdersTest` gives throttled orders 40 s to stick, not 25 | They now pause between tries | A timing was changed to keep a new test passing | The 25 s are back, as [the system was at fault](bugs/bug-throttled-order-waits-twice.md) |
 | The simulation's shoppers always send a `Fencing-Token` | Bug 10 | Seeds no longer cover callers without one | A quarter of the customers now send none |
 
 `DirectoryTest.onlyAnOperatorsWordEndsTheWaitForADestroyedNode` asserted that `gone` ends a restarted replica's wait, which is the step that lost orders (bug-08-unsafe-gone.md). Its successor asserts that
@@ -155,13 +155,13 @@ exact lists of calls gained look-ups, and `FoundingGuardTest` and `RegionsFileTe
 
 ## A cancellation after a restart may wait for both providers
 
-`RestartInOutageTest` required a 202 for a cancellation while one provider was down. That cancellation [can turn a rejection into `cancelled`](bug-restore-swaps-endings.md), so for an order that was
+`RestartInOutageTest` required a 202 for a cancellation while one provider was down. That cancellation [can turn a rejection into `cancelled`](bugs/bug-restore-swaps-endings.md), so for an order that was
 pending at the restart two cases now require a 503, and then a 202 once the provider is back. The outside check's list of documented answers has the new 409 `turned_down`.
 `AcrossRestoresTest` had a case that hung on seed 500808. `SameEndingTest` scripts it.
 
 ## A stuck order that may have been charged answers 503
 
-Three tests in `RestoreTest`, `RestartInOutageTest` and `BeyondARestoreTest` read a stuck order with `charge: unknown`. That [could be a confirmed order](bug-restore-shows-the-copy.md), so they now require the 503.
+Three tests in `RestoreTest`, `RestartInOutageTest` and `BeyondARestoreTest` read a stuck order with `charge: unknown`. That [could be a confirmed order](bugs/bug-restore-shows-the-copy.md), so they now require the 503.
 `aConfirmedOrderNeverReadsStuckAgain` required `confirmed` with every look-up refused, which nothing could know, and requires the 503 too. `aVersionIsNeverUsedAgainThoughTheSameCopyIsRestoredTwice` requires that its stuck order is not shown, and then checks its version once it has been looked up.
 `LateBookingTest` takes two answered look-ups and a 503 from a shard that is up as the sign that a cancelled order has been looked up, and a dead letter as the sign of a stuck one.
 `ProviderClockTest` had two cases about one time for all regions. One case now requires each region's own.
@@ -184,21 +184,21 @@ requires the refusal, and expects an open order's case to fail.
 `FeedTest`'s topic failed every event of a large order as it fails any other. It now refuses one of them and says so, as Kafka does, and the test also requires the others to wait and then arrive in order.
 The stubs of the client's and the load's tests give their errors the API's content type. Nobody else has read these changes.
 
-`LostDiskTest.aTransferFinishesAlthoughItOutlastsTheLog` required a store's folder to hold only `rows`. It now passes over the [file that names the epoch](bug-late-log-mount.md), and still allows nothing else. Nobody else has read the change.
+`LostDiskTest.aTransferFinishesAlthoughItOutlastsTheLog` required a store's folder to hold only `rows`. It now passes over the [file that names the epoch](bugs/bug-late-log-mount.md), and still allows nothing else. Nobody else has read the change.
 
 Independent model testers read most of the changes above, and did not run them. What they found looser was tightened again. The tests that now need an operator's word or expect a 503 are as exact, for a weaker promise.
 An independent model tester of the saga read three more changes. `Closing` left out every dead letter of a charged order, so a restart could have added one; it now lets only intake's letter of such an order go.
 The two cases of `SagaTest` are nearly as strict: a false error before the restore, with none after it, would pass. The one-service case of `BeyondARestoreTest` is stricter, but does not assert that the refused request made no order.
 Nobody has read the change to `LostDiskTest`, or the tightenings that followed those readings.
 
-For [endings that a restore forgets](bug-confirmed-order-cancelled-after-restore.md), three cases now expect the safer answer. In `RestartInOutageTest` a cancellation in an outage of the warehouse gets 503 and succeeds afterwards, and a
+For [endings that a restore forgets](bugs/bug-confirmed-order-cancelled-after-restore.md), three cases now expect the safer answer. In `RestartInOutageTest` a cancellation in an outage of the warehouse gets 503 and succeeds afterwards, and a
 rejected order ends `rejected` where it stayed `stuck`. `SameEndingTest.aRenewalThatWasDeclined…` finds its order stuck in the backlog, since a read of it gets 503. Three cases that were expected to fail moved from `BeyondARestoreTest` to
 `ForgottenEndingTest` and `OneHoldAReplayTest`. The outside check takes 409 `booked` as it takes `turned_down`: only after a restart of all nodes, and with that verdict in the ledger.
 
 `AcrossRestoresTest.norWhileBothProvidersAre` was expected to fail on a read's version. That read now gets 503, so the test takes every version that is shown, also once the providers answer. `AcrossRestores` took any release for a
 cancellation's mark. In seed 7000602 no provider had heard of the cancellation, and the release followed a rejection after the first of two restores. A release now counts only under a cancellation's key.
 
-`IdentityTest.drainedFoundersThatCanNotReadTheirMaps…` relied on the running cluster never calling the founders, which [it now does](bug-two-clusters-after-a-restore.md). It makes the same
+`IdentityTest.drainedFoundersThatCanNotReadTheirMaps…` relied on the running cluster never calling the founders, which [it now does](bugs/bug-two-clusters-after-a-restore.md). It makes the same
 assertions with the other nodes stopped, and with them running requires the founders to have the true map and take no part. A model tester read the first version, which lacked the second case. Two cases of `StartingIT` replace `up`'s new warm-up in a command, and not its old one.
 
 ## Stricter judges, and the feed's jumps
@@ -212,12 +212,12 @@ Bug 17's file lists what became stricter. `StartingIT` again requires the last s
 | The outside check takes a release for a cancellation's mark only under a cancellation's key | It had the slip that seed 7000602 showed in the simulation |
 | The outside check holds a run that a restore cut short to no rule about keys or phantom orders | Its first real run failed on both. Only the audit shows an order whose 202 never came, and such a run has none. The closing judge has both rules as before |
 | `Topic` lets the poisoned customer's confirmed orders count a replay that has no event | Storm 63 of 150 failed on one whose capture had been parked without a call, and was replayed. The manual counts that replay and gives it no event, and the check allowed it only after a refusal |
-| `JobsTest` and `OperatorActionsTest` lose their shard between the look for a job and its start, where it was down for both | [A keyed start now needs that look](bug-late-shard-takes-later-letters.md). The assertions are the same. The hundred jobs that a shard misses now have no keys |
+| `JobsTest` and `OperatorActionsTest` lose their shard between the look for a job and its start, where it was down for both | [A keyed start now needs that look](bugs/bug-late-shard-takes-later-letters.md). The assertions are the same. The hundred jobs that a shard misses now have no keys |
 
 ## A short disk, and the names of stores
 
-`FullDiskTest`'s engine now keeps the room to merge its largest store, as a node does, so it is short sooner. No assertion changed. With the [fix for repairs](bug-repair-closes-the-shop.md) and the old engine, its joiner took a store that
-a real node would refuse, and ended 128 KB under the line. `StoreFolderTest`'s stores now have a shard in their names, as all real ones do. `DirectoryTest` lets a drained node's `stores/` keep the [file that names its log](bug-log-of-another-history.md), and nothing else. Nobody else has read these changes.
+`FullDiskTest`'s engine now keeps the room to merge its largest store, as a node does, so it is short sooner. No assertion changed. With the [fix for repairs](bugs/bug-repair-closes-the-shop.md) and the old engine, its joiner took a store that
+a real node would refuse, and ended 128 KB under the line. `StoreFolderTest`'s stores now have a shard in their names, as all real ones do. `DirectoryTest` lets a drained node's `stores/` keep the [file that names its log](bugs/bug-log-of-another-history.md), and nothing else. Nobody else has read these changes.
 
 A forgotten replay explains one hold, and the simulation counted a single order's replay only if it was answered 202. In seed 2140203 one got no decision, was made, and was forgotten, so two replays made two holds. Such a replay now
 counts for its own order, as a job whose answer is lost already did. A model that did not write it read the change, and accepts it: such a replay may have run, and it still explains one hold at most.
@@ -229,7 +229,7 @@ A model that wrote none of them read the changes from b2bd2cb to 9e041b51, and r
 
 | Change | Outcome |
 |---|---|
-| `FullDiskTest`'s assertions did not count the room to merge | The repair's now does. The joiner's then fails, which is [a bug](bug-joiner-ends-just-short.md) |
+| `FullDiskTest`'s assertions did not count the room to merge | The repair's now does. The joiner's then fails, which is [a bug](bugs/bug-joiner-ends-just-short.md) |
 | `Topic` let a poisoned customer's order lack its `order_replayed` | Closed. The count of its replays is still bounded only from below |
 | `FeedTest` allowed any number of jumps | At most one in the two scripts that the reader named |
 | `DirectoryTest` allowed any number of `log-id-` files | Exactly one |
@@ -239,11 +239,11 @@ A model that wrote none of them read the changes from b2bd2cb to 9e041b51, and r
 
 `LostDiskTest` has been read since, and tightened.
 
-`MembershipIT.ofTwoProcessesOfOneNode…` started its second process on an empty folder, which [is now refused](bug-mistyped-id-stops-a-founder.md) while the first answers. That folder now has the node's `layout`, as a copy would. The assertions are the same.
+`MembershipIT.ofTwoProcessesOfOneNode…` started its second process on an empty folder, which [is now refused](bugs/bug-mistyped-id-stops-a-founder.md) while the first answers. That folder now has the node's `layout`, as a copy would. The assertions are the same.
 
 ## A job counts before it starts
 
-The API's `LargeFleetTest` gave a bulk replay's one round of 4,000 shards a second. [A start now takes two rounds](bug-late-start-takes-later-letters.md), so the test requires exactly two, and gives each a second.
+The API's `LargeFleetTest` gave a bulk replay's one round of 4,000 shards a second. [A start now takes two rounds](bugs/bug-late-start-takes-later-letters.md), so the test requires exactly two, and gives each a second.
 
 ## Seeds that the judge got wrong
 
@@ -266,7 +266,7 @@ The API's `LargeFleetTest` gave a bulk replay's one round of 4,000 shards a seco
 Nobody else has read these changes.
 Seeds 942, 9007493 and 9013863 never came to rest. A second disk was lost while a group was on two voters, and the simulated operator rebuilt the first node as the refusal of `gone` says. Two nodes on empty folders
 then stayed on hold, as the manual says they must. The operator now takes the runbook's next step after 40 s, and the run is judged as any other. The first guess, that an empty voter can't catch up from the only other one, was wrong. Seed 942 no longer plays that story.
-A cold start now [waits three heartbeats](bug-two-clusters-after-a-restore.md). Three tests had its old length built in. Their assertions are the same.
+A cold start now [waits three heartbeats](bugs/bug-two-clusters-after-a-restore.md). Three tests had its old length built in. Their assertions are the same.
 
 | Test | Change |
 |---|---|
@@ -279,7 +279,7 @@ A cold start now [waits three heartbeats](bug-two-clusters-after-a-restore.md). 
 `UncertainPaymentTest` and the outside check's `test_restores.py` each had a stuck order with `charge: unknown` as a legal record. Both now expect a broken promise, and the latter's legal record has an order that is replaying.
 `HoldExpiryTest.norDoesItAtAWarehouseThatIgnoresItsDeadline` is now the case that is fixed. Its old script, with 20 orders for one, is `norIfThatAlsoRefusesLookUps`, which is still expected to fail.
 
-`ArchiveTest.aNodeThatSawACopyHoldsNothingUpOnceItIsDown` asked for [a bug](bug-archive-copy-is-written-to.md): that a node's report of a missing file be forgotten. Its successor has the node agree again before it is killed.
+`ArchiveTest.aNodeThatSawACopyHoldsNothingUpOnceItIsDown` asked for [a bug](bugs/bug-archive-copy-is-written-to.md): that a node's report of a missing file be forgotten. Its successor has the node agree again before it is killed.
 
 ## A second reading of these
 
@@ -287,12 +287,12 @@ A model that wrote none of them read the changes from e65bd46a to d05d1e97. Four
 
 | Change | Outcome |
 |---|---|
-| `BacklogLimitTest`'s sale began 3 s later | That hid a bug of [the wait at a cold start](bug-two-clusters-after-a-restore.md): with an even load, 191 orders got `backlog_full` while the first 255 of 2,400 were accepted. The old timing is back as two tests that are expected to fail. It was [fixed later](bug-burst-outruns-the-loans.md) |
+| `BacklogLimitTest`'s sale began 3 s later | That hid a bug of [the wait at a cold start](bugs/bug-two-clusters-after-a-restore.md): with an even load, 191 orders got `backlog_full` while the first 255 of 2,400 were accepted. The old timing is back as two tests that are expected to fail. It was [fixed later](bugs/bug-burst-outruns-the-loans.md) |
 | The simulated operator ended the hold of two empty nodes | Undone. The hold was needless after all, and an empty node no longer waits for a voter that its groups have removed |
 | A start lasted until its cold start | Undone, since it excused more than seed 9021897 needed. Such a seed will fail again |
 | A letter that was taken before the copy could explain a forgotten hold | It must have been taken in the forgotten time |
 
-Two of 30,000 seeds from 9300000 failed at 92a7c9a5. Seed 9323335 showed [a bug](bug-replay-renews-its-own-hold.md), and 9327010 was [misjudged](bug-simulation-misjudges-five-seeds.md), as were four others.
+Two of 30,000 seeds from 9300000 failed at 92a7c9a5. Seed 9323335 showed [a bug](bugs/bug-replay-renews-its-own-hold.md), and 9327010 was [misjudged](bugs/bug-simulation-misjudges-five-seeds.md), as were four others.
 
 ## From 8418f306 on
 

@@ -1,7 +1,7 @@
 # Judging by recorded faults, and across a recovery
 
 Both checkers were written for a cluster that guessed at restores. They accepted `charge: unknown` after a restart, and the outside check let a restore lose every order since the copy and
-any cancellation that had reached no provider. `verify` also passed [three things](bug-17-checkers-excuse-too-much.md) that a sound cluster does only in a fault, because it knew of no faults.
+any cancellation that had reached no provider. `verify` also passed [three things](bugs/bug-17-checkers-excuse-too-much.md) that a sound cluster does only in a fault, because it knew of no faults.
 It could not judge a history with a restore in it at all.
 
 ## What `verify` knows of faults

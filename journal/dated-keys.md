@@ -1,6 +1,6 @@
 # Telling a forgotten key from a new one
 
-With an archive, a key is dropped after eight days by default, and its repeat was charged again. [Bug 15](bug-15-keys-expire.md) shows that bounded state can't prevent this while a
+With an archive, a key is dropped after eight days by default, and its repeat was charged again. [Bug 15](bugs/bug-15-keys-expire.md) shows that bounded state can't prevent this while a
 client may choose any text. That still holds, and the manual says so. But a key that holds its own time, as a UUIDv7 does, needs only one number: the age of the youngest key that was dropped.
 
 ## Which unknown keys to refuse

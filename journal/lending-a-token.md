@@ -1,6 +1,6 @@
 # When a node lends a fencing token
 
-A caller who sends no `Fencing-Token` gets one from the node ([bug 10](bug-10-late-try-after-refusal.md)). Model testers found three faults in the rule for that, and all came from one gap: the node knew neither when the key had been refused, nor when the request had been sent.
+A caller who sends no `Fencing-Token` gets one from the node ([bug 10](bugs/bug-10-late-try-after-refusal.md)). Model testers found three faults in the rule for that, and all came from one gap: the node knew neither when the key had been refused, nor when the request had been sent.
 
 | Fault | Release 0.3.0 | Now |
 |---|---|---|
@@ -13,7 +13,7 @@ The first two rows are from three real nodes that shared three cores, with one r
 ## The rule
 
 `stale_token` now tells for how long the key's row has not been refused. The connection tells a time after which the request must have been sent: its TLS handshake, the answer to an earlier `POST`, or an answered ping. Failing those, it is five minutes ago.
-If the refusal is older than that, the token is lent at once. If it came after the request arrived, none is. Only in between is [the caller asked](bug-hang-up-trails-its-request.md), and that answer moves the connection's time on, so a connection is asked about once.
+If the refusal is older than that, the token is lent at once. If it came after the request arrived, none is. Only in between is [the caller asked](bugs/bug-hang-up-trails-its-request.md), and that answer moves the connection's time on, so a connection is asked about once.
 
 An answer to a `GET` doesn't count, since a client may pipeline an order behind it. The limit of one second on a request's age is gone.
 

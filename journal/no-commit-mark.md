@@ -3,7 +3,7 @@
 ## Why it was there
 
 A leader can write an entry that reaches no peer, and the group can then go on without it. A backup of that moment still has the entry, and a restore keeps the longest log. In 0.3.0 that
-[revived a cancellation](bug-restore-revives-a-dropped-write.md) of an order that had since been charged. So each leader synced a mark of its commit index before it applied an entry, and a start dropped the node's
+[revived a cancellation](bugs/bug-restore-revives-a-dropped-write.md) of an order that had since been charged. So each leader synced a mark of its commit index before it applied an entry, and a start dropped the node's
 own writes beyond that mark. A commit took three syncs in a row. Two cases stayed open, and two more bugs were found in the mark itself.
 
 ## Why it is no longer needed

@@ -4,7 +4,7 @@
 
 An operator dismisses a failed capture because the money was collected another way. Release 0.3.0 answered at once, and then sent payment a `void` whose key
 marked the dismissal. If payment was down from then on and the nodes were restored, the dead letter came back, and its replay charged the card
-([the report](bug-restore-forgets-dismissal-in-an-outage.md)). A cancellation could be lost in the same way, and the order then shipped. Seed 9542575 needed no outage
+([the report](bugs/bug-restore-forgets-dismissal-in-an-outage.md)). A cancellation could be lost in the same way, and the order then shipped. Seed 9542575 needed no outage
 for that: the cancellation was answered 49 ms after the copy, and the nodes died before either mark had left.
 
 Only the providers outlast a restore. If the answer leaves before they have heard, then the backup and both ledgers can be the same as if nobody had decided

@@ -336,7 +336,7 @@ All on one machine with 32 cores. No run lost an order or charged one twice.
 | Commit | Load | Scenarios | What broke |
 |---|---|---|---|
 | Just before b2bd2cb | Overloaded | All 16 | 1,618 look-ups in `partitions` and 744 in `elastic`, against 600. An accept p99 of 1.94 s in the rolling restart. Five slow accepts on spared shards in `lending`. One wait that ended 1.8 s late in `crashes` |
-| b2bd2cb | About 10 | Those four | 1,868 look-ups in `partitions`, 2.13 s in the rolling restart, and twelve slow accepts in `lending`. So load was not the cause: see [the second cold start](bug-second-cold-start.md) and [the read that waited](bug-read-waits-for-a-provider-that-is-down.md) |
+| b2bd2cb | About 10 | Those four | 1,868 look-ups in `partitions`, 2.13 s in the rolling restart, and twelve slow accepts in `lending`. So load was not the cause: see [the second cold start](bugs/bug-second-cold-start.md) and [the read that waited](bugs/bug-read-waits-for-a-provider-that-is-down.md) |
 | Between those and the next | About 60 to 90 | Single ones, by those who fixed them | D13 in `elastic`, at 896, 535 and 272 ms, the last in a join. D9 twice in `partitions`, D10 in `providers` and D11 in `archive`. None was traced |
 | 9e041b51 | 13 to 25 | All 16, seed 1 | Nothing |
 
@@ -344,7 +344,7 @@ The look-ups have little margin: 500 and 571 in two runs of `partitions`.
 
 ### A run beside CI
 
-At 8418f306 seed 1 broke P15 in `partitions`, D5 in `outage` at a stall of 1.2 s, and D5 and D13 in `five-nodes`. Its record was lost. P15 was [the check's mistake](bug-check-forgets-a-restart-of-two.md).
+At 8418f306 seed 1 broke P15 in `partitions`, D5 in `outage` at a stall of 1.2 s, and D5 and D13 in `five-nodes`. Its record was lost. P15 was [the check's mistake](bugs/bug-check-forgets-a-restart-of-two.md).
 For the rest, that commit and b2bd2cb ran side by side, once for each row. b2bd2cb has neither the commit's third sync nor the wait at a cold start. The machine's load was about 35 to 65.
 
 | Conditions | b2bd2cb | 8418f306 |

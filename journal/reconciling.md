@@ -143,4 +143,4 @@ eight cores. `verify` passed after each, and payment did not collapse.
 At 35298ac, 100,001 of the first 100,002 seeds pass. In seed 32141 an order is restored from a copy in which it is stuck during a renewal. After one replay it is stuck again, uncharged, with `hold_expired`.
 It shows nothing false, but one replay should have been enough, and the cause has not been traced.
 
-Seeds 703782 and 501211 of later sweeps made [two holds in one replay](bug-one-replay-two-holds.md).
+Seeds 703782 and 501211 of later sweeps made [two holds in one replay](bugs/bug-one-replay-two-holds.md).

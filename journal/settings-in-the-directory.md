@@ -1,8 +1,8 @@
 # The cluster's settings are one numbered row of the directory
 
 **The problem.** Settings lived in each founder's options, and nodes that joined passed them on to each other. To tell which of two copies was later, they went by a founder's clock, by notes of clocks that had gone back,
-and by checksums of revoked keys. [Each fix made the next bug](bug-old-disk-revives-a-key.md), and the last one had no fix: a node on an old disk accepted a replaced key, and could hand it on. Founders could also
-disagree for good without anybody noticing, and a cluster whose founders were drained [had to keep one running](bug-drained-founder-on-an-empty-disk.md).
+and by checksums of revoked keys. [Each fix made the next bug](bugs/bug-old-disk-revives-a-key.md), and the last one had no fix: a node on an old disk accepted a replaced key, and could hand it on. Founders could also
+disagree for good without anybody noticing, and a cluster whose founders were drained [had to keep one running](bugs/bug-drained-founder-on-an-empty-disk.md).
 
 **The design.** The map has a row of settings, with a number. Maps already have an order that needs no clock, survives restores, and spreads while the directory is down, so the row inherits all three.
 `SettingsOrder` and `RevokedKeys` are gone. Three questions were left.

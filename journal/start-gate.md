@@ -24,7 +24,7 @@ that somebody can be elected.
 | The whole rule | 2, 2 | Holds in all 35 million states |
 | The whole rule | 3, 1 | Holds in all 22 million states |
 | The whole rule | 3, 2 | Stopped unfinished at 183 million states, with no violation |
-| With [the commit's mark](bug-restore-revives-a-dropped-write.md) | 2, 2 and 3, 1 | Holds in all 53 and 31 million states |
+| With [the commit's mark](bugs/bug-restore-revives-a-dropped-write.md) | 2, 2 and 3, 1 | Holds in all 53 and 31 million states |
 | A mark that no commit moves, or one that drops entries of later terms | 2, 2 | Loses a committed entry |
 
 ## Cold starts in the model

@@ -18,10 +18,10 @@ it read `cancelled` and `uncharged`, under a lower version, and its shipment was
 **Wrong guess.** Keeping the writes whenever the log has any damage. Old damage is reported at every start until its segment is recycled, and the mark is restated in each segment. `RandomFaultsTest` showed it: its planted late sync no longer lost anything.
 
 **Tests.** `BeyondARestoreTest.aWriteThatOnlyOneDiskOfTheCopyHasDoesNotChangeAnEnding` failed before. `CommitMarkTest` has the rule, and the answered write that must be kept, for which `alsoIfItsLeaderHadToGetItBack` needs a start to clear the mark. The script on real processes showed the bug before and not after.
-The three seeds pass, which proves little, since every seed's timing has changed. [The start gate's model](start-gate.md#the-model) has the rule too.
+The three seeds pass, which proves little, since every seed's timing has changed. [The start gate's model](../start-gate.md#the-model) has the rule too.
 
 **Cost.** A commit takes three syncs in a row where it took two, and its leader syncs once more for each batch. Two clusters took single orders in turn on a machine that was loaded to nearly three times its cores.
-In four rounds of 400 the median accept was 16.5 to 18.5 ms before and 18.9 to 22.1 ms after. At 1,500 orders a second on a quiet machine, [the accept times](../docs/performance.md) were those of 0.2.0.
+In four rounds of 400 the median accept was 16.5 to 18.5 ms before and 18.9 to 22.1 ms after. At 1,500 orders a second on a quiet machine, [the accept times](../../docs/performance.md) were those of 0.2.0.
 
 ## What is left
 

@@ -22,7 +22,7 @@ It ran three times with seed 1 and its limits unchanged, on 8 cores of a 32-core
 **One fault was not the machine's.** A new connection timed out just after the floods had opened thousands. A node accepted 16 in each turn of its loop, and a busy loop has few turns. It now accepts 128
 (`SocketsTest`), and none timed out in the third run. A flood of connections can so take more of a turn.
 
-**Is it the product's?** Yes, though a crowded machine makes it far worse. The scenario also failed on 32 cores of its own ([the runs](memory-budget.md#the-stress)). A fourth run, at a load of 80 to 110, read each loop's time
+**Is it the product's?** Yes, though a crowded machine makes it far worse. The scenario also failed on 32 cores of its own ([the runs](../memory-budget.md#the-stress)). A fourth run, at a load of 80 to 110, read each loop's time
 from the kernel. At the height of the floods a loop ran for 38 to 60% of the time, and waited for a core for another 24 to 36%. No decision came for 4,283 of 112,177 bystanders' orders, the slowest took 18.6 s, and a node served no new connection
 for 22.9 s. Shards changed leader 32 times. No node died, and `verify` passed. To pass, three nodes must carry 8,250 orders a second beside the floods, where the manual sizes a node for 700.
 

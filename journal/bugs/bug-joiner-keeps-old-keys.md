@@ -1,6 +1,6 @@
 # A node that joined kept a revoked key
 
-Keys, limits and times have since [moved into the directory](settings-in-the-directory.md). What follows still holds for addresses, but a node no longer waits for a founder as it starts.
+Keys, limits and times have since [moved into the directory](../settings-in-the-directory.md). What follows still holds for addresses, but a node no longer waits for a founder as it starts.
 
 **Found by** two independent model testers, of the edge and of the operator's tools.
 

@@ -1,6 +1,6 @@
 # One old disk brought a replaced key back
 
-**Ended by** [a numbered row in the directory](settings-in-the-directory.md), which replaced every fix below. Their classes and tests are gone.
+**Ended by** [a numbered row in the directory](../settings-in-the-directory.md), which replaced every fix below. Their classes and tests are gone.
 
 **Found by** an independent model tester of the clients' record, on real processes.
 

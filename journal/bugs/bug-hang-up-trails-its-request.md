@@ -14,7 +14,7 @@ once the request has been acknowledged. No fixed wait is long enough.
 | HTTP/2 | A ping | A reset of the stream lies before the ping's answer |
 | HTTP/1.1 | The answer's first byte, which is always `H` | A closed socket answers data with a reset, and never acknowledges it. The node asks the kernel what is unacknowledged (`SendQueue`) |
 
-`100 Continue` would have been plainer, but not every proxy passes over one that it did not ask for. Only Linux is asked, so elsewhere HTTP/1.1 had the 25 ms alone, until [the rule changed](lending-a-token.md).
+`100 Continue` would have been plainer, but not every proxy passes over one that it did not ask for. Only Linux is asked, so elsewhere HTTP/1.1 had the 25 ms alone, until [the rule changed](../lending-a-token.md).
 Taking no caller to be there would refuse every order without a token there for five minutes, and no other system was at hand to try its own call on.
 
 **Still open behind a proxy.** A new model tester cut the link between the caller and a stock proxy instead: 12 of 12 refused keys had an order behind nginx, and 4 of 12 behind HAProxy in TCP mode. The proxy answers before

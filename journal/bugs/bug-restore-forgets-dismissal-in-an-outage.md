@@ -1,6 +1,6 @@
 # A restore forgets a dismissal that was made while payment was down
 
-This was open in 0.3.0, and [notes](notes.md) have fixed it.
+This was open in 0.3.0, and [notes](../notes.md) have fixed it.
 
 **Found by** an independent model tester of the operator's tools, on real processes. [The first fix](bug-restore-forgets-dismissal.md) had left it, but the manual promised otherwise.
 

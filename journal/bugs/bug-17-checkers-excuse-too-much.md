@@ -60,7 +60,7 @@ These are known issues of the product, which the README lists.
 | In `RestoreTest`, one hold and its void for a cancelled order whose mark reached only the warehouse | `RestoreTest.aCancellationThatOnlyTheWarehouseHeardOfIsFollowedByNoHold` |
 | After a restore, a status may go back until the order ends as before | `BeyondARestoreTest.norPending`, and those for an order that had ended |
 
-These `verify` can't know. It comes after the run, and has only the answers, the ledgers and the nodes as they are now. Each record below is one that a sound cluster also gives, and each was a test that was expected to fail, until [faults were recorded](checkers-after-recovery.md).
+These `verify` can't know. It comes after the run, and has only the answers, the ledgers and the nodes as they are now. Each record below is one that a sound cluster also gives, and each was a test that was expected to fail, until [faults were recorded](../checkers-after-recovery.md).
 
 | Let through | The sound run that gives the same record |
 |---|---|

@@ -25,7 +25,7 @@ token as a live caller would: 3 of 38 refused keys were then charged. A call tha
 still open on the client, so a refusal is `Undecided` while there is one.
 
 **What can't be had.** A try with no token that a proxy holds back, and whose hang-up it hides, is byte for byte the retry that the manual tells a
-caller to send after a refusal. No node can take one and drop the other. A cluster can now [require the token](lending-a-token.md#behind-a-proxy). A request that the leader had
+caller to send after a refusal. No node can take one and drop the other. A cluster can now [require the token](../lending-a-token.md#behind-a-proxy). A request that the leader had
 begun before its caller left also still commits, but then no refusal follows, since the key exists.
 
 A second model read that argument for holes, and found none. Refusing a key's first few tries without a token only moves the problem, since some try must be taken in the end, and the held one may be that.

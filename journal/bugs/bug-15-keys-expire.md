@@ -21,7 +21,7 @@ accept it, it is a second order in one case. If they don't, a new order is refus
 
 A second model read the argument for holes. It added the two rows before the last, and found none.
 
-The default, with no archive, gives up the bound and keeps every key. With an archive the window is stated. The last row was built later, [for keys that do carry a time](dated-keys.md).
+The default, with no archive, gives up the bound and keeps every key. With an archive the window is stated. The last row was built later, [for keys that do carry a time](../dated-keys.md).
 
 ## The window shrank from eight days to one when a disk filled: fixed
 

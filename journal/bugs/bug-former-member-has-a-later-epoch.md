@@ -5,7 +5,7 @@
 **How it showed.** A drained node got a new disk, and later entered its old groups again, whose members had all changed. One of those members failed, and orders went on. Then a node that had been repaired away
 was started, and up to four of seven groups stopped until the failed one was back. The log spoke of another process as the same node, though there was none.
 
-**Cause.** The node's [epochs](two-processes.md) began again at 1, and no member knew of its earlier ones. The former member did, and called the running process superseded. A new gate waits for every peer.
+**Cause.** The node's [epochs](../two-processes.md) began again at 1, and no member knew of its earlier ones. The former member did, and called the running process superseded. A new gate waits for every peer.
 
 **Fix.** An epoch's count is at least 256 times the group's plan. A node enters a group again only under a later plan, so its new epochs are above its old ones. Safety asks only that epochs rise.
 

@@ -8,7 +8,7 @@
 takes no more, for as long as that store would not fit. The directory then sends the replica to another node, or back to the one that was lost. If there is none it waits, and takes no turn from other moves.
 
 **A wrong first version** let `aJoinerTakesNoStoreThatWouldLeaveItShort` fail. Once its last move was called off the joiner got a leadership, and the writes that followed filled its log. A new store must now also leave room for the rest of the log, and the
-margin for work under way. That test's engine was [changed too](changed-tests.md).
+margin for work under way. That test's engine was [changed too](../changed-tests.md).
 
 At first a refusal lasted until the node had room for the size that it had refused, even if an archive had since emptied the stores, as a tester of this fix suspected. It now also ends after two minutes, and `aNodeThatHasRefusedAStoreIsOfferedOneAgain` shows that.
 

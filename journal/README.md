@@ -1,0 +1,119 @@
+# Journal
+
+Each entry records one decision: the problem, the options with their numbers, and what failed. An entry tells of its own day, so a
+class may have [another name](../experiments/layout/README.md) now. [The manual](../docs/architecture.md) describes today's product.
+Each bug that was fixed has its story in [bugs](bugs/).
+
+## The design, and its alternatives
+
+- [The baseline](baseline.md)
+- [What limits the existing project](existing-project.md)
+- [Comparing with the alternatives](comparison.md)
+- [What the family of systems does](the-family.md)
+- [Replicated stores, and not PostgreSQL with Kafka](replicated-stores.md)
+- [One Raft group for a shard's services](shared-groups.md)
+- [Reading the stores against what they rely on](what-we-rely-on.md)
+
+## Orders and providers
+
+- [A hold, then a capture](hold-and-capture.md)
+- [Close a key in doubt, instead of sending it again](closing-keys.md)
+- [Keep a client's key for as long as its order](keeping-keys.md)
+- [Telling a forgotten key from a new one](dated-keys.md)
+- [Which idempotency keys may make an order](spelling-a-key.md)
+- [When a node lends a fencing token](lending-a-token.md)
+- [Replays and cancellations in a choreography](replay-and-cancel.md)
+- [Show attempts without writing them](waiting-without-writes.md)
+- [The gate](gate.md)
+- [Connections to providers](provider-connections.md)
+- [Settling orders under overload](overload.md)
+- [Telling other systems about orders](feed.md)
+- [Getting finished orders off the nodes](archive.md)
+- [Where finished orders are kept](finished-orders.md)
+
+## Restarts and restores
+
+- [Every start is gated](start-gate.md)
+- [The providers tell a restore from a power cut](fences.md)
+- [Fences on the wire: the simulators, the nodes' client and the commands](fence-protocol.md)
+- [Recovering a shard, and the upgrade](recovery.md)
+- [A decision counts only once a provider has a note of it](notes.md)
+- [The commit mark is gone](no-commit-mark.md)
+- [Reconciling after a cold start](reconciling.md)
+- [Refusing a wrong start](refusing-to-start.md)
+- [Two processes with one node's number](two-processes.md)
+- [The cluster's settings are one numbered row of the directory](settings-in-the-directory.md)
+- [A node warms up before it starts](cold-nodes.md)
+
+## Replication and storage
+
+- [Why MicroRaft](microraft.md)
+- [How much to leave to MicroRaft](driving-microraft.md)
+- [One log and one fsync for all groups](shared-log.md)
+- [When to tick](ticks.md)
+- [Send an entry in the tick that seals it](pipelined-appends.md)
+- [Bounding an entry](bounding-entries.md)
+- [Snapshots of files, in rounds](snapshots.md)
+- [Checkpoints and compaction on one core](compaction.md)
+- [Rows in memory, in front of RocksDB](rows-in-memory.md)
+- [Rows that are not in the page cache](uncached-reads.md)
+- [The directory proposes, and each group decides](directory.md)
+- [Making faults and moves cheap](failover.md)
+
+## The network, the API and the pages
+
+- [Links between nodes](peer-links.md)
+- [TLS under the packing, with the JDK's provider](tls.md)
+- [HTTP/2, where Netty leaves it to us](http2-rules.md)
+- [HTTP/2 without Netty's stream objects](http2-streams.md)
+- [The way of a request, and the JSON of an order](request-path.md)
+- [One budget for what clients make a node hold](memory-budget.md)
+- [The client](client.md)
+- [Pages, and the tokens that they need](pages.md)
+- [Pages and jobs that claim no more than they know](saying-only-what-is-known.md)
+- [The operator's views of a large fleet](views-of-a-fleet.md)
+- [The age of the oldest pending order](oldest-pending-order.md)
+- [Making the OpenAPI description work in generated clients](generated-clients.md)
+- [Restarts, logs, traces and the release](running-it.md)
+
+## The cost of an order
+
+- [The floor of an order's cost](floor.md)
+- [Halving what the saga and the rows cost](cost-of-an-order.md)
+- [Holding open orders in slots](slots.md)
+- [What an HTTP request costs](request-cost.md)
+- [Fewer packets and syncs](fewer-packets.md)
+- [Polling, and what else was tried on the loop](polling.md)
+- [The JVM on one core](jvm-on-one-core.md)
+- [What the collector copies](what-the-collector-copies.md)
+- [Ready for a sale](ready-for-a-sale.md)
+
+## Measured runs
+
+- [The sale on one-core machines, and what broke at each size](sale-runs.md)
+- [The sale on twelve one-core machines, with open orders in slots](sale-on-slots.md)
+- [What slots gained, on a quiet machine](runs-on-slots.md)
+- [Running the outages](outage-runs.md)
+- [Running replay, poison and growth at full size](replay-runs.md)
+- [Timing everything else](sizes.md)
+
+## Testing
+
+- [Simulate the whole cluster](simulation.md)
+- [Simulate moves, repairs and 1,000 nodes](simulating-moves.md)
+- [Model-check changes of members](membership-model.md)
+- [Other systems' failures, as tests](known-failures.md)
+- [Faults on real processes](chaos.md)
+- [What the outside check found](outside-check.md)
+- [How a simulator stores and serves its calls](simulators.md)
+- [One provider in many processes](simulator-regions.md)
+- [Judging a recovery](judging-a-recovery.md)
+- [Judging by recorded faults, and across a recovery](checkers-after-recovery.md)
+- [A load that doesn't measure itself](load-measures-itself.md)
+- [One sale from many machines](load-in-parts.md)
+- [Checking a whole sale in bounded memory](checking-a-sale.md)
+- [Verifying in parts](verifying-in-parts.md)
+- [Measuring clocks instead of guessing them](clocks.md)
+- [Following the manual, and keeping old data](following-the-manual.md)
+- [Tests that changed with the system](changed-tests.md)
+- [Running CI in lanes](ci.md)
