@@ -15,6 +15,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import larkspur.engine.fence.GroupFence;
@@ -380,22 +381,49 @@ class SagaTest {
 
     @Test
     void afterAPowerCutASenderWaitsForItsSubscribersWordAndThenGoesOn() {
+        boolean[] silent = {true};
+        emitAroundAPowerCutOfTheSender(_ -> silent[0]);
+
+        silent[0] = false;
+        simulation.runFor(Duration.ofSeconds(2));
+        assertThat(ask(sink, "taken")).isEqualTo(10);
+    }
+
+    @Test
+    void aSenderThatLosesItsLeaderAsItHearsItsSubscribersWordStaysOpen() {
+        boolean[] silent = {true};
+        List<Integer> askers = new ArrayList<>();
+        emitAroundAPowerCutOfTheSender(from -> {
+            if (!silent[0] && SOURCE_NODES.contains(from) && askers.isEmpty()) {
+                askers.add(from);
+                SOURCE_NODES.forEach(follower -> simulation.network().cut(from, follower));
+            }
+            return silent[0];
+        });
+
+        silent[0] = false;
+        simulation.runFor(Duration.ofSeconds(2));
+        cluster.kill(askers.getFirst());
+        simulation.runFor(Duration.ofSeconds(10));
+        assertThat(ask(sink, "taken")).isEqualTo(10);
+        assertThat(ask(source, "row 0")).isZero();
+    }
+
+    /** Five events pass before the cut, and five wait after it, while the statements of the given nodes are lost. */
+    private void emitAroundAPowerCutOfTheSender(IntPredicate losesStatementFrom) {
         start(1);
         emitFor(5);
         simulation.runFor(Duration.ofSeconds(1));
-        boolean[] silent = {true};
-        uplink = _ -> (_, _, message) ->
-                message instanceof SagaMessage sent && sent.hasStatement() && silent[0] ? null : message;
+        uplink = process -> (_, _, message) ->
+                message instanceof SagaMessage sent && sent.hasStatement() && losesStatementFrom.test(process.node())
+                        ? null
+                        : message;
         SOURCE_NODES.forEach(cluster::losePower);
         SOURCE_NODES.forEach(cluster::start);
         simulation.runFor(Duration.ofSeconds(10));
         emitFor(5);
         simulation.runFor(Duration.ofSeconds(2));
         assertThat(ask(sink, "taken")).isEqualTo(5);
-
-        silent[0] = false;
-        simulation.runFor(Duration.ofSeconds(2));
-        assertThat(ask(sink, "taken")).isEqualTo(10);
     }
 
     private void assertThatBothServicesAreClosed() {

@@ -43,12 +43,16 @@ public final class SiblingGroups {
 
     private Duration period = PERIOD;
 
+    /** Whether a next leader could find the group unchecked. It would then take any batch that left meanwhile for a forgotten one. */
+    private boolean awaitsCheck;
+
     public SiblingGroups(List<ServiceStore> stores, List<StoreId> siblings, LeaderRouter router) {
         this.stores = stores;
         this.first = stores.getFirst();
         this.fence = first.fence();
         this.siblings = siblings;
         this.router = router;
+        this.awaitsCheck = !siblings.isEmpty() && isUnchecked();
         judge();
         if (!siblings.isEmpty()) {
             repeat();
@@ -94,10 +98,12 @@ public final class SiblingGroups {
         List<ServiceStore> forgetful =
                 stores.stream().filter(this::hasForgotten).toList();
         forgetful.forEach(this::closeFor);
-        boolean unchecked = isUnchecked();
-        if (unchecked && forgetful.isEmpty() && heard.size() == siblings.size()) {
+        if (isUnchecked() && forgetful.isEmpty() && hasHeardAll()) {
             stores.forEach(store -> store.header().noteChecked());
-            unchecked = false;
+            first.whenCommitted(() -> {
+                awaitsCheck = false;
+                judge();
+            });
         }
         // A statement of an earlier timeline is from before the recovery that has opened this group.
         String closedReason = heard.values().stream()
@@ -109,7 +115,7 @@ public final class SiblingGroups {
                 .orElse("");
         boolean anyClosed = heard.values().stream()
                 .anyMatch(other -> !other.getClosedReason().isEmpty());
-        fence.followSiblings(new SiblingState(closedReason, unchecked || anyClosed, judgeFences()));
+        fence.followSiblings(new SiblingState(closedReason, awaitsCheck || anyClosed, judgeFences()));
     }
 
     private SiblingState.Fences judgeFences() {
