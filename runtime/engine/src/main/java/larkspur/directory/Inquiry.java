@@ -169,18 +169,16 @@ final class Inquiry {
     }
 
     /**
-     * The map trails the group. If that has since only removed a voter, the one that is left beside this node has stored the change,
-     * and so names it to any start gate. Any other change counts only once the map has it, since this node may forget it.
+     * The map trails the group, and this node may forget a later membership. That one therefore counts only if a voter that the map
+     * names has stored it, and so names it to any start gate.
      */
     private List<Integer> votersOf(GroupPlacement berth, Membership committed) {
         List<Integer> recorded = berth.getRecorded().getVotersList();
-        List<Integer> left = committed.getVotersList();
-        return (Memberships.isLater(committed, berth.getRecorded())
-                        && left.contains(self.node())
-                        && left.size() == 2
-                        && recorded.containsAll(left))
-                ? left
-                : recorded;
+        boolean cannotBeForgotten = Memberships.isLater(committed, berth.getRecorded())
+                && committed.getVotersList().contains(self.node())
+                && stores.peersThatStoreMembers(GroupPlacements.idOf(berth)).stream()
+                        .anyMatch(recorded::contains);
+        return cannotBeForgotten ? committed.getVotersList() : recorded;
     }
 
     private void step() {

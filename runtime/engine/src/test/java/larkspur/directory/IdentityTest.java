@@ -334,6 +334,33 @@ class IdentityTest {
     }
 
     @Test
+    void aDiskThatIsLostAfterAShardHasReplacedADeadPeerButTheDirectoryHasNotIsRebuiltThoughThatPeerIsEmptyToo() {
+        Town town = new Town(1, 3, 1);
+        town.neverCaughtUp.add(3);
+        town.destroy(1);
+        town.join(0, 3);
+        town.simulation.runUntil(
+                () -> town.cluster.stores(2).status().stream()
+                        .noneMatch(replica -> replica.members().getVotersList().contains(1)),
+                Duration.ofMinutes(1));
+        town.directoryIsCut = true;
+        town.neverCaughtUp.clear();
+        town.run(5);
+        assertThat(town.cluster.stores(2).status())
+                .extracting(replica -> replica.members().getVotersCount())
+                .containsExactlyInAnyOrder(2, 3);
+        assertThat(town.atlas(2).berths())
+                .allMatch(group -> group.getRecorded().getVotersList().contains(1));
+
+        town.destroy(0);
+        town.directoryIsCut = false;
+        List.of(0, 1).forEach(town.cluster::start);
+        town.run(60);
+        assertThat(town.directory(0).doubt()).isEmpty();
+        assertThat(town.cluster.stores(2).leadership(Directory.GROUP)).isNotNull();
+    }
+
+    @Test
     void aFounderOnAnOldDiskIsNotReadyUntilItHasTheReplicasThatItWasGivenSince() {
         Town town = new Town(1, 4);
         DirectoryTest.drain(town, 1, 0);

@@ -232,6 +232,12 @@ public final class RaftStores implements Stores {
     }
 
     @Override
+    public List<Integer> peersThatStoreMembers(GroupId id) {
+        Replica replica = replicas.get(id);
+        return replica == null ? List.of() : replica.gate().peersThatStoreMembers();
+    }
+
+    @Override
     public void screenGates(Supplier<ByteString> stamp, Screen screen) {
         host.commit.stampGateMessages(stamp);
         this.screen = screen;

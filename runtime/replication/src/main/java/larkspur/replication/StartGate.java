@@ -63,6 +63,7 @@ final class StartGate {
         boolean stayedUp;
 
         Position reported = Position.START;
+        long committedIndex;
         Membership members = Membership.getDefaultInstance();
     }
 
@@ -157,6 +158,7 @@ final class StartGate {
                 .setLast(Positions.write(log.last()))
                 .setCommitted(group.roster().committed())
                 .setEffective(group.members())
+                .setCommittedIndex(log.knownCommitted())
                 .setStayedUp(hasStayedUp());
         send.accept(from, Envelope.newBuilder().setAnswer(answer));
     }
@@ -227,6 +229,7 @@ final class StartGate {
         peer.stayedUp = votes && answer.getStayedUp() && (peer.stayedUp || !peer.answered);
         peer.answered = true;
         peer.members = answer.getEffective();
+        peer.committedIndex = answer.getCommittedIndex();
         group.roster().learn(answer.getCommitted());
         highestTerm = Math.max(highestTerm, answer.getTerm());
         boolean isNew = peer.ticketHeld != answer.getTicket();
@@ -397,6 +400,16 @@ final class StartGate {
         return voters.stream()
                 .filter(node -> node != group.self() && !gone.contains(node))
                 .filter(node -> !canBeHeardBy(node) || (mayHaveVoted && !remembers.test(node)));
+    }
+
+    /** See {@link Stores#peersThatStoreMembers}. Two voters commit nothing without each other, so one of two need not say so. */
+    List<Integer> peersThatStoreMembers() {
+        Membership members = group.roster().committed();
+        return members.getVotersList().stream()
+                .filter(node -> node != group.self())
+                .filter(node -> members.getVotersCount() == 2
+                        || peer(node).committedIndex >= members.getPosition().getIndex())
+                .toList();
     }
 
     private Set<Integer> required() {

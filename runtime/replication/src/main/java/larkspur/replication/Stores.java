@@ -37,6 +37,9 @@ public interface Stores {
      */
     List<Integer> forgetfulPeers(IntPredicate remembers);
 
+    /** The other voters whose disks are known to hold the {@link ReplicaStatus#members} of this node's replica. */
+    List<Integer> peersThatStoreMembers(GroupId id);
+
     /** From now on the start gates' questions and answers carry the sender's stamp, and are heard only if the screen admits it. */
     void screenGates(Supplier<ByteString> stamp, Screen screen);
 

@@ -38,6 +38,11 @@ public abstract class TappedStores implements Stores {
     }
 
     @Override
+    public List<Integer> peersThatStoreMembers(GroupId id) {
+        return real.peersThatStoreMembers(id);
+    }
+
+    @Override
     public void screenGates(Supplier<ByteString> stamp, Screen screen) {
         real.screenGates(stamp, screen);
     }
