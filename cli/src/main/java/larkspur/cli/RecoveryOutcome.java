@@ -31,7 +31,7 @@ record RecoveryOutcome(Map<Integer, JsonNode> firstSeen, RecoveryProgress after)
                     Recovered and opened %,d of the shards.
                     Calls that only the providers knew of: %,d
                     Orders decided: %,d, of which %,d were confirmed, %,d rejected and %,d cancelled. The others go on as they were.
-                    Lost orders that are back, with their totals and keys but without their baskets: %,d
+                    Lost orders that are back, with their totals and keys, and with their baskets only if they were archived: %,d
                     """,
                     recovered.size(),
                     found("calls"),

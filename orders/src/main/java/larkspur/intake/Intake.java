@@ -61,6 +61,7 @@ public final class Intake implements RequestHandler<Request, Reply> {
     private final ArchiveRequests chores;
     private final Optional<Recoverable> recovery = Optional.of(new OrderRecovery());
     private Duration keyWindow;
+    private boolean hasArchive;
 
     /**
      * Makes the rules for every shard.
@@ -97,6 +98,11 @@ public final class Intake implements RequestHandler<Request, Reply> {
     /** The steps' budget, past which an order counts no attempts that they don't report. */
     public void setRetryBudget(Duration budget) {
         retryBudget = budget;
+    }
+
+    /** With an archive, an order that a restore has lost is shown only once the archive has been searched for its basket. */
+    public void setHasArchive(boolean hasArchive) {
+        this.hasArchive = hasArchive;
     }
 
     @Override
@@ -218,7 +224,7 @@ public final class Intake implements RequestHandler<Request, Reply> {
             case KIND_NOT_SET ->
                 throw new IllegalArgumentException("a request of a kind that this version doesn't know");
         };
-        return Withholding.check(tx, reply).build();
+        return Withholding.check(tx, reply, hasArchive).build();
     }
 
     @Override

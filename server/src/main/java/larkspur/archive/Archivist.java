@@ -17,6 +17,7 @@ import larkspur.intake.v1.Copy;
 import larkspur.intake.v1.Gather;
 import larkspur.intake.v1.Gathered;
 import larkspur.intake.v1.Label;
+import larkspur.intake.v1.Lookup;
 import larkspur.intake.v1.Shelve;
 import larkspur.intake.v1.Slice;
 import larkspur.platform.Loop;
@@ -93,6 +94,10 @@ final class Archivist {
         final int shard;
         ByteString next = ByteString.EMPTY;
         long beganNanos;
+
+        /** The shard's when the sweep began. A recovery makes the next one due at once, since that searches for lost orders. */
+        int timeline;
+
         boolean complete;
 
         Sweep(int shard) {
@@ -102,6 +107,7 @@ final class Archivist {
         boolean isDue() {
             return !next.isEmpty()
                     || !complete
+                    || timeline != intakes.timelineOf(shard)
                     || loop.nanoTime() - beganNanos >= Math.max(REST.toNanos(), age().toNanos() / SWEEPS_IN_AN_AGE);
         }
 
@@ -128,6 +134,7 @@ final class Archivist {
             this.sweep = sweep;
             if (sweep.next.isEmpty()) {
                 sweep.beganNanos = loop.nanoTime();
+                sweep.timeline = intakes.timelineOf(sweep.shard);
                 sweep.complete = true;
             }
         }
@@ -137,6 +144,10 @@ final class Archivist {
                     .setFrom(sweep.next)
                     .setAgeMillis(sweep.age().toMillis());
             ask(ArchiveRequest.newBuilder().setGather(gather), result -> {
+                if (result.hasUnsearched()) {
+                    search(result.getUnsearched());
+                    return;
+                }
                 Gathered gathered = result.getGathered();
                 if (!first.hasSlice()) {
                     first = gathered;
@@ -154,6 +165,19 @@ final class Archivist {
                     write();
                 }
             });
+        }
+
+        private void search(Lookup known) {
+            sweep.complete = false;
+            new LostOrderSearch(
+                            intakes,
+                            setup.vault(),
+                            errands,
+                            label,
+                            sweep.shard,
+                            known,
+                            succeeded -> loop.schedule(succeeded ? BREATH : REST, Archivist.this::takeTurn))
+                    .start();
         }
 
         private void write() {

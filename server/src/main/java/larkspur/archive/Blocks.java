@@ -4,10 +4,13 @@ import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdCompressCtx;
 import com.github.luben.zstd.ZstdDecompressCtx;
 import com.github.luben.zstd.ZstdException;
+import com.github.luben.zstd.ZstdInputStream;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.util.List;
 import larkspur.archive.v1.Block;
 import larkspur.archive.v1.Entry;
@@ -56,6 +59,13 @@ final class Blocks implements AutoCloseable {
                     .formatted(file, block.getVersion(), VERSION));
         }
         return block.getEntriesList();
+    }
+
+    /** A whole file's entries. Messages that follow one another parse as one, which has all their entries. */
+    static List<Entry> decodeAll(byte[] intactFile) throws IOException {
+        try (InputStream blocks = new ZstdInputStream(new ByteArrayInputStream(intactFile))) {
+            return Block.parseFrom(blocks).getEntriesList();
+        }
     }
 
     private Place append(Block.Builder block) {

@@ -8,8 +8,11 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
@@ -17,6 +20,8 @@ import larkspur.platform.PrivateFiles;
 
 /** A folder that all nodes share. It must exist: one that is missing is more likely unmounted than wanted. */
 public record FolderObjectStore(Path root) implements ObjectStore {
+    private static final String PARTIAL = ".partial";
+
     @Override
     public void put(String name, byte[] bytes) throws IOException {
         Path folder = root;
@@ -29,7 +34,7 @@ public record FolderObjectStore(Path root) implements ObjectStore {
             sync(folder);
             folder = folder.resolve(part);
         }
-        Path partial = root.resolve(name + ".partial");
+        Path partial = root.resolve(name + PARTIAL);
         try {
             Files.move(Files.write(partial, bytes, CREATE_NEW, SYNC), root.resolve(name), ATOMIC_MOVE);
         } finally {
@@ -50,6 +55,26 @@ public record FolderObjectStore(Path root) implements ObjectStore {
     @Override
     public String identityOf(String name) throws IOException {
         return Long.toUnsignedString((Long) Files.getAttribute(root.resolve(name), "unix:ino"));
+    }
+
+    @Override
+    public List<String> list(String folder) throws IOException {
+        List<String> names = new ArrayList<>();
+        try (DirectoryStream<Path> entries = Files.newDirectoryStream(root.resolve(folder))) {
+            for (Path entry : entries) {
+                String name = folder + "/" + entry.getFileName();
+                if (Files.isDirectory(entry)) {
+                    names.addAll(list(name));
+                } else if (!name.endsWith(PARTIAL)) {
+                    names.add(name);
+                }
+            }
+        } catch (NoSuchFileException e) {
+            if (!Files.isDirectory(root)) {
+                throw e;
+            }
+        }
+        return names;
     }
 
     @Override

@@ -15,6 +15,9 @@ public interface Intakes {
     /** A belief, which only spreads the work. Nothing goes wrong if two nodes hold it. */
     boolean leads(int shard);
 
+    /** Of a shard that this node leads. Each recovery raises it. */
+    int timelineOf(int shard);
+
     List<Integer> nodesOf(int shard);
 
     /** Whether the cluster is this one node. */

@@ -19,6 +19,9 @@ public interface ObjectStore {
     /** Letters and digits that are the same on every node, and differ for a copy of this file, which exists. */
     String identityOf(String name) throws IOException;
 
+    /** The names of all files in and below a folder, in no order. There are none if the folder is missing. */
+    List<String> list(String folder) throws IOException;
+
     /** The first parts of the files' names, each once. It throws if the place itself is missing. */
     List<String> folders() throws IOException;
 }

@@ -102,6 +102,20 @@ public final class S3ObjectStore implements ObjectStore {
     }
 
     @Override
+    public List<String> list(String folder) throws IOException {
+        try {
+            return client
+                    .listObjectsV2Paginator(list -> list.bucket(bucket).prefix(prefix + folder + "/"))
+                    .contents()
+                    .stream()
+                    .map(file -> file.key().substring(prefix.length()))
+                    .toList();
+        } catch (SdkException e) {
+            throw failure("listing " + this + folder, e);
+        }
+    }
+
+    @Override
     public List<String> folders() throws IOException {
         try {
             return client

@@ -12,7 +12,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
-import larkspur.archive.v1.Entry;
 import larkspur.archive.v1.Index;
 import larkspur.archive.v1.Run;
 import larkspur.intake.orders.OrderKeys;
@@ -52,14 +51,9 @@ final class Scrubber {
     private record IndexCheck(ShardFiles indexes, ShardFiles orders, Slice slice, Run index) implements Check {
         @Override
         public List<Check> run() throws IOException {
-            ShardFiles.Source file = indexes.fetch(index.getRoot());
-            List<Walk> walk =
-                    List.of(new Walk(file.read(index.getRoot()), file, slice.getFrom(), slice.getTo(), _ -> false));
-            Set<Check> named = new LinkedHashSet<>();
-            for (Entry entry = Walk.next(walk); entry != null; entry = Walk.next(walk)) {
-                named.add(new OrdersCheck(orders, entry.getPlace().getFile()));
-            }
-            return List.copyOf(named);
+            return Walk.filesNamedBy(indexes, slice, index).stream()
+                    .<Check>map(file -> new OrdersCheck(orders, file))
+                    .toList();
         }
     }
 

@@ -7,12 +7,16 @@ import java.security.NoSuchAlgorithmException;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import larkspur.archive.v1.Entry;
 import larkspur.archive.v1.Place;
 
 /** One shard's files of one kind. Each is named by its own checksum, so no write can replace another. */
 record ShardFiles(ObjectStore vault, String folder) {
     private static final int NAME_BYTES = 16;
+    private static final Pattern NAME = Pattern.compile("/([0-9a-f]{32})\\.zst$");
     /** A batch ends with the gathering that passes its size, and one gathering is far smaller. */
     private static final int MOST_ORDERS_BYTES = 2 * Sizes.PRODUCTION.batchBytes();
 
@@ -49,6 +53,23 @@ record ShardFiles(ObjectStore vault, String folder) {
     /** For a file of orders, whose length no index tells. */
     void requireIntact(ByteString file) throws IOException {
         var _ = readIntact(file, MOST_ORDERS_BYTES);
+    }
+
+    /** Every file that is there, whether or not a slice names it. */
+    List<ByteString> list() throws IOException {
+        return vault.list(folder).stream()
+                .map(NAME::matcher)
+                .filter(Matcher::find)
+                .map(name -> name.group(1))
+                .sorted()
+                .map(ByteString::fromHex)
+                .toList();
+    }
+
+    /** All that a file of orders holds, or nothing if it is damaged. */
+    Optional<List<Entry>> readOrders(ByteString file) throws IOException {
+        byte[] bytes = vault.read(pathOf(file), 0, MOST_ORDERS_BYTES);
+        return checksum(bytes).equals(file) ? Optional.of(Blocks.decodeAll(bytes)) : Optional.empty();
     }
 
     private byte[] readIntact(ByteString file, int length) throws IOException {

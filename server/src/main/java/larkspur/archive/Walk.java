@@ -7,9 +7,13 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.Iterator;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
 import larkspur.archive.v1.Entry;
+import larkspur.archive.v1.Run;
+import larkspur.intake.v1.Slice;
 import larkspur.spi.Bytes;
 import org.jspecify.annotations.Nullable;
 
@@ -48,6 +52,18 @@ final class Walk {
             }
         }
         return least;
+    }
+
+    /** The files of orders that one of a slice's indexes names. */
+    static Set<ByteString> filesNamedBy(ShardFiles indexes, Slice slice, Run index) throws IOException {
+        ShardFiles.Source file = indexes.fetch(index.getRoot());
+        List<Walk> walk =
+                List.of(new Walk(file.read(index.getRoot()), file, slice.getFrom(), slice.getTo(), _ -> false));
+        Set<ByteString> named = new LinkedHashSet<>();
+        for (Entry entry = next(walk); entry != null; entry = next(walk)) {
+            named.add(entry.getPlace().getFile());
+        }
+        return named;
     }
 
     private @Nullable Entry peek() throws IOException {

@@ -37,6 +37,13 @@ record IntakesView(
     }
 
     @Override
+    public int timelineOf(int shard) {
+        return saga.fenceOf(placement.groupOf(new StoreId(Intake.NAME, shard)))
+                .map(fence -> fence.fence().timeline())
+                .orElse(0);
+    }
+
+    @Override
     public List<Integer> nodesOf(int shard) {
         return placement.nodesOfShard(shard);
     }

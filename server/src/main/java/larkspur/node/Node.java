@@ -125,6 +125,7 @@ public record Node(
                 disks::isShort,
                 borrower::relieve,
                 feedAgreement::modeOf);
+        intake.setHasArchive(archiveSetup.isPresent());
         live.follow(() -> {
             LiveSettings.Tuning tuning = live.tuning();
             repairAfter.set(tuning.repairAfter());

@@ -199,6 +199,13 @@ class PackerTest {
         }
 
         @Override
+        public List<String> list(String folder) {
+            return files.keySet().stream()
+                    .filter(name -> name.startsWith(folder + "/"))
+                    .toList();
+        }
+
+        @Override
         public List<String> folders() {
             return files.keySet().stream()
                     .map(name -> name.substring(0, name.indexOf('/')))

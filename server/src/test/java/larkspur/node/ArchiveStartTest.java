@@ -52,6 +52,11 @@ class ArchiveStartTest {
     /** Shards that never answer. */
     private static final class Silent implements Intakes {
         @Override
+        public int timelineOf(int shard) {
+            return 0;
+        }
+
+        @Override
         public int self() {
             return 0;
         }

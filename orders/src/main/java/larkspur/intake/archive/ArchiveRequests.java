@@ -7,6 +7,7 @@ import larkspur.events.OrderRef;
 import larkspur.intake.backlog.Backlogs;
 import larkspur.intake.orders.ArchiveLookups;
 import larkspur.intake.orders.ClientKeys;
+import larkspur.intake.orders.LostOrders;
 import larkspur.intake.orders.OrderKeys;
 import larkspur.intake.orders.StoredOrder;
 import larkspur.intake.tables.Tables;
@@ -43,7 +44,11 @@ public final class ArchiveRequests {
                 switch (chore.getKindCase()) {
                     case READ_LABEL -> result.setLabel(ArchiveCatalog.label(tx));
                     case SIGHT -> result.setLabel(ArchiveCatalog.sight(tx, chore.getSight()));
-                    case GATHER -> result.setGathered(gather(tx, chore.getGather()));
+                    case GATHER ->
+                        LostOrders.awaitSearch(tx)
+                                ? result.setUnsearched(ArchiveLookups.everything(tx))
+                                : result.setGathered(gather(tx, chore.getGather()));
+                    case REATTACH -> result.setDone(LostOrders.reattach(tx, chore.getReattach()));
                     case SHELVE -> result.setDone(ArchiveCatalog.shelve(tx, chore.getShelve()));
                     case RELEASE -> {
                         release(tx, chore.getRelease());

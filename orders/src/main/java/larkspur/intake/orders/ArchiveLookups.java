@@ -48,6 +48,10 @@ public final class ArchiveLookups {
         return reach(tx, Long.MIN_VALUE) ? Optional.of(lookup(tx, key, Bytes.next(key), 1)) : Optional.empty();
     }
 
+    public static Lookup everything(Transaction tx) {
+        return lookup(tx, ByteString.EMPTY, OrderKeys.END, 0);
+    }
+
     static Lookup lookup(Transaction tx, ByteString from, ByteString to, int limit) {
         Catalog catalog = Tables.CATALOG.get(tx);
         return Lookup.newBuilder()

@@ -182,7 +182,7 @@ enum OrderLayout implements Layout<OrderState> {
         OrderRow.Builder row = order.laterFields.isEmpty()
                 ? OrderRow.newBuilder()
                 : Bytes.decode(OrderRow.parser(), order.laterFields).toBuilder();
-        row.setBasket(subject.body())
+        row.setBasket(LostOrders.basketOf(rows, subject))
                 .setVersion(order.version)
                 .setStatus(order.status)
                 .setStep(order.step)

@@ -30,6 +30,7 @@ import larkspur.spi.Bytes;
 import larkspur.spi.Message;
 import larkspur.spi.RecoveryRow;
 import larkspur.spi.RecoveryRules;
+import larkspur.spi.RecoveryRules.ListedCall;
 import larkspur.spi.Subject;
 import larkspur.spi.Transaction;
 import larkspur.spi.UnreadableException;
@@ -202,7 +203,7 @@ public final class OrderRecovery implements RecoveryRules {
                         before,
                         state.reason,
                         state.charge == Charge.CHARGED,
-                        hasBasket && !state.wishes(Decision.CANCELLED),
+                        hasBasket && !note.getWasArchived() && !state.wishes(Decision.CANCELLED),
                         note.getKeyContested()),
                 ledger);
         if (note.getKeyContested()

@@ -108,7 +108,7 @@ public final class StoredOrder {
         Tables.ORDERS.scan(tx, OrderRef.prefixOf(customer), from, (key, row) -> {
             Subject subject = tx.subject(key);
             orders.add(new StoredOrder(tx, subject, OrderLayout.latest(tx, subject, row)));
-            return room.takes(subject.body());
+            return room.takes(LostOrders.basketOf(tx, subject));
         });
         return orders;
     }
@@ -229,27 +229,30 @@ public final class StoredOrder {
     /** For a caller that has the order's customer and id at hand. */
     Order show(String customer, String id) {
         Overdue.note(this);
-        return view(subject, customer, id, Attempts.settled(tx, subject.key(), state), tx.timeline());
+        return view(
+                subject,
+                LostOrders.basketOf(tx, subject),
+                customer,
+                id,
+                Attempts.settled(tx, subject.key(), state),
+                tx.timeline());
     }
 
     public static Order view(Copy archived, int timeline) {
         Subject subject = new Subject(archived.getKey());
         OrderRef ref = new OrderRef(archived.getKey());
-        return view(
-                subject,
-                ref.customer(),
-                ref.id(),
-                OrderLayout.stateIn(Bytes.decode(OrderRow.parser(), archived.getRow()), subject),
-                timeline);
+        OrderRow row = Bytes.decode(OrderRow.parser(), archived.getRow());
+        return view(subject, row.getBasket(), ref.customer(), ref.id(), OrderLayout.stateIn(row, subject), timeline);
     }
 
-    private static Order view(Subject subject, String customer, String id, OrderState state, int timeline) {
+    private static Order view(
+            Subject subject, ByteString basket, String customer, String id, OrderState state, int timeline) {
         OrderRef ref = new OrderRef(subject.key());
         long acceptedAt = acceptedAt(ref, state.stampAheadMillis);
         Order.Builder view = Order.newBuilder()
                 .setId(id)
                 .setCustomer(customer)
-                .setBasket(subject.body())
+                .setBasket(basket)
                 .setTotal(state.total)
                 .setAcceptedAt(acceptedAt)
                 .setVersion(Versions.shown(state.version, timeline))

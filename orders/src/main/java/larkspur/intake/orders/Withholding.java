@@ -2,6 +2,7 @@ package larkspur.intake.orders;
 
 import java.util.List;
 import larkspur.events.OrderRef;
+import larkspur.events.PackedBasket;
 import larkspur.intake.recovery.UndecidedOrders;
 import larkspur.intake.v1.Charge;
 import larkspur.intake.v1.Hold;
@@ -15,14 +16,18 @@ import larkspur.spi.Transaction;
 public final class Withholding {
     private Withholding() {}
 
-    /** Returns the reply, or a refusal that waits for its orders to be decided. */
-    public static Reply.Builder check(Transaction tx, Reply.Builder reply) {
+    /** Returns the reply, or a refusal that waits for its orders to be decided, or for the archive to be searched for their baskets. */
+    public static Reply.Builder check(Transaction tx, Reply.Builder reply, boolean hasArchive) {
+        if (hasArchive
+                && LostOrders.awaitSearch(tx)
+                && !ordersIn(reply).stream().allMatch(order -> PackedBasket.hasLines(order.getBasket()))) {
+            return Storefront.refuse(Refusal.ARCHIVE_UNAVAILABLE);
+        }
         if (!UndecidedOrders.any(tx)) {
             return reply;
         }
         boolean withheld = false;
-        for (Order order :
-                reply.hasOrder() ? List.of(reply.getOrder()) : reply.getOrders().getOrdersList()) {
+        for (Order order : ordersIn(reply)) {
             withheld |= !isSettled(order)
                     && holdsUp(
                             tx,
@@ -37,6 +42,10 @@ public final class Withholding {
             tx.awaitChange(tx.subject(order.key()));
         }
         return undecided;
+    }
+
+    private static List<Order> ordersIn(Reply.Builder reply) {
+        return reply.hasOrder() ? List.of(reply.getOrder()) : reply.getOrders().getOrdersList();
     }
 
     private static boolean isSettled(Order order) {

@@ -137,6 +137,14 @@ final class ObjectStores {
         }
 
         @Override
+        public List<String> list(String folder) throws IOException {
+            return folder().keySet().stream()
+                    .filter(name -> name.startsWith(folder + "/"))
+                    .sorted()
+                    .toList();
+        }
+
+        @Override
         public List<String> folders() throws IOException {
             return folder().keySet().stream()
                     .map(name -> name.substring(0, name.indexOf('/')))

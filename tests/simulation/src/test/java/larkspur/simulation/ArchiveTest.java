@@ -31,6 +31,7 @@ import larkspur.simulators.Provider;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The archive as a shop meets it. Half of the seeds of {@link SeedsTest} have one too, under every other fault. */
 class ArchiveTest {
@@ -66,6 +67,49 @@ class ArchiveTest {
             for (int limit : List.of(1, 3, 9, 10, 11, 50, 100)) {
                 assertThat(list(shop, limit)).isEqualTo(all.reversed());
             }
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void ordersThatWereArchivedAfterTheBackupComeBackWhole(boolean backupKnowsTheArchive) {
+        Shop.run(shop -> {
+            List<Exchange> placed = new ArrayList<>(placeOrders(shop, 5));
+            shop.awaitRest();
+            if (backupKnowsTheArchive) {
+                archiveAfter(shop, Optional.of(AGE));
+                awaitOrdersOnNodes(shop, 0);
+            }
+            Backups.Copy copy = shop.world.backups.take();
+            archiveAfter(shop, Optional.of(AGE));
+            placed.addAll(placeOrders(shop, 30));
+            placed.addAll(placeUndeliverable(shop, 5));
+            awaitOrdersOnNodes(shop, 0);
+            List<SeenOrder> before = shop.read(placed);
+            Map<String, byte[]> files = Map.copyOf(shop.world.vaults.files());
+
+            shop.restore(copy);
+
+            Exchange atOnce = shop.readOnce(before.getLast());
+            assertThat(atOnce.getHttpStatus()).isIn(200, 503);
+            assertThat(atOnce.getOrdersList()).noneMatch(SeenOrder::getBasketLost);
+            shop.idle(15);
+            Runnable assertWhole = () -> {
+                assertThat(shop.read(placed))
+                        .map(SeenOrder::getContentsDigest)
+                        .isEqualTo(before.stream()
+                                .map(SeenOrder::getContentsDigest)
+                                .toList());
+                Exchange.Builder again = again(placed.getLast());
+                assertThat(shop.ask(again).getOrders(0).getId())
+                        .isEqualTo(before.getLast().getId());
+                again.getPlaceBuilder().getContentsBuilder().setCurrency("EUR");
+                assertThat(answer(shop, again).getProblem()).isEqualTo("key_reused");
+            };
+            assertWhole.run();
+            awaitOrdersOnNodes(shop, 0);
+            assertWhole.run();
+            assertThat(shop.world.vaults.files()).containsAllEntriesOf(files);
         });
     }
 
@@ -482,6 +526,11 @@ class ArchiveTest {
         @Override
         public String identityOf(String name) throws IOException {
             return vault.identityOf(name);
+        }
+
+        @Override
+        public List<String> list(String folder) throws IOException {
+            return vault.list(folder);
         }
 
         @Override

@@ -1,0 +1,85 @@
+package larkspur.intake.orders;
+
+import com.google.protobuf.ByteString;
+import larkspur.events.OrderRef;
+import larkspur.events.PackedBasket;
+import larkspur.intake.backlog.Backlogs;
+import larkspur.intake.recovery.UndecidedOrders;
+import larkspur.intake.tables.Tables;
+import larkspur.intake.v1.Copy;
+import larkspur.intake.v1.OrderRow;
+import larkspur.intake.v1.Reattach;
+import larkspur.spi.Bytes;
+import larkspur.spi.Rows;
+import larkspur.spi.Subject;
+import larkspur.spi.Transaction;
+
+/**
+ * Completes the orders that a restore has lost from their archived copies. The providers know such an order's ending and key, and only
+ * the archive has its lines and address.
+ */
+public final class LostOrders {
+    private LostOrders() {}
+
+    /** Whether the shard has been recovered, and has not been told yet what was archived after its backup. */
+    public static boolean awaitSearch(Transaction tx) {
+        return tx.timeline() > 0 && Tables.CATALOG.get(tx).getSearchedTimeline() < tx.timeline();
+    }
+
+    /** Returns false if the search is out of date. */
+    public static boolean reattach(Transaction tx, Reattach found) {
+        if (found.getTimeline() != tx.timeline() || !awaitSearch(tx)) {
+            return false;
+        }
+        for (Copy copy : found.getCopiesList()) {
+            OrderRef order = new OrderRef(copy.getKey());
+            OrderRow archived = Bytes.decode(OrderRow.parser(), copy.getRow());
+            OrderRow stored = Tables.ORDERS.lenient().get(tx, order.key());
+            if (stored != null) {
+                giveBasket(tx, order, stored, archived.getBasket());
+            } else if (!found.getOtherArchive() && !ArchiveLookups.reach(tx, order.stamp())) {
+                bringBack(tx, order, archived);
+            }
+        }
+        if (found.getLast()) {
+            Tables.CATALOG.set(
+                    tx,
+                    Tables.CATALOG.get(tx).toBuilder()
+                            .setSearchedTimeline(tx.timeline())
+                            .build());
+        }
+        return true;
+    }
+
+    /** A slot or a step may still have a lost order's basket without lines, after its row has been given the whole one. */
+    static ByteString basketOf(Rows rows, Subject order) {
+        if (PackedBasket.hasLines(order.body())) {
+            return order.body();
+        }
+        ByteString stored = Tables.ORDERS.getOrEmpty(rows, order.key()).getBasket();
+        return PackedBasket.hasLines(stored) ? stored : order.body();
+    }
+
+    private static void giveBasket(Transaction tx, OrderRef order, OrderRow stored, ByteString basket) {
+        if (PackedBasket.hasLines(basket) && !PackedBasket.hasLines(stored.getBasket())) {
+            Tables.ORDERS.put(
+                    tx, order.key(), stored.toBuilder().setBasket(basket).build());
+            if (UndecidedOrders.find(tx, order) != null) {
+                UndecidedOrders.take(tx, order, note -> note.setWasArchived(true));
+            }
+        }
+    }
+
+    /** No provider has listed this order, as when they have deleted its calls. The archive keeps too little of its key to restore that. */
+    private static void bringBack(Transaction tx, OrderRef order, OrderRow archived) {
+        Subject subject = new Subject(order.key());
+        Tables.ORDERS.insert(
+                tx, order.key(), archived.toBuilder().clearKeyDigest().build());
+        Backlogs.countAccepted(tx, Math.max(Backlogs.lastStamp(tx), order.stamp()));
+        Backlogs.recount(
+                tx,
+                subject,
+                Backlogs.Tally.PENDING,
+                OrderLayout.stateIn(archived, subject).tally());
+    }
+}
