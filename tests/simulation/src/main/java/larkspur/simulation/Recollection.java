@@ -84,6 +84,14 @@ final class Recollection {
                 .forEach(
                         order -> requests.computeIfAbsent(order.getId(), _ -> placings.get(order.getContentsDigest())));
         calls.forEach(call -> requests.computeIfAbsent(call.getOrder(), _ -> placings.get(call.getPaymentToken())));
+        // An order whose 202 was lost and that was called off before its first call shows neither. Its note names its
+        // key.
+        Map<String, Exchange> byDigest = new HashMap<>();
+        List<Call> keyed = calls.stream()
+                .filter(call -> !call.getClientKeyDigest().isEmpty())
+                .toList();
+        keyed.forEach(call -> byDigest.computeIfAbsent(call.getClientKeyDigest(), _ -> requests.get(call.getOrder())));
+        keyed.forEach(call -> requests.computeIfAbsent(call.getOrder(), _ -> byDigest.get(call.getClientKeyDigest())));
     }
 
     /** Only an order that the copy lacks may have lost its basket. The copy has all that a provider had been asked about by then. */
@@ -205,7 +213,7 @@ final class Recollection {
         return orders.map(SeenOrder::getId).collect(toSet());
     }
 
-    private static Exchange unanswered(Exchange exchange) {
+    static Exchange unanswered(Exchange exchange) {
         return exchange.toBuilder()
                 .clearHttpStatus()
                 .clearProblem()

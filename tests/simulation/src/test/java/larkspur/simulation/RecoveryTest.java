@@ -149,6 +149,30 @@ class RecoveryTest {
         });
     }
 
+    @Test
+    void aKeysSecondOrderThatNobodyWasToldOfComesBackCancelledAfterAnotherRestore() {
+        run(shop -> {
+            Backups.Copy copy = shop.world.backups.take();
+            Exchange first = shop.place(1).getFirst();
+            shop.awaitRest();
+            shop.world.backups.rollBack(copy, () -> shop.takeDown(PAYMENT, WAREHOUSE));
+            shop.awaitNodes();
+            Exchange second = shop.repeat(first);
+            shop.world.clients.history().replaceAll(sent -> sent.equals(second) ? Recollection.unanswered(sent) : sent);
+            shop.heal();
+            shop.awaitRecovery();
+            shop.awaitRest();
+
+            shop.restore(copy);
+            shop.awaitRest();
+
+            assertThat(shop.read(second.getOrders(0)).getStatus()).isEqualTo("cancelled");
+            assertThat(shop.repeat(first).getOrders(0).getId())
+                    .isEqualTo(first.getOrders(0).getId());
+            assertThat(shop.executed()).containsOnlyOnce("authorize", "capture");
+        });
+    }
+
     /** The shard opens although payment gives no usable answer about the order that was charged. */
     @Test
     void aKeyThatTwoOrdersHaveReturnsNeitherUntilBothAreDecided() {
