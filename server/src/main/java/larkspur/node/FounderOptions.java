@@ -143,6 +143,9 @@ final class FounderOptions {
                     "How long a node may be silent before its replicas are rebuilt on others (default: ${DEFAULT-VALUE}).")
     Duration repairAfter;
 
+    // With it, a try that a proxy has held up can't make an order after a later try was refused.
+    // It is off because it refuses every storefront that sends no token. Turn it on once they all do,
+    // as the Java client does. See journal/lending-a-token.md.
     @Option(
             names = "--require-fencing-token",
             description = "Refuse an order that has no Fencing-Token, which makes late tries safe behind a proxy.")
