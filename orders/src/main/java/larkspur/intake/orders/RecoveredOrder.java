@@ -265,9 +265,10 @@ final class RecoveredOrder {
         boolean replayOwesHold = stored.status == Status.REPLAYING
                 && hasHoldToSpare()
                 && (stored.mayRenew || stored.isRenewing() || stored.step == Step.PAYMENT);
+        // An order that has passed the step at which it was stuck has been replayed, and owes the next step a try.
+        boolean stillStuck = stored.status == Status.STUCK && due == stored.step;
         // A hold is voided only for an order that has got stuck, and only an operator's replay may make another.
-        boolean stuck =
-                stored.status == Status.STUCK || (due == Step.PAYMENT && ledger.holdsMade() > 0 && !replayOwesHold);
+        boolean stuck = stillStuck || (due == Step.PAYMENT && ledger.holdsMade() > 0 && !replayOwesHold);
         mayRenew = replayOwesHold && due != Step.PAYMENT;
         reach(due, due != stored.step);
         order.change(state -> {

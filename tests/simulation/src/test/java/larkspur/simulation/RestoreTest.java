@@ -264,6 +264,23 @@ class RestoreTest {
         });
     }
 
+    @ParameterizedTest
+    @EnumSource(names = {"STUCK_AT_PAYMENT", "STUCK_AT_STOCK"})
+    void aStuckOrderThatAReplayTookPastItsStepSinceTheCopyGoesOn(State state) {
+        run(Layout.TOGETHER, shop -> {
+            SeenOrder order = reach(shop, state, Ending.ONE_MORE_STEP);
+            Backups.Copy copy = shop.world.backups.take();
+            end(shop, order, state, Ending.ONE_MORE_STEP);
+
+            restore(shop, copy);
+            shop.idle(2);
+
+            assertThat(shop.read(order))
+                    .extracting(SeenOrder::getStatus, SeenOrder::getReason, SeenOrder::getReplays)
+                    .containsExactly("confirmed", "", 1);
+        });
+    }
+
     /** The step's row knows nothing of what the replay did, and the cancellation must undo that too. */
     @ParameterizedTest
     @EnumSource(mode = EnumSource.Mode.MATCH_ALL, names = "STUCK_AT_(PAYMENT|STOCK).*")
@@ -441,7 +458,7 @@ class RestoreTest {
         }
     }
 
-    /** An order that was stuck in the copy is stuck at the step that it has reached since, and one replay must finish it. */
+    /** An order whose replay only looked up a call in doubt is still stuck, and one replay must finish it. */
     private static void finish(Shop shop, SeenOrder order) {
         shop.idle(PARKING_SECONDS);
         if (shop.read(order).getStatus().equals("stuck")) {
