@@ -37,6 +37,26 @@ final class Replica {
 
     private static final int BUSY_ENTRIES_A_SECOND = 10;
 
+    /**
+     * A replica begins gated, follows once its gate opens, and leads while Raft says so. A later epoch of its node sends it back to
+     * the gate. New rows suspend it in any state, and it then follows, or is gated if its gate has closed meanwhile.
+     */
+    private sealed interface State {}
+
+    private record Gated() implements State {}
+
+    /** Its rows are being replaced or deleted. */
+    private record Suspended() implements State {}
+
+    private sealed interface Running extends State {
+        Consensus consensus();
+    }
+
+    /** Or standing for election. */
+    private record Following(Consensus consensus) implements Running {}
+
+    private record Leading(Consensus consensus, LeaderTerm term) implements Running {}
+
     private final Host host;
     private final Group group;
     private final Function<Store, Store.Leader> onLeading;
@@ -54,7 +74,6 @@ final class Replica {
     private long indexASecondAgo;
     private boolean readyASecondAgo;
     private boolean busy = true;
-    private boolean installing;
 
     /** Its lost rows are being read through, and must stay where they are. */
     private boolean inspecting;
@@ -62,10 +81,7 @@ final class Replica {
     /** Its rows are lost, and the entries that wait for new ones are as many as the log can carry forward. */
     private boolean takesNoEntries;
 
-    /** Null until the gate opens, and while a snapshot is installed. */
-    private @Nullable Consensus consensus;
-
-    private @Nullable LeaderTerm reign;
+    private State state = new Gated();
 
     Replica(Host host, Group group, SnapshotFetcher fetcher, Function<Store, Store.Leader> onLeading) {
         this.host = host;
@@ -107,8 +123,8 @@ final class Replica {
     }
 
     private void forgetAcknowledgements(int node) {
-        if (consensus != null) {
-            consensus.forgetAcknowledgements(node);
+        if (state instanceof Running running) {
+            running.consensus().forgetAcknowledgements(node);
         }
     }
 
@@ -162,10 +178,12 @@ final class Replica {
 
     /** A gate can close and open while a snapshot is installed, and Raft needs both to be over. */
     private void startConsensus() {
-        if (installing || !gate.isOpen()) {
+        if (state instanceof Suspended || !gate.isOpen()) {
             return;
         }
-        consensus = new Consensus(group, log, commitIndex(), host.pulse, host.machine.random(), this::sendRaft);
+        Consensus consensus =
+                new Consensus(group, log, commitIndex(), host.pulse, host.machine.random(), this::sendRaft);
+        state = new Following(consensus);
         consensus.start();
         host.commit.include(this);
     }
@@ -215,22 +233,27 @@ final class Replica {
                     group.self(),
                     group.name());
         }
-        stopConsensus();
+        if (state instanceof Running) {
+            stopConsensus(new Gated());
+        }
         gate = newGate();
         start();
     }
 
     void receive(int from, Answer answer) {
-        if (gate.take(from, answer) && consensus != null) {
-            consensus.greet(from);
+        if (gate.take(from, answer) && state instanceof Running running) {
+            running.consensus().greet(from);
         }
         tryOpenGate();
     }
 
     void receive(int from, Raft message) {
-        if (!gate.admits(from, message) || consensus == null || (message.hasTakeOver() && !gate.isPastFloor())) {
+        if (!gate.admits(from, message)
+                || !(state instanceof Running running)
+                || (message.hasTakeOver() && !gate.isPastFloor())) {
             return;
         }
+        Consensus consensus = running.consensus();
         if (message.getVoteRequest().getPreVote() && consensus.seeksPreVotes() && outranks(from, message)) {
             // The rival may have refused this node a moment ago, when it still believed in the leader.
             consensus.askForPreVote(from);
@@ -258,8 +281,8 @@ final class Replica {
             }
         }
         followRole();
-        if (reign != null) {
-            reign.heard(from, message);
+        if (state instanceof Leading leading) {
+            leading.term.heard(from, message);
             advance();
         } else {
             // A follower applies after it has sent its acknowledgement.
@@ -269,8 +292,8 @@ final class Replica {
 
     /** The node can't be reached. If it is the leader, there is no silence to wait out. */
     void doubt(int node) {
-        if (consensus != null) {
-            consensus.giveUpLeader(node);
+        if (state instanceof Running running) {
+            running.consensus().giveUpLeader(node);
         }
     }
 
@@ -290,7 +313,7 @@ final class Replica {
             gate.ask();
             tryOpenGate();
         }
-        if (installing) {
+        if (state instanceof Suspended) {
             return;
         }
         if (host.pulse.isSecond()) {
@@ -301,12 +324,12 @@ final class Replica {
         }
         takesNoEntries = rows.areLost() && log.pinnedBytes() > host.limits.segmentBytes() / 2;
         checkpointer.onPulse();
-        if (reign != null) {
-            reign.onPulse();
-            reign.noteRoom(host.pressure);
+        if (state instanceof Leading leading) {
+            leading.term.onPulse();
+            leading.term.noteRoom(host.pressure);
         }
-        if (consensus != null) {
-            consensus.onPulse();
+        if (state instanceof Running running) {
+            running.consensus().onPulse();
         }
         followRole();
         advance();
@@ -329,14 +352,13 @@ final class Replica {
 
     /** Must follow every call that can change Raft's role, before anybody else runs. */
     private void followRole() {
-        if (reign != null && reign.isOver()) {
-            LeaderTerm over = reign;
-            reign = null;
-            over.end();
+        if (state instanceof Leading(Consensus consensus, LeaderTerm term) && term.isOver()) {
+            state = new Following(consensus);
+            term.end();
         }
-        if (reign == null && consensus != null && consensus.leads()) {
+        if (state instanceof Following(Consensus consensus) && consensus.leads()) {
             LOG.info("Leading {} in term {}", group.name(), consensus.term());
-            reign = new LeaderTerm(group, consensus, gate, log, host.pulse, host.handicap);
+            state = new Leading(consensus, new LeaderTerm(group, consensus, gate, log, host.pulse, host.handicap));
         }
     }
 
@@ -346,33 +368,33 @@ final class Replica {
         if (store != null) {
             store.seal();
         }
-        if (reign != null) {
-            reign.considerHandOver(mustHandOver());
+        if (state instanceof Leading leading) {
+            leading.term.considerHandOver(mustHandOver());
         }
     }
 
     /** Applies what is committed and synced here, and lets a leader act on it. */
     void advance() {
-        if (installing) {
+        if (state instanceof Suspended) {
             return;
         }
         apply();
-        if (reign == null || consensus == null) {
+        if (!(state instanceof Leading(Consensus consensus, LeaderTerm term))) {
             return;
         }
-        LeaderStore store = reign.store();
+        LeaderStore store = term.store();
         if (store == null) {
             // A node that is about to hand on need not load its work first.
-            reign.considerHandOver(mustHandOver());
+            term.considerHandOver(mustHandOver());
         } else if (store.runReadyTasks()) {
             host.commit.hurryAnswers();
         }
-        reign.proceed();
-        if (reign.wantsHandOver(mustHandOver())) {
+        term.proceed();
+        if (term.wantsHandOver(mustHandOver())) {
             host.commit.include(this);
         }
-        if (reign.awaitsStore() && !rows.areLost() && rows.applied().term() == consensus.term()) {
-            reign.serve(
+        if (term.awaitsStore() && !rows.areLost() && rows.applied().term() == consensus.term()) {
+            term.serve(
                     new LeaderStore(consensus, rows, host::nextReader, gate, () -> host.commit.include(this)),
                     host.pressure,
                     onLeading);
@@ -410,12 +432,12 @@ final class Replica {
     }
 
     private @Nullable LeaderStore leaderStore() {
-        return reign == null ? null : reign.store();
+        return state instanceof Leading leading ? leading.term.store() : null;
     }
 
     private long commitIndex() {
-        return consensus != null
-                ? consensus.commitIndex()
+        return state instanceof Running running
+                ? running.consensus().commitIndex()
                 : Math.max(log.knownCommitted(), rows.applied().index());
     }
 
@@ -455,7 +477,7 @@ final class Replica {
     void loseRows(Corruption damage, long lineageThen) {
         if (!group.hasPeers()) {
             LOG.error("{}. No peer has a copy, so the node will stop if it needs those rows", damage.getMessage());
-        } else if (lineageThen == lineage && !installing && !fetcher.isFetchingFor(this)) {
+        } else if (lineageThen == lineage && !(state instanceof Suspended) && !fetcher.isFetchingFor(this)) {
             suspend();
             reopen(() -> folder.giveUp(damage), () -> {});
         }
@@ -476,7 +498,7 @@ final class Replica {
                     return next.get();
                 },
                 opened -> {
-                    installing = false;
+                    state = new Gated();
                     takesNoEntries = false;
                     adopt(opened);
                     startConsensus();
@@ -503,20 +525,19 @@ final class Replica {
     }
 
     private void suspend() {
-        installing = true;
-        stopConsensus();
+        stopConsensus(new Suspended());
     }
 
-    private void stopConsensus() {
-        consensus = null;
-        if (reign != null) {
-            reign.end();
-            reign = null;
+    private void stopConsensus(State next) {
+        State before = state;
+        state = next;
+        if (before instanceof Leading leading) {
+            leading.term.end();
         }
     }
 
     private boolean isReady() {
-        return consensus != null
+        return state instanceof Running
                 && !rows.areLost()
                 && gate.isPastFloor()
                 && !fetcher.isFetchingFor(this)
@@ -542,7 +563,7 @@ final class Replica {
 
     /** Whether its group counts on it, and it has a leader but is still behind. */
     boolean isCatchingUp() {
-        return isVoter() && (installing || (leadership() != null && !isReady()));
+        return isVoter() && (state instanceof Suspended || (leadership() != null && !isReady()));
     }
 
     boolean isVoter() {
@@ -559,12 +580,16 @@ final class Replica {
 
     /** Whether it leads and may have somebody to hand on to, or has been asked to lead. */
     boolean isHandingOver() {
-        return reign != null ? reign.mayFindHeir() : consensus != null && consensus.isTakingOver();
+        return switch (state) {
+            case Leading leading -> leading.term.mayFindHeir();
+            case Following following -> following.consensus.isTakingOver();
+            case Gated _, Suspended _ -> false;
+        };
     }
 
     @Nullable
     Leadership leadership() {
-        return consensus == null ? null : consensus.leadership();
+        return state instanceof Running running ? running.consensus().leadership() : null;
     }
 
     ReplicaStatus status() {
@@ -582,7 +607,7 @@ final class Replica {
     /** Null while they are being replaced, or are lost. */
     @Nullable
     Rows rows() {
-        return installing || rows.areLost() ? null : rows;
+        return state instanceof Suspended || rows.areLost() ? null : rows;
     }
 
     /** Until it is done, an emptied log beside these rows would look like another's to the next start. */
@@ -591,12 +616,12 @@ final class Replica {
     }
 
     boolean isUsingFolder() {
-        return installing || inspecting;
+        return state instanceof Suspended || inspecting;
     }
 
     /** Whether a checkpoint would cover no more of its log than the last one does. */
     boolean isStalled() {
-        return !installing && rows.applied().equals(rows.checkpoint());
+        return !(state instanceof Suspended) && rows.applied().equals(rows.checkpoint());
     }
 
     Checkpointer checkpointer() {
@@ -604,7 +629,7 @@ final class Replica {
     }
 
     double checkpointUrgency() {
-        return installing ? 0 : checkpointer.urgency();
+        return state instanceof Suspended ? 0 : checkpointer.urgency();
     }
 
     void beginCheckpoint() {
