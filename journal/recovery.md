@@ -67,7 +67,7 @@ captured by the new release, and came back without their keys. Such captures now
 A recovered order's version is raised to the timeline times 2^42. That is above the times to which 0.3.0 leapt, until 2109, and exact in JavaScript for 2,047 timelines. The upgrade is timeline 1.
 
 Settled orders keep their stored version, since most are in the archive. That let a version fall: recover an old backup, in which the order is lost and comes back raised, and then recover a later one, in which it is settled.
-It takes two recoveries. So from timeline 2 on every version is *shown* in the present range, and nothing is rewritten.
+It takes two recoveries. So every version is *shown* in the present range, and nothing is rewritten. At first that began with timeline 2, which [was too late](bugs/bug-settled-versions-across-a-recovery.md).
 
 The feed used to read its topic back after every restart of all nodes, to learn what consumers had been told. That took a Kafka consumer, a bookmark, notes for each order that could leak, and a guess whenever the topic had lost records.
 Now a recovered order's numbers jump to 2^30 plus the timeline times 2^19, which is above 0.3.0's own jumps until 2054. The price is that an event can be told twice after a restore, so an event that happens once has an id from its type.

@@ -11,5 +11,5 @@ and its `StepParked` was new enough to be believed. The outcome then made the ca
 
 **Test.** `ReversalWaitTest.aWaitFromBeforeARecoveryMakesNoOrderStuck`.
 
-**Still open, from the same sweep.** In seed 7115612 the nodes were rolled back without `restore`, again with services apart. Before a provider had closed the shard, intake took an order's rejection a second time. The order then had its old version, status and reason, but a later time in its history,
-and recovery left it alone because it had settled. Showing every settled order in the new timeline's range would mend that. It would also change the version of every finished order at an upgrade, which is a recovery too, so it was not done. The judge still fails that seed.
+**From the same sweep.** In seed 7115612 the nodes were rolled back without `restore`, again with services apart. Before a provider had closed the shard, intake took an order's rejection a second time. The order then had its old version, status and reason, but a later time in its history,
+and recovery left it alone because it had settled. Showing every settled order in the new timeline's range would mend that. It would also change the version of every finished order at an upgrade, which is a recovery too, so it was not done until [upgrades were told apart](bug-settled-versions-across-a-recovery.md).

@@ -61,7 +61,7 @@ public final class Recalled {
             return Storefront.refuse(request.hasPlace() ? Refusal.ARCHIVE_UNAVAILABLE : Refusal.NOT_FOUND)
                     .build();
         }
-        Order order = StoredOrder.view(found.getFirst(), reply.getLookup().getTimeline());
+        Order order = StoredOrder.view(found.getFirst(), reply.getLookup().getVersionRange());
         Reply.Builder whole;
         if (request.hasPlace()) {
             whole = Storefront.repeat(request.getPlace(), order);
@@ -82,7 +82,7 @@ public final class Recalled {
     private static SortedMap<ByteString, Order> merged(Reply reply, List<Copy> found) {
         SortedMap<ByteString, Order> orders = new TreeMap<>(Bytes::compare);
         found.forEach(copy -> orders.put(
-                copy.getKey(), StoredOrder.view(copy, reply.getLookup().getTimeline())));
+                copy.getKey(), StoredOrder.view(copy, reply.getLookup().getVersionRange())));
         // Second, since an order that is on the nodes is at least as new as its copy.
         for (Order order : reply.getOrders().getOrdersList()) {
             orders.put(

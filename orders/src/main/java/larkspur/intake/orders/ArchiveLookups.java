@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import larkspur.events.OrderRef;
+import larkspur.intake.recovery.Versions;
 import larkspur.intake.tables.Tables;
 import larkspur.intake.v1.Catalog;
 import larkspur.intake.v1.Lookup;
@@ -62,6 +63,7 @@ public final class ArchiveLookups {
                 .setTo(to)
                 .setLimit(limit)
                 .setTimeline(tx.timeline())
+                .setVersionRange(Versions.range(tx))
                 .addAllSlices(overlapping(tx, from, to))
                 .build();
     }

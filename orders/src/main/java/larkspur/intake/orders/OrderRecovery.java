@@ -56,7 +56,7 @@ public final class OrderRecovery implements RecoveryRules {
     @Override
     public void beginUpgrade(Transaction tx) {
         Sequences.upgrade(tx);
-        RecoveryRow.change(tx, row -> row.setCollectingThrough(Backlogs.lastStamp(tx)));
+        RecoveryRow.change(tx, row -> row.setUpgraded(true).setCollectingThrough(Backlogs.lastStamp(tx)));
     }
 
     /** An event that payment has not taken yet has the only copy of the payment token. */

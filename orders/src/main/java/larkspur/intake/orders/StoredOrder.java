@@ -206,7 +206,7 @@ public final class StoredOrder {
                 tx,
                 event.setOrder(subject.key())
                         .setSequence(++state.feedEvents)
-                        .setVersion(Versions.shown(state.version, tx.timeline()))
+                        .setVersion(Versions.shown(state.version, Versions.range(tx)))
                         .setAt(tx.wallMillis())
                         .setTraceparent(subject.traceparent())
                         .build());
@@ -235,18 +235,18 @@ public final class StoredOrder {
                 customer,
                 id,
                 Attempts.settled(tx, subject.key(), state),
-                tx.timeline());
+                Versions.range(tx));
     }
 
-    public static Order view(Copy archived, int timeline) {
+    public static Order view(Copy archived, int range) {
         Subject subject = new Subject(archived.getKey());
         OrderRef ref = new OrderRef(archived.getKey());
         OrderRow row = Bytes.decode(OrderRow.parser(), archived.getRow());
-        return view(subject, row.getBasket(), ref.customer(), ref.id(), OrderLayout.stateIn(row, subject), timeline);
+        return view(subject, row.getBasket(), ref.customer(), ref.id(), OrderLayout.stateIn(row, subject), range);
     }
 
     private static Order view(
-            Subject subject, ByteString basket, String customer, String id, OrderState state, int timeline) {
+            Subject subject, ByteString basket, String customer, String id, OrderState state, int range) {
         OrderRef ref = new OrderRef(subject.key());
         long acceptedAt = acceptedAt(ref, state.stampAheadMillis);
         Order.Builder view = Order.newBuilder()
@@ -255,7 +255,7 @@ public final class StoredOrder {
                 .setBasket(basket)
                 .setTotal(state.total)
                 .setAcceptedAt(acceptedAt)
-                .setVersion(Versions.shown(state.version, timeline))
+                .setVersion(Versions.shown(state.version, range))
                 .setStatus(state.status)
                 .setStep(state.step)
                 .setReplays(state.replays)

@@ -4,6 +4,7 @@ import java.util.List;
 import larkspur.events.OrderRef;
 import larkspur.events.PackedBasket;
 import larkspur.intake.recovery.UndecidedOrders;
+import larkspur.intake.recovery.Versions;
 import larkspur.intake.v1.Charge;
 import larkspur.intake.v1.Hold;
 import larkspur.intake.v1.Order;
@@ -28,7 +29,7 @@ public final class Withholding {
         }
         boolean withheld = false;
         for (Order order : ordersIn(reply)) {
-            withheld |= !isSettled(order)
+            withheld |= !isBeyondDoubt(tx, order)
                     && holdsUp(
                             tx,
                             OrderRef.parse(order.getCustomer(), order.getId()).orElseThrow());
@@ -48,8 +49,10 @@ public final class Withholding {
         return reply.hasOrder() ? List.of(reply.getOrder()) : reply.getOrders().getOrdersList();
     }
 
-    private static boolean isSettled(Order order) {
+    /** A capture stands in every history. Any other ending in a restored copy may be a write that the cluster had dropped. */
+    private static boolean isBeyondDoubt(Transaction tx, Order order) {
         boolean calledOff = order.getStatus() == Status.REJECTED || order.getStatus() == Status.CANCELLED;
-        return order.getCharge() == Charge.CHARGED || (calledOff && order.getHold() == Hold.NONE);
+        return order.getCharge() == Charge.CHARGED
+                || (calledOff && order.getHold() == Hold.NONE && Versions.range(tx) == 0);
     }
 }

@@ -21,9 +21,16 @@ class VersionsTest {
 
     @Test
     void aSettledOrderIsShownAboveWhatAnEarlierRecoveryGaveItAndStillCountsOn() {
-        assertThat(Versions.shown(5, 1)).isEqualTo(5);
+        assertThat(Versions.shown(5, 0)).isEqualTo(5);
         assertThat(Versions.shown(5, 2)).isGreaterThan(Versions.raised(5, 1) + Integer.MAX_VALUE);
         assertThat(Versions.shown(6, 2)).isEqualTo(Versions.shown(5, 2) + 1);
+    }
+
+    @Test
+    void recoveryRaisesAVersionAboveWhatWasShownInItsTimeline() {
+        long stored = Versions.raised(5, 1) + 3;
+
+        assertThat(Versions.raised(stored, 2)).isGreaterThan(Versions.shown(stored, 2));
     }
 
     @Test

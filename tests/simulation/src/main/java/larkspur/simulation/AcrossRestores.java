@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
-import larkspur.intake.recovery.Versions;
 import larkspur.load.v1.Exchange;
 import larkspur.load.v1.SeenOrder;
 import larkspur.verify.evidence.Sighting;
@@ -52,7 +51,6 @@ record AcrossRestores(Forks forks, Story story) {
             if (!forks.isStale(later.via())
                     && forks.closures().closedBetween(was.getCustomer(), told.answeredMicros(), later.answeredMicros())
                     && !mayShareATimeline(told, later)
-                    && !wasSettledOnlyHere(told, later)
                     && later.order().getVersion() <= was.getVersion()
                     && !later.order().equals(was)) {
                 return flaw("its version did not rise in the recovery", told, later);
@@ -62,14 +60,6 @@ record AcrossRestores(Forks forks, Story story) {
         return !told.isFinal() || end.is(was.getStatus()) || mayEndOtherwise(told)
                 ? Optional.empty()
                 : flaw("a final status changed", told, end);
-    }
-
-    /** A twin that was never recovered can go on with an order which the cluster has settled, and which its first recovery leaves alone. */
-    private static boolean wasSettledOnlyHere(Sighting told, Sighting later) {
-        return Clients.askedTheTwin(told.via())
-                && later.isAtRest()
-                && Versions.timelineOf(told.order().getVersion()) == 0
-                && Versions.timelineOf(later.order().getVersion()) == 0;
     }
 
     /** A rollback after that recovery takes its timeline back, and nobody may notice. */

@@ -95,9 +95,9 @@ class BeyondARestoreTest {
         });
     }
 
-    /** Payment is down for the twin, so it never learns of the decline. The cluster's first recovery leaves a settled order alone. */
+    /** Payment is down for the twin, so it never learns of the decline. */
     @Test
-    void aTwinCanShowAHigherVersionThanTheClusterHasSettledOn() {
+    void aRecoveryRaisesASettledOrdersVersionAboveWhatATwinHasShown() {
         run(shop -> {
             shop.world.providers.declineEveryCard(true);
             SeenOrder order = shop.placeHeldUpBy("refuse authorize");
@@ -119,7 +119,7 @@ class BeyondARestoreTest {
             shop.awaitRecovery();
 
             assertThat(shop.read(order).getStatus()).isEqualTo("rejected");
-            assertThat(shop.read(order).getVersion()).isLessThan(twinsVersion);
+            assertThat(shop.read(order).getVersion()).isGreaterThan(twinsVersion);
         });
     }
 

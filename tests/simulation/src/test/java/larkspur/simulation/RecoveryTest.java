@@ -483,7 +483,7 @@ class RecoveryTest {
         });
     }
 
-    private static int leader(Shop shop) {
+    static int leader(Shop shop) {
         return SMALL.founders().stream()
                 .filter(node -> shop.world.fleet.leaders().leads(node, SMALL.groupOf("intake", 0)))
                 .findFirst()

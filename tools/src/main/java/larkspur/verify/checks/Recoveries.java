@@ -32,7 +32,7 @@ public record Recoveries(List<Integer> timelines) {
         return timelines.get(shardOf(customer));
     }
 
-    /** The first recovery raises only the versions of the orders that it changes. From the second on, every order shows its shard's. */
+    /** After a recovery every order shows its shard's timeline. An upgrade raises only the versions of the orders that it takes up. */
     long timelineOf(Sighting sighting) {
         long named = sighting.order().getVersion() >>> VERSION_BITS;
         return named == 0 ? 0 : Math.min(named, present(sighting.order().getCustomer()));
@@ -47,17 +47,18 @@ public record Recoveries(List<Integer> timelines) {
 
     /** The latest in which the order can have been placed: that of its first call, or the first that a version allows. */
     long latestOrigin(OrderEvidence order) {
-        LongStream shown = order.states().stream().mapToLong(state -> latestOrigin(state.first()));
+        LongStream shown = LongStream.of(latestOriginByVersions(order));
         LongStream called = order.calls().stream().flatMapToLong(call -> timelineOf(call).stream());
         return LongStream.concat(shown, called).reduce(present(order.customer()), Math::min);
     }
 
-    private long latestOrigin(Sighting sighting) {
-        long timeline = timelineOf(sighting);
-        if (timeline == 0) {
-            return 1;
-        }
-        return timeline == 1 ? 0 : timeline;
+    /** The orders that are placed in an upgrade's timeline, which is 1, show none. One that goes on to show 1 was there before. */
+    private long latestOriginByVersions(OrderEvidence order) {
+        List<Long> shown =
+                order.states().stream().map(state -> timelineOf(state.first())).toList();
+        return shown.contains(0L) && shown.contains(1L)
+                ? 0
+                : Math.max(1, shown.stream().reduce(Long.MAX_VALUE, Math::min));
     }
 
     /** Whether a recovery came between the order's placing and this sighting, and may have changed it. */
