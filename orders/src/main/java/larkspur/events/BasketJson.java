@@ -5,12 +5,14 @@ import static larkspur.events.JsonBuffer.fragment;
 import com.google.protobuf.ByteString;
 import larkspur.events.PackedBasket.Text;
 
-/** Writes the parts of an encoded basket as JSON values, in the one form that customers and providers both see. For one thread. */
+/** Writes the parts of an encoded basket as JSON, in the one form that customers, providers and the feed all see. For one thread. */
 public final class BasketJson {
-    private static final byte[] NULL = fragment("null");
+
     private static final byte[] SKU = fragment("{'sku':");
     private static final byte[] QUANTITY = fragment(",'quantity':");
     private static final byte[] UNIT_PRICE = fragment(",'unit_price':");
+    private static final byte[] METADATA = fragment(",'metadata':");
+    private static final byte[] ADJUSTMENTS = fragment(",'adjustments':");
 
     /** An optional part is left out rather than null, so that the address equals the one that was sent. */
     @SuppressWarnings("ArrayRecordComponent")
@@ -22,17 +24,21 @@ public final class BasketJson {
         new AddressPart(fragment(",'line2':"), Text.LINE2, true),
         new AddressPart(fragment(",'city':"), Text.CITY, false),
         new AddressPart(fragment(",'region':"), Text.REGION, true),
-        new AddressPart(fragment(",'postal_code':"), Text.POSTAL_CODE, false),
-        new AddressPart(fragment(",'country':"), Text.COUNTRY, false)
+        new AddressPart(fragment(",'postal_code':"), Text.POSTAL_CODE, true),
+        new AddressPart(fragment(",'country':"), Text.COUNTRY, false),
+        new AddressPart(fragment(",'phone':"), Text.PHONE, true),
+        new AddressPart(fragment(",'email':"), Text.EMAIL, true)
     };
 
     private final PackedBasket basket = new PackedBasket();
     private final JsonBuffer json;
     private final PackedBasket.Sink string;
+    private final PackedBasket.Sink raw;
 
     public BasketJson(JsonBuffer json) {
         this.json = json;
         this.string = json::string;
+        this.raw = json::raw;
     }
 
     /** Chooses the basket that the other methods write. See {@link PackedBasket#read}. */
@@ -62,15 +68,45 @@ public final class BasketJson {
             if (priced) {
                 json.raw(UNIT_PRICE).number(basket.unitPrice(i));
             }
+            if (basket.hasMetadata(i)) {
+                json.raw(METADATA);
+                basket.metadata(i, raw);
+            }
             json.raw('}');
         }
         json.raw(']');
     }
 
+    public boolean anyLineHasMetadata() {
+        for (int i = 0; i < basket.lines(); i++) {
+            if (basket.hasMetadata(i)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Writes the field with its comma and name, or nothing if the order has none. */
+    public void adjustmentsField() {
+        field(ADJUSTMENTS, Text.ADJUSTMENTS);
+    }
+
+    /** See {@link #adjustmentsField}. */
+    public void metadataField() {
+        field(METADATA, Text.METADATA);
+    }
+
+    private void field(byte[] name, Text value) {
+        if (basket.has(value)) {
+            json.raw(name);
+            basket.give(value, raw);
+        }
+    }
+
+    /** Null if the basket has no address, as when a restore has lost it. */
     public void address() {
-        if (basket.lines() == 0) {
-            // A restore has lost the basket.
-            json.raw(NULL);
+        if (!basket.has(Text.NAME)) {
+            json.nullValue();
             return;
         }
         for (AddressPart part : ADDRESS) {

@@ -46,6 +46,11 @@ public record CallRequest(
         return new CallRequest(amount, currency, paymentToken, null, keyDigest, null, 0, false, false);
     }
 
+    /** A free order's first call is its reservation, which therefore names what a lost order comes back from. */
+    public static CallRequest toReserveFree(String currency, ByteString keyDigest) {
+        return toPay(0, currency, "", keyDigest);
+    }
+
     public static CallRequest onHoldUntil(long holdExpiresAt) {
         return new CallRequest(0, "", "", null, ByteString.EMPTY, null, holdExpiresAt, false, false);
     }

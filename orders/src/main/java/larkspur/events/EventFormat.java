@@ -17,6 +17,7 @@ import larkspur.events.OrderEvent.OutageTicked;
 import larkspur.events.OrderEvent.PaymentAuthorized;
 import larkspur.events.OrderEvent.PaymentCaptured;
 import larkspur.events.OrderEvent.PaymentDeclined;
+import larkspur.events.OrderEvent.PaymentWaived;
 import larkspur.events.OrderEvent.Replayed;
 import larkspur.events.OrderEvent.Replayed.Scope;
 import larkspur.events.OrderEvent.ShipmentBooked;
@@ -66,8 +67,10 @@ final class EventFormat {
                     ByteString keyDigest,
                     boolean mayBeBooked,
                     long total,
-                    String currency) ->
+                    String currency,
+                    boolean free) ->
                 out.getNoteWantedBuilder()
+                        .setFree(free)
                         .setDecision(decision.word())
                         .setNumber(number)
                         .setKeyDigest(keyDigest)
@@ -75,12 +78,22 @@ final class EventFormat {
                         .setTotal(total)
                         .setCurrency(currency);
             case Replayed replayed -> encode(replayed, subject, out);
-            case PaymentAuthorized(long expiresAt) ->
-                out.getPaymentAuthorizedBuilder().setBasket(basket).setHoldExpiresAt(expiresAt);
-            case PaymentDeclined _ -> out.getPaymentDeclinedBuilder();
+            case PaymentAuthorized(long expiresAt, String reference) ->
+                out.getPaymentAuthorizedBuilder()
+                        .setBasket(basket)
+                        .setHoldExpiresAt(expiresAt)
+                        .setReference(reference);
+            case PaymentWaived(String currency, ByteString keyDigest) ->
+                out.getPaymentWaivedBuilder()
+                        .setBasket(basket)
+                        .setCurrency(currency)
+                        .setKeyDigest(keyDigest);
+            case PaymentDeclined(String reference, String code) ->
+                out.getPaymentDeclinedBuilder().setReference(reference).setCode(code);
             case PaymentCaptured _ -> out.getPaymentCapturedBuilder();
             case HoldReleased _ -> out.getHoldReleasedBuilder();
-            case HoldRenewed(long expiresAt) -> out.getHoldRenewedBuilder().setHoldExpiresAt(expiresAt);
+            case HoldRenewed(long expiresAt, String reference) ->
+                out.getHoldRenewedBuilder().setHoldExpiresAt(expiresAt).setReference(reference);
             case StockReserved(long expiresAt) ->
                 out.getStockReservedBuilder().setBasket(basket).setHoldExpiresAt(expiresAt);
             case OutOfStock _ -> out.getOutOfStockBuilder();
@@ -133,6 +146,7 @@ final class EventFormat {
         }
         subject.learn(in.getOrderPlaced().getBasket(), "");
         subject.learn(in.getPaymentAuthorized().getBasket(), "");
+        subject.learn(in.getPaymentWaived().getBasket(), "");
         subject.learn(in.getStockReserved().getBasket(), "");
         subject.learn(in.getOrderRecovered().getBasket(), "");
         Parked parked = in.hasStepParked() ? in.getStepParked() : in.getFollowUpParked();
@@ -156,16 +170,29 @@ final class EventFormat {
                         in.getNoteWanted().getKeyDigest(),
                         in.getNoteWanted().getMayBeBooked(),
                         in.getNoteWanted().getTotal(),
-                        in.getNoteWanted().getCurrency());
+                        in.getNoteWanted().getCurrency(),
+                        in.getNoteWanted().getFree());
             case PAYMENT_REPLAYED -> replayed(Step.PAYMENT, in.getPaymentReplayed(), subject);
             case STOCK_REPLAYED -> replayed(Step.STOCK, in.getStockReplayed(), subject);
             case SHIPPING_REPLAYED -> replayed(Step.SHIPPING, in.getShippingReplayed(), subject);
             case PAYMENT_AUTHORIZED ->
-                new PaymentAuthorized(in.getPaymentAuthorized().getHoldExpiresAt());
-            case PAYMENT_DECLINED -> new PaymentDeclined();
+                new PaymentAuthorized(
+                        in.getPaymentAuthorized().getHoldExpiresAt(),
+                        in.getPaymentAuthorized().getReference());
+            case PAYMENT_WAIVED ->
+                new PaymentWaived(
+                        in.getPaymentWaived().getCurrency(),
+                        in.getPaymentWaived().getKeyDigest());
+            case PAYMENT_DECLINED ->
+                new PaymentDeclined(
+                        in.getPaymentDeclined().getReference(),
+                        in.getPaymentDeclined().getCode());
             case PAYMENT_CAPTURED -> new PaymentCaptured();
             case HOLD_RELEASED -> new HoldReleased();
-            case HOLD_RENEWED -> new HoldRenewed(in.getHoldRenewed().getHoldExpiresAt());
+            case HOLD_RENEWED ->
+                new HoldRenewed(
+                        in.getHoldRenewed().getHoldExpiresAt(),
+                        in.getHoldRenewed().getReference());
             case STOCK_RESERVED -> new StockReserved(in.getStockReserved().getHoldExpiresAt());
             case OUT_OF_STOCK -> new OutOfStock();
             case SHIPMENT_BOOKED ->

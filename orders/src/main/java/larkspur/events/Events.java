@@ -19,6 +19,7 @@ import larkspur.events.OrderEvent.OutageTicked;
 import larkspur.events.OrderEvent.PaymentAuthorized;
 import larkspur.events.OrderEvent.PaymentCaptured;
 import larkspur.events.OrderEvent.PaymentDeclined;
+import larkspur.events.OrderEvent.PaymentWaived;
 import larkspur.events.OrderEvent.ShipmentBooked;
 import larkspur.events.OrderEvent.ShipmentCancelled;
 import larkspur.events.OrderEvent.StepDelayed;
@@ -38,6 +39,7 @@ public final class Events {
             Map.entry(OrderConfirmed.class, KindCase.ORDER_CONFIRMED),
             Map.entry(OrderCancelled.class, KindCase.ORDER_CANCELLED),
             Map.entry(PaymentAuthorized.class, KindCase.PAYMENT_AUTHORIZED),
+            Map.entry(PaymentWaived.class, KindCase.PAYMENT_WAIVED),
             Map.entry(PaymentDeclined.class, KindCase.PAYMENT_DECLINED),
             Map.entry(PaymentCaptured.class, KindCase.PAYMENT_CAPTURED),
             Map.entry(HoldReleased.class, KindCase.HOLD_RELEASED),

@@ -3,6 +3,7 @@ package larkspur.events;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.protobuf.ByteString;
 import java.io.ByteArrayOutputStream;
 import java.util.Arrays;
 import tools.jackson.core.io.JsonStringEncoder;
@@ -20,9 +21,23 @@ public final class JsonBuffer {
     private static final int MOST_NUMBER_BYTES = 20;
 
     private static final int QUOTES = 2;
+    private static final int SMALL_BYTES = 64;
 
-    private byte[] bytes = new byte[INITIAL_BYTES];
+    private byte[] bytes;
     private int size;
+
+    public JsonBuffer() {
+        this(INITIAL_BYTES);
+    }
+
+    private JsonBuffer(int initialBytes) {
+        bytes = new byte[initialBytes];
+    }
+
+    /** For one short value. */
+    public static JsonBuffer small() {
+        return new JsonBuffer(SMALL_BYTES);
+    }
 
     /** Encodes constant text, in which single quotes stand for double ones. */
     public static byte[] fragment(String text) {
@@ -36,8 +51,12 @@ public final class JsonBuffer {
     }
 
     public JsonBuffer raw(byte[] fragment) {
-        System.arraycopy(fragment, 0, room(fragment.length), size, fragment.length);
-        size += fragment.length;
+        return raw(fragment, 0, fragment.length);
+    }
+
+    public JsonBuffer raw(byte[] json, int offset, int length) {
+        System.arraycopy(json, offset, room(length), size, length);
+        size += length;
         return this;
     }
 
@@ -99,6 +118,10 @@ public final class JsonBuffer {
 
     public byte[] toByteArray() {
         return Arrays.copyOf(bytes, size);
+    }
+
+    public ByteString toByteString() {
+        return ByteString.copyFrom(bytes, 0, size);
     }
 
     private static boolean needsEscape(int c) {

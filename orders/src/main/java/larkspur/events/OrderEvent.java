@@ -27,9 +27,16 @@ public sealed interface OrderEvent extends Message.Payload {
      * Somebody has made a decision about the order, which is carried out once a provider has a note of it.
      *
      * @param number tells the order's notes apart
+     * @param free the order makes no call to payment, so the warehouse alone takes its notes
      */
     record NoteWanted(
-            Decision decision, long number, ByteString keyDigest, boolean mayBeBooked, long total, String currency)
+            Decision decision,
+            long number,
+            ByteString keyDigest,
+            boolean mayBeBooked,
+            long total,
+            String currency,
+            boolean free)
             implements OrderEvent {}
 
     /**
@@ -73,10 +80,13 @@ public sealed interface OrderEvent extends Message.Payload {
     /** Recovery has decided the order. Each step passes this on to the others. */
     record OrderRecovered(RecoveryOutcome outcome) implements OrderEvent {}
 
-    // From payment.
-    record PaymentAuthorized(long holdExpiresAt) implements OrderEvent {}
+    // From payment. A reference is the provider's name for the payment, or "" if it gave none.
+    record PaymentAuthorized(long holdExpiresAt, String reference) implements OrderEvent {}
 
-    record PaymentDeclined() implements OrderEvent {}
+    /** The order is free, and goes on without a hold. */
+    record PaymentWaived(String currency, ByteString keyDigest) implements OrderEvent {}
+
+    record PaymentDeclined(String reference, String code) implements OrderEvent {}
 
     record PaymentCaptured() implements OrderEvent {}
 
@@ -84,7 +94,7 @@ public sealed interface OrderEvent extends Message.Payload {
     record HoldReleased() implements OrderEvent {}
 
     /** A replay has replaced the order's hold. */
-    record HoldRenewed(long holdExpiresAt) implements OrderEvent {}
+    record HoldRenewed(long holdExpiresAt, String reference) implements OrderEvent {}
 
     // From stock.
     record StockReserved(long holdExpiresAt) implements OrderEvent {}

@@ -5,17 +5,16 @@ import static com.google.protobuf.WireFormat.WIRETYPE_VARINT;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.CodedInputStream;
-import java.io.IOException;
 import java.util.Arrays;
 import larkspur.events.v1.Address;
 import larkspur.events.v1.Basket;
 import larkspur.events.v1.Line;
+import larkspur.spi.Bytes;
 import larkspur.spi.UnreadableException;
 
 /**
- * An encoded {@link Basket}, read in place. Each read of an order and each call to a provider only copies its texts into JSON,
- * and decoding would first make some thirty objects of them. It reads one basket after another, so it is for one thread.
+ * The one reader of an encoded {@link Basket}. It only finds where each value lies, since reads, calls and the feed just copy them into
+ * JSON, and decoding would first make some thirty objects. It reads one basket after another, so it is for one thread.
  */
 public final class PackedBasket {
     /** Takes a text as UTF-8. */
@@ -23,8 +22,8 @@ public final class PackedBasket {
         void accept(byte[] bytes, int offset, int length);
     }
 
-    /** The texts that a basket has once. */
-    public enum Text {
+    /** The texts that a basket has once. Those of the address are kept under their fields' numbers. */
+    enum Text {
         CURRENCY(0),
         NAME(Address.NAME_FIELD_NUMBER),
         LINE1(Address.LINE1_FIELD_NUMBER),
@@ -32,7 +31,11 @@ public final class PackedBasket {
         CITY(Address.CITY_FIELD_NUMBER),
         REGION(Address.REGION_FIELD_NUMBER),
         POSTAL_CODE(Address.POSTAL_CODE_FIELD_NUMBER),
-        COUNTRY(Address.COUNTRY_FIELD_NUMBER);
+        COUNTRY(Address.COUNTRY_FIELD_NUMBER),
+        PHONE(Address.PHONE_FIELD_NUMBER),
+        EMAIL(Address.EMAIL_FIELD_NUMBER),
+        ADJUSTMENTS(LAST_OF_ADDRESS + 1),
+        METADATA(LAST_OF_ADDRESS + 2);
 
         private final int slot;
 
@@ -45,58 +48,32 @@ public final class PackedBasket {
     private static final int LINES = Basket.LINES_FIELD_NUMBER << TYPE_BITS | WIRETYPE_LENGTH_DELIMITED;
     private static final int CURRENCY = Basket.CURRENCY_FIELD_NUMBER << TYPE_BITS | WIRETYPE_LENGTH_DELIMITED;
     private static final int SHIP_TO = Basket.SHIP_TO_FIELD_NUMBER << TYPE_BITS | WIRETYPE_LENGTH_DELIMITED;
+    private static final int ADJUSTMENTS = Basket.ADJUSTMENTS_FIELD_NUMBER << TYPE_BITS | WIRETYPE_LENGTH_DELIMITED;
+    private static final int METADATA = Basket.METADATA_FIELD_NUMBER << TYPE_BITS | WIRETYPE_LENGTH_DELIMITED;
     private static final int SKU = Line.SKU_FIELD_NUMBER << TYPE_BITS | WIRETYPE_LENGTH_DELIMITED;
     private static final int QUANTITY = Line.QUANTITY_FIELD_NUMBER << TYPE_BITS | WIRETYPE_VARINT;
     private static final int UNIT_PRICE = Line.UNIT_PRICE_FIELD_NUMBER << TYPE_BITS | WIRETYPE_VARINT;
+    private static final int LINE_METADATA = Line.METADATA_FIELD_NUMBER << TYPE_BITS | WIRETYPE_LENGTH_DELIMITED;
 
+    private static final int LAST_OF_ADDRESS = Address.EMAIL_FIELD_NUMBER;
     private static final int TEXTS = Text.values().length;
-    private static final int SLOTS_OF_LINE = 3;
+    private static final int SLOTS_OF_LINE = 4;
     private static final int USUAL_LINES = 2;
+    private static final byte[] NO_BYTES = {};
 
-    private byte[] bytes = {};
-    /** Each text, then each line's SKU, quantity and unit price. A text is its offset and its length, in 32 bits each. */
+    private byte[] bytes = NO_BYTES;
+    /** Each text, then each line's SKU, quantity, unit price and metadata. A text is its offset and its length, in 32 bits each. */
     private long[] slots = new long[TEXTS + USUAL_LINES * SLOTS_OF_LINE];
 
     private int lines;
+    private int at;
 
-    /** Forgets the last basket. Throws {@link UnreadableException} if these bytes are none. */
-    public PackedBasket read(ByteString encoded) {
-        if (bytes.length < encoded.size()) {
-            bytes = new byte[encoded.size()];
-        }
-        encoded.copyTo(bytes, 0);
-        Arrays.fill(slots, 0, firstSlot(lines), 0);
-        lines = 0;
-        CodedInputStream in = CodedInputStream.newInstance(bytes, 0, encoded.size());
-        try {
-            for (int tag = in.readTag(); tag != 0; tag = in.readTag()) {
-                switch (tag) {
-                    case LINES -> readLine(in);
-                    case CURRENCY -> slots[Text.CURRENCY.slot] = readText(in);
-                    case SHIP_TO -> readAddress(in);
-                    default -> in.skipField(tag);
-                }
-            }
-        } catch (IOException e) {
-            throw unreadable(e);
-        }
-        return this;
+    public static PackedBasket of(ByteString encoded) {
+        return new PackedBasket().read(encoded);
     }
 
-    /** The currency alone, for which nothing else need be copied. */
     public static String currency(ByteString encoded) {
-        CodedInputStream in = encoded.newCodedInput();
-        try {
-            for (int tag = in.readTag(); tag != 0; tag = in.readTag()) {
-                if (tag == CURRENCY) {
-                    return in.readString();
-                }
-                in.skipField(tag);
-            }
-        } catch (IOException e) {
-            throw unreadable(e);
-        }
-        return "";
+        return of(encoded).currency();
     }
 
     /** False only for an order whose basket a restore has lost. Lines are the first field, so one byte tells. */
@@ -104,38 +81,48 @@ public final class PackedBasket {
         return !encoded.isEmpty() && encoded.byteAt(0) == LINES;
     }
 
-    /** The sum of the lines, for which nothing need be copied or kept. */
-    public static long total(ByteString encoded) {
-        CodedInputStream in = encoded.newCodedInput();
-        long total = 0;
-        try {
-            for (int tag = in.readTag(); tag != 0; tag = in.readTag()) {
-                if (tag == LINES) {
-                    total = Math.addExact(total, readAmount(in));
-                } else {
-                    in.skipField(tag);
-                }
-            }
-        } catch (IOException e) {
-            throw unreadable(e);
+    public static ByteString withoutAddress(ByteString encoded) {
+        return Bytes.decode(Basket.parser(), encoded).toBuilder()
+                .clearShipTo()
+                .build()
+                .toByteString();
+    }
+
+    /** Forgets the last basket. Throws {@link UnreadableException} if these bytes are none. */
+    public PackedBasket read(ByteString encoded) {
+        int end = encoded.size();
+        if (bytes.length < end) {
+            bytes = new byte[end];
         }
-        return total;
+        encoded.copyTo(bytes, 0);
+        Arrays.fill(slots, 0, firstSlot(lines), 0);
+        lines = 0;
+        for (at = 0; at < end; ) {
+            int tag = (int) readNumber(end);
+            long value = readValue(tag, end);
+            switch (tag) {
+                case LINES -> readLine(value);
+                case SHIP_TO -> readAddress(value);
+                case CURRENCY -> slots[Text.CURRENCY.slot] = value;
+                case ADJUSTMENTS -> slots[Text.ADJUSTMENTS.slot] = value;
+                case METADATA -> slots[Text.METADATA.slot] = value;
+                default -> {}
+            }
+        }
+        return this;
     }
 
     public int lines() {
         return lines;
     }
 
-    public void sku(int line, Sink sink) {
-        give(slots[firstSlot(line)], sink);
-    }
-
-    public long quantity(int line) {
-        return slots[firstSlot(line) + 1];
-    }
-
-    public long unitPrice(int line) {
-        return slots[firstSlot(line) + 2];
+    /** The total before any adjustments. */
+    public long sumOfLines() {
+        long sum = 0;
+        for (int line = 0; line < lines; line++) {
+            sum = Math.addExact(sum, Math.multiplyExact(quantity(line), unitPrice(line)));
+        }
+        return sum;
     }
 
     public String currency() {
@@ -143,11 +130,31 @@ public final class PackedBasket {
         return new String(bytes, offset(text), length(text), UTF_8);
     }
 
-    public boolean has(Text text) {
+    public void sku(int line, Sink sink) {
+        give(slots[firstSlot(line)], sink);
+    }
+
+    long quantity(int line) {
+        return slots[firstSlot(line) + 1];
+    }
+
+    long unitPrice(int line) {
+        return slots[firstSlot(line) + 2];
+    }
+
+    boolean hasMetadata(int line) {
+        return length(slots[firstSlot(line) + 3]) > 0;
+    }
+
+    void metadata(int line, Sink sink) {
+        give(slots[firstSlot(line) + 3], sink);
+    }
+
+    boolean has(Text text) {
         return length(slots[text.slot]) > 0;
     }
 
-    public void give(Text text, Sink sink) {
+    void give(Text text, Sink sink) {
         give(slots[text.slot], sink);
     }
 
@@ -155,60 +162,70 @@ public final class PackedBasket {
         sink.accept(bytes, offset(text), length(text));
     }
 
-    private void readLine(CodedInputStream in) throws IOException {
+    private void readLine(long line) {
         int first = firstSlot(lines++);
         if (first == slots.length) {
             slots = Arrays.copyOf(slots, firstSlot(2 * lines));
         }
-        int outer = in.pushLimit(in.readRawVarint32());
-        for (int tag = in.readTag(); tag != 0; tag = in.readTag()) {
+        int end = at;
+        for (at = offset(line); at < end; ) {
+            int tag = (int) readNumber(end);
+            long value = readValue(tag, end);
             switch (tag) {
-                case SKU -> slots[first] = readText(in);
-                case QUANTITY -> slots[first + 1] = in.readUInt32();
-                case UNIT_PRICE -> slots[first + 2] = in.readUInt64();
-                default -> in.skipField(tag);
+                case SKU -> slots[first] = value;
+                case QUANTITY -> slots[first + 1] = value;
+                case UNIT_PRICE -> slots[first + 2] = value;
+                case LINE_METADATA -> slots[first + 3] = value;
+                default -> {}
             }
         }
-        in.popLimit(outer);
     }
 
-    private void readAddress(CodedInputStream in) throws IOException {
-        int outer = in.pushLimit(in.readRawVarint32());
-        for (int tag = in.readTag(); tag != 0; tag = in.readTag()) {
+    private void readAddress(long address) {
+        int end = at;
+        for (at = offset(address); at < end; ) {
+            int tag = (int) readNumber(end);
+            long value = readValue(tag, end);
             int field = tag >>> TYPE_BITS;
-            if (field < TEXTS && tag == (field << TYPE_BITS | WIRETYPE_LENGTH_DELIMITED)) {
-                slots[field] = readText(in);
-            } else {
-                in.skipField(tag);
+            if (field <= LAST_OF_ADDRESS && tag == (field << TYPE_BITS | WIRETYPE_LENGTH_DELIMITED)) {
+                slots[field] = value;
             }
         }
-        in.popLimit(outer);
     }
 
-    private static long readAmount(CodedInputStream in) throws IOException {
-        long quantity = 0;
-        long unitPrice = 0;
-        int outer = in.pushLimit(in.readRawVarint32());
-        for (int tag = in.readTag(); tag != 0; tag = in.readTag()) {
-            switch (tag) {
-                case QUANTITY -> quantity = in.readUInt32();
-                case UNIT_PRICE -> unitPrice = in.readUInt64();
-                default -> in.skipField(tag);
+    /** Moves past a field's value, and returns its number or where its bytes lie. A basket has fields of no other type. */
+    private long readValue(int tag, int end) {
+        int type = tag & ((1 << TYPE_BITS) - 1);
+        if (tag == type || (type != WIRETYPE_VARINT && type != WIRETYPE_LENGTH_DELIMITED)) {
+            throw new UnreadableException("can't be decoded: a basket has the tag " + tag);
+        }
+        long number = readNumber(end);
+        if (type == WIRETYPE_VARINT) {
+            return number;
+        }
+        if (number < 0 || number > end - at) {
+            throw cutShort();
+        }
+        long offset = at;
+        at += (int) number;
+        return offset << Integer.SIZE | number;
+    }
+
+    /** A varint has seven bits in each byte, the lowest first, and the top bit is set in all but the last. */
+    private long readNumber(int end) {
+        long number = 0;
+        for (int shift = 0; at < end && shift < Long.SIZE; shift += 7) {
+            byte next = bytes[at++];
+            number |= (long) (next & Byte.MAX_VALUE) << shift;
+            if (next >= 0) {
+                return number;
             }
         }
-        in.popLimit(outer);
-        return Math.multiplyExact(quantity, unitPrice);
+        throw cutShort();
     }
 
-    private static UnreadableException unreadable(IOException e) {
-        return new UnreadableException("can't be decoded: " + e.getMessage());
-    }
-
-    private static long readText(CodedInputStream in) throws IOException {
-        int length = in.readRawVarint32();
-        long offset = in.getTotalBytesRead();
-        in.skipRawBytes(length);
-        return offset << Integer.SIZE | length;
+    private static UnreadableException cutShort() {
+        return new UnreadableException("can't be decoded: a basket ends in the middle of a field");
     }
 
     private static int firstSlot(int line) {

@@ -17,12 +17,12 @@ import larkspur.events.OrderEvent.OutOfStock;
 import larkspur.events.OrderEvent.PaymentAuthorized;
 import larkspur.events.OrderEvent.PaymentCaptured;
 import larkspur.events.OrderEvent.PaymentDeclined;
+import larkspur.events.OrderEvent.PaymentWaived;
 import larkspur.events.OrderEvent.ShipmentCancelled;
 import larkspur.events.OrderEvent.Undeliverable;
 import larkspur.events.v1.Step;
 import larkspur.spi.v1.Verdict;
 import larkspur.step.StepRules;
-import larkspur.step.StepWork;
 
 /** Puts a hold on the card, and captures it only once intake has confirmed the order. So a stuck order is never charged. */
 public final class Payment implements StepRules {
@@ -46,7 +46,19 @@ public final class Payment implements StepRules {
         events.on(OutOfStock.class, (step, _) -> step.undo());
         events.on(Undeliverable.class, (step, _) -> step.undo());
         events.on(ShipmentCancelled.class, (step, _) -> step.undo());
-        events.on(NoteWanted.class, StepWork::note);
+        events.on(NoteWanted.class, (step, wanted) -> {
+            if (!wanted.free()) {
+                step.note(wanted);
+            }
+        });
+    }
+
+    /** Intake passes on no token for a free order. One that an earlier release accepted has its token, and is paid like any other. */
+    @Override
+    public Optional<OrderEvent> waived(CallRequest request) {
+        return request.amount() == 0 && request.paymentToken().isEmpty()
+                ? Optional.of(new PaymentWaived(request.currency(), request.keyDigest()))
+                : Optional.empty();
     }
 
     @Override
@@ -55,9 +67,9 @@ public final class Payment implements StepRules {
             case AUTHORIZED ->
                 new Succeeded(
                         request.renews()
-                                ? new HoldRenewed(verdict.getExpiresAt())
-                                : new PaymentAuthorized(verdict.getExpiresAt()));
-            case DECLINED -> new Rejected(new PaymentDeclined());
+                                ? new HoldRenewed(verdict.getExpiresAt(), verdict.getReceipt())
+                                : new PaymentAuthorized(verdict.getExpiresAt(), verdict.getReceipt()));
+            case DECLINED -> new Rejected(new PaymentDeclined(verdict.getReceipt(), verdict.getCode()));
             case CAPTURED -> new Succeeded(new PaymentCaptured());
             case VOIDED, NOTHING -> new Undone();
             case NO_HOLD -> new Lapsed();
@@ -70,6 +82,7 @@ public final class Payment implements StepRules {
     public List<Class<? extends OrderEvent>> publishes() {
         return List.of(
                 PaymentAuthorized.class,
+                PaymentWaived.class,
                 PaymentDeclined.class,
                 PaymentCaptured.class,
                 HoldReleased.class,

@@ -41,8 +41,8 @@ public final class Shipping implements StepRules {
         events.on(OrderConfirmed.class, (step, _) -> step.forget());
         events.on(OrderCancelled.class, (step, _) -> step.undo());
         events.on(NoteWanted.class, (step, wanted) -> {
-            // Other decisions are about money, so only payment's note of them counts.
-            if (wanted.decision() == Decision.CANCELLED) {
+            // Other decisions are about money, so payment notes them unless the order is free.
+            if (wanted.decision() == Decision.CANCELLED || wanted.free()) {
                 step.note(wanted);
             }
         });

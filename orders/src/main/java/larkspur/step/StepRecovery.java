@@ -103,9 +103,7 @@ final class StepRecovery implements Recoverable {
         StepPlan plan = outcome.getPlans(rules.step().getNumber());
         Operation forward = rules.effect().operation;
 
-        CallRequest request = isPayment()
-                ? CallRequest.toPay(outcome.getTotal(), outcome.getCurrency(), token, outcome.getKeyDigest())
-                : CallRequest.onHoldUntil(outcome.getHoldExpiresAt());
+        CallRequest request = forwardRequest(outcome, token);
         CallKey made = keyOf(step, plan);
         // Keys name the timeline, so their counts begin again.
         step.tries = StepState.Tries.NONE;
@@ -133,6 +131,15 @@ final class StepRecovery implements Recoverable {
             case UNDO -> step.undo(made, Phase.FOLLOWING_UP, null);
             case UNRECOGNIZED -> throw new UnreadableException("a plan that this version doesn't know");
         }
+    }
+
+    private CallRequest forwardRequest(RecoveryOutcome outcome, String token) {
+        if (isPayment()) {
+            return CallRequest.toPay(outcome.getTotal(), outcome.getCurrency(), token, outcome.getKeyDigest());
+        }
+        return outcome.getFree() && rules.effect().operation == Operation.RESERVE
+                ? CallRequest.toReserveFree(outcome.getCurrency(), outcome.getKeyDigest())
+                : CallRequest.onHoldUntil(outcome.getHoldExpiresAt());
     }
 
     private static void keep(OpenStep step, CallKey made, @Nullable CallRequest request) {

@@ -26,6 +26,11 @@ public interface StepRules {
 
     void subscribe(Subscriptions subscriptions);
 
+    /** What it announces in place of its forward call, if this request needs none. */
+    default Optional<OrderEvent> waived(CallRequest request) {
+        return Optional.empty();
+    }
+
     /** Reads the provider's answer, which is one that the operation can have. */
     Outcome outcome(Result result, Verdict verdict, CallRequest request, long now);
 
@@ -56,7 +61,7 @@ public interface StepRules {
 
     /** The events that a step reacts to. */
     interface Subscriptions {
-        /** The one event that asks for the forward call. */
+        /** An event that asks for the forward call. An order has only one such event for each step. */
         <E extends OrderEvent> void startOn(Class<E> event, Function<E, CallRequest> request);
 
         /** An event that tells how the order has ended. */

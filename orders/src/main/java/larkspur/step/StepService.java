@@ -51,7 +51,7 @@ public final class StepService implements Caller {
     private final Reactions reactions = new Reactions();
     private final Optional<Recoverable> recovery;
     private final int replayType;
-    private int startType;
+    private final Set<Integer> startTypes = new HashSet<>();
 
     public StepService(StepRules rules) {
         this.rules = rules;
@@ -62,7 +62,7 @@ public final class StepService implements Caller {
         rules.subscribe(new StepRules.Subscriptions() {
             @Override
             public <E extends OrderEvent> void startOn(Class<E> event, Function<E, CallRequest> request) {
-                startType = Events.typeOf(event);
+                startTypes.add(Events.typeOf(event));
                 reactions.on(event, (work, start) -> stepOf(work).start(request.apply(start)));
             }
 
@@ -132,7 +132,7 @@ public final class StepService implements Caller {
     public void onParked(Transaction tx, Message event, String error) {
         Events.refuseToParkNote(event);
         StepWork step = stepOf(OrderWork.on(tx, event));
-        boolean holdsOrderUp = event.type() == startType
+        boolean holdsOrderUp = startTypes.contains(event.type())
                 ? step.isNew()
                 : replayIn(event)
                         .filter(replay -> step.replaying().isToRenew(replay)
@@ -258,7 +258,8 @@ public final class StepService implements Caller {
                     .filter(earlier -> earlier.scope() == Replayed.Scope.DISMISS)
                     .orElse(standing);
             // This replay stands in for earlier ones, and an order that is not resuming has ended and must not start.
-            boolean stale = parked.getType() == replayType || (parked.getType() == startType && !replay.resumes());
+            boolean stale =
+                    parked.getType() == replayType || (startTypes.contains(parked.getType()) && !replay.resumes());
             if (!stale) {
                 OptionalLong expiry = replay.holdExpiresAt();
                 Envelope again = expiry.isPresent() ? Holds.withExpiry(parked, expiry.getAsLong()) : parked;
@@ -278,7 +279,7 @@ public final class StepService implements Caller {
     }
 
     private boolean hasParkedStart(Transaction tx, Message event) {
-        return tx.parked(event.subject().key()).stream().anyMatch(parked -> parked.getType() == startType);
+        return tx.parked(event.subject().key()).stream().anyMatch(parked -> startTypes.contains(parked.getType()));
     }
 
     private StepWork stepOf(OrderWork work) {

@@ -1,6 +1,7 @@
 package larkspur.step;
 
 import com.google.protobuf.ByteString;
+import java.util.Optional;
 import larkspur.events.CallRequest;
 import larkspur.events.Holds;
 import larkspur.events.Operation;
@@ -68,7 +69,10 @@ public final class StepWork {
     }
 
     void start(CallRequest request) {
-        if (step.state == null) {
+        Optional<OrderEvent> waived = step.rules.waived(request);
+        if (waived.isPresent()) {
+            step.publish(step.replay, waived.get());
+        } else if (step.state == null) {
             step.submit(step.newCall(step.rules.effect().operation, request));
             step.enter(Phase.CALLING, null);
         }
@@ -114,10 +118,11 @@ public final class StepWork {
                 : null;
         step.hold = step.hold.heldIn(step.replay);
         step.save(new StepState(Phase.DONE, call.key(), kept, null, null, 0, step.tries, step.hold));
+        if (request.renews() || !step.hold.confirmed()) {
+            step.publish(step.replay, event);
+        }
         if (step.hold.confirmed()) {
             capture(request.amount(), request.currency());
-        } else {
-            step.publish(step.replay, event);
         }
     }
 

@@ -8,6 +8,7 @@ import larkspur.events.OrderEvent;
 import larkspur.events.OrderEvent.OrderConfirmed;
 import larkspur.events.OrderEvent.OutOfStock;
 import larkspur.events.OrderEvent.PaymentAuthorized;
+import larkspur.events.OrderEvent.PaymentWaived;
 import larkspur.events.OrderEvent.ShipmentCancelled;
 import larkspur.events.OrderEvent.StockReserved;
 import larkspur.events.OrderEvent.Undeliverable;
@@ -30,6 +31,7 @@ public final class Stock implements StepRules {
     @Override
     public void subscribe(Subscriptions events) {
         events.startOn(PaymentAuthorized.class, authorized -> CallRequest.onHoldUntil(authorized.holdExpiresAt()));
+        events.startOn(PaymentWaived.class, waived -> CallRequest.toReserveFree(waived.currency(), waived.keyDigest()));
         events.on(OrderConfirmed.class, (step, _) -> step.forget());
         events.on(Undeliverable.class, (step, _) -> step.undo());
         events.on(ShipmentCancelled.class, (step, _) -> step.undo());

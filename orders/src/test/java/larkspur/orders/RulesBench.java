@@ -124,7 +124,7 @@ public final class RulesBench {
                         .setCustomer(customer)
                         .setIdempotencyKey(key)
                         .setPaymentToken(token)
-                        .setBasket(basket)));
+                        .setBasket(basket.build().toByteString())));
     }
 
     public Order place(String key) {

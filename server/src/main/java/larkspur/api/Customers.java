@@ -1,34 +1,44 @@
 package larkspur.api;
 
-/** The form of a customer's id. */
+/** The form of a customer's id. It is wide enough for what identity providers issue, such as {@code auth0|5f7c} or a URL. */
 final class Customers {
-    private static final int MAX_CHARACTERS = 64;
-
-    /** By ASCII code. One look-up a character has no branch to mispredict between letters and digits. */
-    private static final boolean[] ALLOWED = new boolean['z' + 1];
-
-    static {
-        for (char c = 0; c < ALLOWED.length; c++) {
-            ALLOWED[c] = Character.isLetterOrDigit(c) || c == '.' || c == '_' || c == '-';
-        }
-    }
+    /** OpenID Connect's limit on a subject. */
+    private static final int MAX_CHARACTERS = 255;
 
     private Customers() {}
 
+    /** Browsers and proxies remove a segment of one or two dots from a path, even if it is percent-encoded. */
     static boolean isId(String text) {
-        for (int i = 0; i < text.length(); i++) {
-            char c = text.charAt(i);
-            if (c >= ALLOWED.length || !ALLOWED[c]) {
+        int characters = 0;
+        for (int i = 0; i < text.length(); characters++) {
+            int character = text.codePointAt(i);
+            if ((character < ' ' || character > '~') && !isPrintable(character)) {
                 return false;
             }
+            i += Character.charCount(character);
         }
-        return !text.isEmpty() && text.length() <= MAX_CHARACTERS;
+        return characters > 0 && characters <= MAX_CHARACTERS && !text.equals(".") && !text.equals("..");
     }
 
     static String check(String id) {
         if (!isId(id)) {
-            throw Problem.invalid("customer", "must be 1 to 64 ASCII letters, digits, dots, underscores or hyphens");
+            throw Problem.invalid(
+                    "customer",
+                    "must be 1 to " + MAX_CHARACTERS
+                            + " printable characters in percent-encoded UTF-8, and not . or ..");
         }
         return id;
+    }
+
+    /** U+FFFD stands for any bytes that were not UTF-8, so with it two customers could share an id. */
+    private static boolean isPrintable(int character) {
+        return switch (Character.getType(character)) {
+            case Character.CONTROL,
+                    Character.FORMAT,
+                    Character.SURROGATE,
+                    Character.LINE_SEPARATOR,
+                    Character.PARAGRAPH_SEPARATOR -> false;
+            default -> character != 0xfffd;
+        };
     }
 }

@@ -10,6 +10,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import larkspur.intake.v1.DeadLetter;
 import larkspur.intake.v1.DeadLetterFilter;
 import larkspur.intake.v1.DeadLetterPage;
@@ -22,8 +24,10 @@ import tools.jackson.core.JsonGenerator;
 
 /** Lists, counts and shows the whole cluster's dead letters. */
 final class DeadLetterEndpoints {
-    /** Safe in a URL, and in no customer's id. */
+    /** A customer's id may hold it too, but no service's name or order's id does. */
     private static final String ID_SEPARATOR = "~";
+
+    private static final Pattern ID = Pattern.compile("([^~]*+)~(.*)~([^~]*+)");
 
     private final Loop loop;
     private final Shards shards;
@@ -47,14 +51,16 @@ final class DeadLetterEndpoints {
     }
 
     Runnable read(Call call) {
-        String[] parts = call.id().split(ID_SEPARATOR, 3);
-        if (parts.length != 3 || !Filters.SERVICES.contains(parts[0]) || !Customers.isId(parts[1])) {
+        Matcher id = ID.matcher(call.id());
+        if (!id.matches() || !Filters.SERVICES.contains(id.group(1)) || !Customers.isId(id.group(2))) {
             throw Problem.notFound("That is not a dead letter's id, which has the form service~customer~order.");
         }
-        OrderName name =
-                OrderName.newBuilder().setCustomer(parts[1]).setId(parts[2]).build();
+        OrderName name = OrderName.newBuilder()
+                .setCustomer(id.group(2))
+                .setId(id.group(3))
+                .build();
         ListDeadLetters.Builder one = ListDeadLetters.newBuilder()
-                .setFilter(DeadLetterFilter.newBuilder().setService(parts[0]))
+                .setFilter(DeadLetterFilter.newBuilder().setService(id.group(1)))
                 .setOrder(name)
                 .setLimit(1);
         int shard = shards.of(name.getCustomer());

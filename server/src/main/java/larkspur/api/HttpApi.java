@@ -17,6 +17,7 @@ import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.random.RandomGenerator;
+import larkspur.intake.orders.PageRoom;
 import larkspur.intake.v1.Request;
 import larkspur.intake.v1.Verb;
 import larkspur.platform.Loop;
@@ -30,7 +31,7 @@ import org.slf4j.LoggerFactory;
 /** A node's HTTP API: its routes, and the way of a request to one of them. docs/api.md describes it for callers. */
 public final class HttpApi implements HttpHandler {
     /** The limit to give the server. */
-    public static final int MAX_BODY_BYTES = 64 << 10;
+    public static final int MAX_BODY_BYTES = PageRoom.MOST_ORDER_BYTES;
 
     private static final Logger LOG = LoggerFactory.getLogger(HttpApi.class);
 

@@ -107,7 +107,7 @@ final class JsonInput {
             seen |= 1 << index;
             in.expect(':');
             token++;
-            if (index < shape.required || in.peek() != 'n' || !in.skip(NULL)) {
+            if (index < shape.required || !skipsNull()) {
                 field.accept(shape.names.get(index));
             }
         }
@@ -117,7 +117,32 @@ final class JsonInput {
         }
     }
 
+    /** Reads an object whose names are the sender's own. Calls {@code entry} to check each name and read its value. */
+    void map(int maxSize, Consumer<String> entry) {
+        expectType('{', "an object");
+        in.advance();
+        for (int size = 0; hasEntry('}', size == 0); size++) {
+            if (size == maxSize) {
+                throw faults().tooManyEntries(token, maxSize);
+            }
+            String name = in.name();
+            token++;
+            entry.accept(name);
+        }
+    }
+
+    boolean skipsNull() {
+        return in.peek() == 'n' && in.skip(NULL);
+    }
+
     void array(int maxSize, Runnable element) {
+        if (arrayOrEmpty(maxSize, element) == 0) {
+            throw invalid("must not be empty");
+        }
+    }
+
+    /** Returns its size. */
+    int arrayOrEmpty(int maxSize, Runnable element) {
         expectType('[', "an array");
         in.advance();
         int size = 0;
@@ -127,9 +152,7 @@ final class JsonInput {
             }
             element.run();
         }
-        if (size == 0) {
-            throw invalid("must not be empty");
-        }
+        return size;
     }
 
     /** A fraction is refused even if it is zero: a price of 20.00 was hardly meant as 20 cents. */
@@ -192,7 +215,18 @@ final class JsonInput {
         boolean plain = in.position() - from == text.length() + QUOTES;
         boolean fine =
                 plain && text.length() <= MAX_TEXT_CHARACTERS && !text.startsWith(" ") && text.indexOf(DELETE) < 0;
-        return fine ? text : checked(text);
+        if (fine) {
+            return text;
+        }
+        check(text, MAX_TEXT_CHARACTERS, "");
+        return text.codePoints().allMatch(Character::isSpaceChar) ? "" : text;
+    }
+
+    /** A text that is kept exactly, and may be empty or have several lines, as a gift message does. */
+    String freeText(int maxCharacters) {
+        String text = opaque();
+        check(text, maxCharacters, "\n\r\t");
+        return text;
     }
 
     /** A refusal of the value that is being read. */
@@ -200,24 +234,21 @@ final class JsonInput {
         return faults().invalid(token, cause);
     }
 
-    private String checked(String text) {
+    private void check(String text, int maxCharacters, String allowedControls) {
         int characters = 0;
-        boolean blank = true;
         for (int i = 0; i < text.length(); characters++) {
             int character = text.codePointAt(i);
-            if (Character.isISOControl(character)) {
+            if (Character.isISOControl(character) && allowedControls.indexOf(character) < 0) {
                 throw invalid("must not hold control characters, and has U+%04X".formatted(character));
             }
             if (character >= Character.MIN_SURROGATE && character <= Character.MAX_SURROGATE) {
                 throw invalid("is not valid Unicode: it has the lone surrogate U+%04X".formatted(character));
             }
-            blank = blank && Character.isSpaceChar(character);
             i += Character.charCount(character);
         }
-        if (characters > MAX_TEXT_CHARACTERS) {
-            throw invalid("must have at most " + MAX_TEXT_CHARACTERS + " characters, and has " + characters);
+        if (characters > maxCharacters) {
+            throw invalid("must have at most " + maxCharacters + " characters, and has " + characters);
         }
-        return blank ? "" : text;
     }
 
     /** Returns the name's index in the shape, or -1. Fields mostly come in the shape's order, so the search starts there. */

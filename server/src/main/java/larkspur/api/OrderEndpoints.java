@@ -18,6 +18,7 @@ import larkspur.intake.v1.Request;
 import larkspur.platform.Loop;
 import larkspur.platform.MemoryBudget;
 import larkspur.transport.Headers;
+import larkspur.transport.Urls;
 
 /** The requests about one customer's orders, each of which is one question to that customer's shard. */
 final class OrderEndpoints {
@@ -54,8 +55,8 @@ final class OrderEndpoints {
         PlaceOrder.Builder order = OrderInput.read(call.json())
                 .setCustomer(customer)
                 .setIdempotencyKey(key.text())
-                .setRepeatOnly(key.flaw() != null)
                 .setTraceparent(Traceparent.read(call.headers()));
+        order.setRepeatOnly(order.getRepeatOnly() || key.flaw() != null);
         tokens.read(call.headers()).ifPresent(order::setFencingToken);
         return new Question(call, customer, Request.newBuilder().setPlace(order), Duration.ZERO, ACCEPTED);
     }
@@ -112,8 +113,8 @@ final class OrderEndpoints {
 
     private static Headers locating(Reply reply) {
         Order order = reply.getOrder();
-        Headers headers =
-                Json.HEADERS.with("location", "/v1/customers/" + order.getCustomer() + "/orders/" + order.getId());
+        Headers headers = Json.HEADERS.with(
+                "location", "/v1/customers/" + Urls.segment(order.getCustomer()) + "/orders/" + order.getId());
         return reply.getRepeated() ? headers.with("idempotent-replayed", "true") : headers;
     }
 
@@ -161,8 +162,12 @@ final class OrderEndpoints {
                 call.fail(Problem.of(Refusal.STALE_TOKEN)
                         .with(FencingTokens.HEADER, Long.toString(reply.getFencingToken())));
             } else if (reply.getRefusal() == Refusal.NOT_A_REPEAT) {
-                IdempotencyKey key = requireNonNull(IdempotencyKey.read(call.headers()));
-                call.fail(Problem.invalid(IdempotencyKey.NAME, requireNonNull(key.flaw())));
+                String flaw =
+                        requireNonNull(IdempotencyKey.read(call.headers())).flaw();
+                call.fail(
+                        flaw == null
+                                ? Problem.invalid("currency", Currencies.RULE)
+                                : Problem.invalid(IdempotencyKey.NAME, flaw));
             } else if (reply.hasRefusal()) {
                 call.fail(Problem.of(reply.getRefusal()));
             } else if (request.hasList()) {

@@ -29,6 +29,8 @@ final class OrderJson {
     private static final Words<Reason> REASON = new Words<>(Reason.class, ",'reason':");
     private static final Words<Hold> HOLD = new Words<>(Hold.class, ",'hold':");
     private static final Words<Charge> CHARGE = new Words<>(Charge.class, ",'charge':");
+    private static final byte[] PAYMENT_REFERENCE = fragment(",'payment_reference':");
+    private static final byte[] DECLINE_CODE = fragment(",'decline_code':");
     private static final byte[] TRACKING_NUMBER = fragment(",'tracking_number':");
     private static final byte[] TOTAL = fragment(",'total':");
     private static final byte[] CURRENCY = fragment(",'currency':");
@@ -81,6 +83,8 @@ final class OrderJson {
         json.raw(ATTEMPT).number(order.getAttempt());
         times.write(json.raw(NEXT_ATTEMPT_AT), order.getNextAttemptAt());
         json.raw(REASON.of(order.getReason())).raw(HOLD.of(order.getHold())).raw(CHARGE.of(order.getCharge()));
+        json.raw(PAYMENT_REFERENCE).stringOrNull(order.getPaymentReference());
+        json.raw(DECLINE_CODE).stringOrNull(order.getDeclineCode());
         json.raw(TRACKING_NUMBER).stringOrNull(order.getTrackingNumber());
         json.raw(TOTAL).number(order.getTotal());
         json.raw(CURRENCY);
@@ -88,6 +92,8 @@ final class OrderJson {
         times.write(json.raw(ACCEPTED_AT), order.getAcceptedAt());
         json.raw(LINES);
         basket.lines(true);
+        basket.adjustmentsField();
+        basket.metadataField();
         json.raw(SHIP_TO);
         basket.address();
         history(order);

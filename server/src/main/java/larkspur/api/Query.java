@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.math.BigDecimal;
 import java.net.URLDecoder;
+import java.nio.charset.Charset;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
@@ -68,13 +69,17 @@ final class Query {
         return at < 0 ? end : at;
     }
 
-    static boolean isEncoded(String text) {
+    private static boolean isEncoded(String text) {
         return text.indexOf('%') >= 0 || text.indexOf('+') >= 0;
     }
 
-    static String decode(String encoded, String field) {
+    private static String decode(String encoded, String field) {
+        return decode(encoded, field, UTF_8);
+    }
+
+    static String decode(String encoded, String field, Charset charset) {
         try {
-            return isEncoded(encoded) ? URLDecoder.decode(encoded, UTF_8) : encoded;
+            return isEncoded(encoded) ? URLDecoder.decode(encoded, charset) : encoded;
         } catch (IllegalArgumentException e) {
             throw Problem.invalid(field, "has a % that is not followed by two hexadecimal digits");
         }

@@ -1,5 +1,8 @@
 package larkspur.api;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.util.Arrays;
 
 /**
@@ -12,7 +15,7 @@ final class Segments {
 
     static final Segments NONE = new Segments("");
 
-    /** The segments, with one character between each two. */
+    /** The bytes of the segments, as one character each, with one more between each two segments. */
     private final String text;
 
     private int[] ends = new int[USUAL_SEGMENTS];
@@ -27,7 +30,7 @@ final class Segments {
             endSegment(at);
         }
         endSegment(length);
-        text = Query.isEncoded(path) ? decode(path) : path;
+        text = path.indexOf('%') >= 0 ? decode(path) : path;
     }
 
     private void endSegment(int at) {
@@ -42,7 +45,8 @@ final class Segments {
         StringBuilder decoded = new StringBuilder();
         int start = 0;
         for (int i = 0; i < size; i++) {
-            decoded.append(Query.decode(path.substring(start, ends[i]), "path"));
+            // Only in a query does a plus stand for a space.
+            decoded.append(Query.decode(path.substring(start, ends[i]).replace("+", "%2B"), "path", ISO_8859_1));
             start = ends[i] + 1;
             ends[i] = decoded.length();
             decoded.append('/');
@@ -55,7 +59,7 @@ final class Segments {
     }
 
     String get(int index) {
-        return text.substring(start(index), ends[index]);
+        return new String(text.substring(start(index), ends[index]).getBytes(ISO_8859_1), UTF_8);
     }
 
     boolean has(int index, String segment) {

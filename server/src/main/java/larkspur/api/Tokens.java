@@ -26,8 +26,8 @@ final class Tokens {
     private static final Duration LONGEST_LIFE = Duration.ofHours(1);
     /** How far the storefront's clock may be from a node's. */
     private static final Duration LEEWAY = Duration.ofSeconds(30);
-    /** Bounds the parsing that a stranger can cause. */
-    private static final int MAX_CHARS = 2048;
+    /** Bounds the parsing that a stranger can cause. The longest customer id takes 4,080 if its signer escapes each character. */
+    private static final int MAX_CHARS = 6144;
     /** The library turns seconds into milliseconds, which would overflow past this. */
     private static final long LATEST_SECONDS = Long.MAX_VALUE / 2000;
 

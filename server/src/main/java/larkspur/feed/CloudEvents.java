@@ -1,6 +1,9 @@
 package larkspur.feed;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.ethlo.time.ITU;
+import com.google.protobuf.ByteString;
 import java.io.ByteArrayOutputStream;
 import java.time.Instant;
 import java.time.ZoneOffset;
@@ -10,8 +13,9 @@ import java.util.EnumSet;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import larkspur.events.BasketJson;
+import larkspur.events.JsonBuffer;
 import larkspur.events.OrderRef;
-import larkspur.events.v1.Line;
 import larkspur.events.v1.Reason;
 import larkspur.intake.v1.FeedEvent;
 import larkspur.intake.v1.FeedEvent.Kind;
@@ -31,6 +35,8 @@ final class CloudEvents {
     private static final Set<Kind> REPEATABLE =
             EnumSet.of(Kind.ORDER_STUCK, Kind.ORDER_REPLAYED, Kind.PAYMENT_CAPTURE_FAILED);
     private static final int USUAL_BYTES = 512;
+    private static final byte[] CURRENCY = JsonBuffer.fragment(",'currency':");
+    private static final byte[] LINES = JsonBuffer.fragment(",'lines':");
 
     static {
         Arrays.stream(Kind.values())
@@ -87,21 +93,31 @@ final class CloudEvents {
         if (event.getReason() != Reason.NO_REASON) {
             json.writeStringProperty("reason", name(event.getReason()));
         }
-        if (!event.getTrackingNumber().isEmpty()) {
-            json.writeStringProperty("tracking_number", event.getTrackingNumber());
+        writeIfAny(json, "tracking_number", event.getTrackingNumber());
+        writeIfAny(json, "payment_reference", event.getPaymentReference());
+        writeIfAny(json, "decline_code", event.getDeclineCode());
+        if (!event.getBasket().isEmpty()) {
+            json.writeNumberProperty("total", event.getTotal()).writeRaw(fieldsOf(event.getBasket()));
         }
-        if (event.hasBasket()) {
-            json.writeNumberProperty("total", event.getTotal())
-                    .writeStringProperty("currency", event.getBasket().getCurrency())
-                    .writeArrayPropertyStart("lines");
-            for (Line line : event.getBasket().getLinesList()) {
-                json.writeStartObject()
-                        .writeStringProperty("sku", line.getSku())
-                        .writeNumberProperty("quantity", line.getQuantity())
-                        .writeNumberProperty("unit_price", line.getUnitPrice())
-                        .writeEndObject();
-            }
-            json.writeEndArray();
+    }
+
+    /** Each with the comma before it. */
+    private static String fieldsOf(ByteString encoded) {
+        JsonBuffer json = new JsonBuffer();
+        BasketJson basket = new BasketJson(json);
+        basket.read(encoded);
+        json.raw(CURRENCY);
+        basket.currency();
+        json.raw(LINES);
+        basket.lines(true);
+        basket.adjustmentsField();
+        basket.metadataField();
+        return new String(json.toByteArray(), UTF_8);
+    }
+
+    private static void writeIfAny(JsonGenerator json, String name, String text) {
+        if (!text.isEmpty()) {
+            json.writeStringProperty(name, text);
         }
     }
 

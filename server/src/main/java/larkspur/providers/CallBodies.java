@@ -56,6 +56,13 @@ final class CallBodies {
             case AUTHORIZE -> {
                 json.raw(PAYMENT_TOKEN).string(request.paymentToken()).raw(SKUS);
                 basket.skus();
+                // A marketplace splits its payments by seller. Other orders' lines would only make each call longer.
+                if (basket.anyLineHasMetadata()) {
+                    json.raw(LINES);
+                    basket.lines(true);
+                }
+                basket.adjustmentsField();
+                basket.metadataField();
             }
             case RESERVE -> lines();
             case BOOK -> {
@@ -85,5 +92,6 @@ final class CallBodies {
     private void lines() {
         json.raw(LINES);
         basket.lines(false);
+        basket.metadataField();
     }
 }

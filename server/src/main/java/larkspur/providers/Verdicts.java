@@ -32,7 +32,7 @@ final class Verdicts {
 
     /** Of a result, an operation, a reason or a key, all of which get stored. A key may be this long. */
     private static final int MOST_FIELD_BYTES = 255;
-    /** Room for a link. Intake counts on all that an order holds besides its basket staying under 2 KiB. */
+    /** Room for a link. Intake counts on this bound when it estimates the size of an order. */
     private static final int MOST_TRACKING_BYTES = 512;
     /** Of the stored fields of a look-up's verdicts together. An order makes a handful of calls, and this holds hundreds. */
     private static final int MOST_LIST_BYTES = 64 << 10;
@@ -55,6 +55,12 @@ final class Verdicts {
 
         @Nullable
         String trackingNumber;
+
+        @Nullable
+        String paymentReference;
+
+        @Nullable
+        String declineCode;
     }
 
     private final AnswerReader reader = new AnswerReader();
@@ -167,11 +173,23 @@ final class Verdicts {
                 case "result" -> body.result = shortText(in, name);
                 case "reason" -> body.reason = shortText(in, name);
                 case "expires_at" -> body.expiresAt = reader.textIfUsable(in, name);
-                case "tracking_number" -> body.trackingNumber = reader.textIfUsable(in, name);
+                case "tracking_number" -> body.trackingNumber = label(in, name, MOST_TRACKING_BYTES);
+                case "payment_reference" -> body.paymentReference = label(in, name, MOST_FIELD_BYTES);
+                case "decline_code" -> body.declineCode = label(in, name, MOST_FIELD_BYTES);
                 default -> in.skipValue();
             }
         }
         return body;
+    }
+
+    /** The verdict stands whatever such a field says, and a text that was cut short would be a wrong one. */
+    private @Nullable String label(JsonScanner in, String name, int mostBytes) {
+        String text = reader.textIfUsable(in, name);
+        if (text != null && isLonger(text, mostBytes)) {
+            reader.warnOnce("a " + name + " is larger than " + mostBytes + " bytes, so its order shows none");
+            return null;
+        }
+        return text;
     }
 
     private static @Nullable String shortText(JsonScanner in, String name) {
@@ -197,13 +215,9 @@ final class Verdicts {
             return Optional.empty();
         }
         Verdict.Builder verdict = Verdict.newBuilder().setResult(result);
-        if (body.trackingNumber != null && isLonger(body.trackingNumber, MOST_TRACKING_BYTES)) {
-            // The goods are booked whatever their label says, and a number that was cut short would be a wrong one.
-            reader.warnOnce(
-                    "a tracking_number is larger than " + MOST_TRACKING_BYTES + " bytes, so its order shows none");
-        } else if (body.trackingNumber != null) {
-            verdict.setReceipt(body.trackingNumber);
-        }
+        boolean ofPayment = result.equals("authorized") || result.equals("declined");
+        verdict.setReceipt(requireNonNullElse(ofPayment ? body.paymentReference : body.trackingNumber, ""))
+                .setCode(requireNonNullElse(body.declineCode, ""));
         if (body.expiresAt != null) {
             verdict.setExpiresAt(epochMillis(body.expiresAt));
         }

@@ -13,6 +13,7 @@ import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import larkspur.api.v1.NodeReport;
+import larkspur.events.PackedBasket;
 import larkspur.intake.v1.Order;
 import larkspur.intake.v1.PlaceOrder;
 import larkspur.intake.v1.Reply;
@@ -63,10 +64,8 @@ final class FakeCluster implements Cluster {
         return Order.newBuilder()
                 .setId("o1")
                 .setCustomer(placed.getCustomer())
-                .setBasket(placed.getBasket().toByteString())
-                .setTotal(placed.getBasket().getLinesList().stream()
-                        .mapToLong(line -> line.getQuantity() * line.getUnitPrice())
-                        .sum())
+                .setBasket(placed.getBasket())
+                .setTotal(PackedBasket.of(placed.getBasket()).sumOfLines() + placed.getAdjustedBy())
                 .setAcceptedAt(NOW_MILLIS)
                 .setVersion(1)
                 .setAttempt(1);

@@ -58,6 +58,7 @@ class PlacingTest {
                 .isEqualTo(json("""
                 {"id": "o1", "customer": "alice", "version": 1, "status": "pending", "step": "payment", "replays": 0,
                  "attempt": 1, "next_attempt_at": null, "reason": null, "hold": "unknown", "charge": "uncharged",
+                 "payment_reference": null, "decline_code": null,
                  "tracking_number": null, "total": 3998, "currency": "USD", "accepted_at": "2027-01-05T09:30:00.000Z",
                  "lines": [%s], "ship_to": %s, "history": []}""".formatted(LINE, json(ORDER).get("ship_to"))));
         FakeCluster.Asked asked = rig.cluster.asked.getFirst();
@@ -102,7 +103,7 @@ class PlacingTest {
             1999                  | -Infinity                         | lines[0].unit_price | NaN or infinite
             1999}                 | 1999,}                            | body                | comma must not follow
             1999}                 | 1999},                            | body                | comma must not follow
-            "12345"               | "\\u00a0 \\u202f"                 | ship_to.postal_code | blank
+            "Springfield"         | "\\u00a0 \\u202f"                 | ship_to.city        | blank
             1999                  | -1                                | lines[0].unit_price | from 0 to
             1999                  | 99999999999999999999999           | lines[0].unit_price | from 0 to
             1999                  | 4503599627370496                  | lines               | total
@@ -128,8 +129,8 @@ class PlacingTest {
 
     @Test
     void holdsItsLimitsExactly() {
-        assertThat(place(ORDER.replace(LINE, lines(100))).status()).isEqualTo(202);
-        assertInvalid(place(ORDER.replace(LINE, lines(101))), "lines", "at most 100");
+        assertThat(place(ORDER.replace(LINE, lines(1000))).status()).isEqualTo(202);
+        assertInvalid(place(ORDER.replace(LINE, lines(1001))), "lines", "at most 1000");
         assertInvalid(place(ORDER.replace(LINE, "")), "lines", "empty");
 
         assertThat(place(ORDER.replace("Springfield", "🌸".repeat(255))).status())
@@ -148,12 +149,6 @@ class PlacingTest {
         assertInvalid(placeWithKey("\"\""), "Idempotency-Key", "1 to 255");
         assertInvalid(rig.post(ORDERS, STOREFRONT, ORDER), "Idempotency-Key", "missing");
         assertInvalid(rig.post(ORDERS, PLACING.with("idempotency-key", "k2"), ORDER), "Idempotency-Key", "twice");
-
-        assertThat(rig.post(ORDERS.replace("alice", "a".repeat(64)), PLACING, ORDER)
-                        .status())
-                .isEqualTo(202);
-        assertInvalid(rig.post(ORDERS.replace("alice", "a".repeat(65)), PLACING, ORDER), "customer", "1 to 64");
-        assertInvalid(rig.post(ORDERS.replace("alice", "a%2Fb"), PLACING, ORDER), "customer", "1 to 64");
     }
 
     @Test

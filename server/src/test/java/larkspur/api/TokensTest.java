@@ -123,7 +123,7 @@ class TokensTest {
         assertRefused(token(claims.replace("larkspur", "billing")), "aud");
         assertRefused(token(claims.replace("sub", "name")), "sub");
         assertRefused(token(claims.replace("exp", "iat")), "exp");
-        assertRefused(token(claims("a".repeat(2000), NOW + 60)), "at most 2048");
+        assertRefused(token(claims("a".repeat(6000), NOW + 60)), "at most 6144");
         for (String odd : List.of("null", "[]", "{", "{\"alg\": null}", "{\"exp\": \"soon\"}", "[".repeat(1200))) {
             assertRefused(token(odd), "The token");
             assertRefused(sign(odd, claims, "HmacSHA256", KEY), "well-formed");

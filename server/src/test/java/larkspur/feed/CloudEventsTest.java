@@ -27,7 +27,9 @@ class CloudEventsTest {
                         .addLines(Line.newBuilder()
                                 .setSku("TEA\"POT")
                                 .setQuantity(2)
-                                .setUnitPrice(1999)));
+                                .setUnitPrice(1999))
+                        .build()
+                        .toByteString());
 
         assertThat(CloudEvents.write(placed.build())).asString(UTF_8).isEqualTo("""
                 {"specversion":"1.0","id":"ID.order_placed","source":"/larkspur/orders","type":"larkspur.order.placed.v1","subject":"ID",\

@@ -42,7 +42,7 @@ class BasketsInFlightTest {
                             .setCustomer("ada")
                             .setIdempotencyKey("key" + order)
                             .setPaymentToken("tok")
-                            .setBasket(BASKET)));
+                            .setBasket(BASKET.toByteString())));
         }
         node.run(Duration.ofSeconds(5));
         warehouseBusy = false;

@@ -78,7 +78,7 @@ class ExtremesTest {
                         .setPlace(PlaceOrder.newBuilder()
                                 .setCustomer(customer)
                                 .setIdempotencyKey(key)
-                                .setBasket(LARGEST)))
+                                .setBasket(LARGEST.toByteString())))
                 .getOrder();
     }
 

@@ -78,7 +78,7 @@ class ReadFloodTest {
                         .setPlace(PlaceOrder.newBuilder()
                                 .setCustomer(customer)
                                 .setIdempotencyKey(key)
-                                .setBasket(LARGE)))
+                                .setBasket(LARGE.toByteString())))
                 .getOrder();
     }
 

@@ -359,7 +359,7 @@ class StoredFormatsTest {
                         .setCustomer(key.startsWith(POISONED) ? POISONED : "ada")
                         .setIdempotencyKey(key)
                         .setPaymentToken("tok_1")
-                        .setBasket(BASKET)));
+                        .setBasket(BASKET.toByteString())));
     }
 
     private void startJob(String id, String service) {

@@ -115,7 +115,7 @@ class TracingTest {
                         .setCustomer("ada")
                         .setIdempotencyKey("key")
                         .setPaymentToken("tok")
-                        .setBasket(basket)
+                        .setBasket(basket.build().toByteString())
                         .setTraceparent(trace)));
     }
 

@@ -106,7 +106,9 @@ class UnreadableTaskTest {
                                 .setBasket(Basket.newBuilder()
                                         .setCurrency("EUR")
                                         .addLines(
-                                                Line.newBuilder().setSku("TEA").setQuantity(1)))))
+                                                Line.newBuilder().setSku("TEA").setQuantity(1))
+                                        .build()
+                                        .toByteString())))
                 .getOrder();
     }
 }

@@ -236,7 +236,7 @@ class LoyaltyTest {
                 .setCustomer(customer)
                 .setIdempotencyKey(key)
                 .setPaymentToken("tok")
-                .setBasket(basket);
+                .setBasket(basket.build().toByteString());
         assertThat(ask(Doors::orders, Request.newBuilder().setPlace(order).build())
                         .hasOrder())
                 .isTrue();

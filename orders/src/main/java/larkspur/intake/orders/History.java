@@ -48,7 +48,9 @@ final class History {
         if ((has(order, Outcome.BOOKED) || has(order, Outcome.UNDELIVERABLE)) && !has(order, Outcome.RESERVED)) {
             stepEnded(order, Step.STOCK, Outcome.RESERVED, 0);
         }
-        if ((has(order, Outcome.RESERVED) || has(order, Outcome.OUT_OF_STOCK)) && !has(order, Outcome.AUTHORIZED)) {
+        if ((has(order, Outcome.RESERVED) || has(order, Outcome.OUT_OF_STOCK))
+                && !has(order, Outcome.AUTHORIZED)
+                && !order.free) {
             stepEnded(order, Step.PAYMENT, Outcome.AUTHORIZED, 0);
         }
     }

@@ -1,8 +1,9 @@
 package larkspur.intake.orders;
 
+import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
-import larkspur.events.v1.Basket;
+import larkspur.events.PackedBasket;
 import larkspur.events.v1.Reason;
 import larkspur.events.v1.Step;
 import larkspur.intake.v1.Charge;
@@ -18,9 +19,9 @@ import larkspur.intake.v1.Hold;
 final class Milestones {
     private Milestones() {}
 
-    static FeedEvent.Builder placed(Basket basket, long total) {
+    static FeedEvent.Builder placed(ByteString basket, long total) {
         return event(Kind.ORDER_PLACED)
-                .setBasket(basket.toBuilder().clearShipTo())
+                .setBasket(PackedBasket.withoutAddress(basket))
                 .setTotal(total);
     }
 
@@ -28,8 +29,8 @@ final class Milestones {
         List<FeedEvent.Builder> events = new ArrayList<>(2);
         if (!before.isFinal()) {
             Step reached = reached(before, after);
-            if (passes(before, reached, Step.PAYMENT)) {
-                events.add(event(Kind.PAYMENT_AUTHORIZED));
+            if (passes(before, reached, Step.PAYMENT) && !after.free) {
+                events.add(event(Kind.PAYMENT_AUTHORIZED).setPaymentReference(after.paymentReference));
             }
             if (passes(before, reached, Step.STOCK)) {
                 events.add(event(Kind.STOCK_RESERVED));
@@ -39,7 +40,7 @@ final class Milestones {
             }
         }
         if (after.charge != before.charge && after.charge == Charge.CHARGED) {
-            events.add(event(Kind.PAYMENT_CAPTURED));
+            events.add(event(Kind.PAYMENT_CAPTURED).setPaymentReference(after.paymentReference));
         }
         if (after.charge != before.charge && after.charge == Charge.FAILED) {
             events.add(event(Kind.PAYMENT_CAPTURE_FAILED));
@@ -71,7 +72,8 @@ final class Milestones {
     private static FeedEvent.Builder newStatus(OrderState order, Step step) {
         return switch (order.status) {
             case CONFIRMED -> event(Kind.ORDER_CONFIRMED).setTrackingNumber(order.trackingNumber);
-            case REJECTED -> event(Kind.ORDER_REJECTED).setStep(step).setReason(order.reason);
+            case REJECTED ->
+                event(Kind.ORDER_REJECTED).setStep(step).setReason(order.reason).setDeclineCode(order.declineCode);
             case STUCK -> event(Kind.ORDER_STUCK).setStep(step).setReason(order.reason);
             case REPLAYING -> event(Kind.ORDER_REPLAYED).setStep(step);
             case CANCELLED -> event(Kind.ORDER_CANCELLED).setStep(step);
@@ -79,9 +81,9 @@ final class Milestones {
         };
     }
 
-    /** A declined order never had a hold. */
+    /** A declined or free order never had a hold. */
     private static boolean isReleased(OrderState order) {
-        return order.isFinal() && order.hold == Hold.NONE && order.reason != Reason.PAYMENT_DECLINED;
+        return order.isFinal() && order.hold == Hold.NONE && order.reason != Reason.PAYMENT_DECLINED && !order.free;
     }
 
     private static FeedEvent.Builder event(Kind kind) {

@@ -2,6 +2,7 @@ package larkspur.intake.orders;
 
 import com.google.protobuf.Message;
 import com.google.protobuf.UnknownFieldSet;
+import larkspur.events.PackedBasket;
 import larkspur.intake.v1.OrderRow;
 import larkspur.spi.RecordReader;
 
@@ -11,6 +12,12 @@ final class OldOrders {
 
     static long versionIn(OrderRow row) {
         return shownVersion(row.getVersion(), row.getUnverified());
+    }
+
+    static long totalIn(OrderRow row) {
+        return row.hasTotal()
+                ? row.getTotal()
+                : PackedBasket.of(row.getBasket()).sumOfLines();
     }
 
     /** An unverified order has read as unknown under its stored version. It reads otherwise now, and so needs a higher one. */

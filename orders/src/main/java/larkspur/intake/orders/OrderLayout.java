@@ -9,7 +9,6 @@ import java.util.function.Function;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import larkspur.events.Decision;
-import larkspur.events.PackedBasket;
 import larkspur.events.v1.Reason;
 import larkspur.events.v1.Step;
 import larkspur.intake.tables.Tables;
@@ -74,6 +73,7 @@ enum OrderLayout implements Layout<OrderState> {
         record.flag(order.countsOnPayment).flag(order.holdUntimed).number(order.failingSince);
         record.bytes(order.wish == null ? ByteString.EMPTY : stored(order.wish).toByteString())
                 .bytes(order.laterFields);
+        record.flag(order.free).text(order.paymentReference).text(order.declineCode);
     }
 
     @Override
@@ -109,6 +109,9 @@ enum OrderLayout implements Layout<OrderState> {
         order.failingSince = record.number();
         order.wish = wishIn(Bytes.decode(OrderRow.Wish.parser(), record.bytes()));
         order.laterFields = record.bytes();
+        order.free = record.flag();
+        order.paymentReference = record.text();
+        order.declineCode = record.text();
         return order;
     }
 
@@ -153,7 +156,10 @@ enum OrderLayout implements Layout<OrderState> {
         order.replays = row.getReplays();
         order.resumedIn = row.getResumedIn();
         order.dismissed = row.getDismissed();
-        order.total = row.getTotal() != 0 ? row.getTotal() : PackedBasket.total(row.getBasket());
+        order.total = OldOrders.totalIn(row);
+        order.free = row.getFree();
+        order.paymentReference = row.getPaymentReference();
+        order.declineCode = row.getDeclineCode();
         order.history = new long[row.getHistoryCount()];
         Arrays.setAll(order.history, row::getHistory);
         order.letters = row.getLettersList();
@@ -183,6 +189,10 @@ enum OrderLayout implements Layout<OrderState> {
                 ? OrderRow.newBuilder()
                 : Bytes.decode(OrderRow.parser(), order.laterFields).toBuilder();
         row.setBasket(LostOrders.basketOf(rows, subject))
+                .setTotal(order.total)
+                .setFree(order.free)
+                .setPaymentReference(order.paymentReference)
+                .setDeclineCode(order.declineCode)
                 .setVersion(order.version)
                 .setStatus(order.status)
                 .setStep(order.step)
@@ -203,9 +213,7 @@ enum OrderLayout implements Layout<OrderState> {
         if (order.wish != null) {
             row.setWish(stored(order.wish));
         }
-        if (!PackedBasket.hasLines(subject.body())) {
-            row.setTotal(order.total);
-        }
+
         if (order.isFinal()) {
             row.clearOpen().setKeyDigest(order.keyDigest).setOwedHoldExpiresAt(order.holdExpiresAt);
         } else {

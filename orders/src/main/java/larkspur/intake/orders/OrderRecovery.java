@@ -198,6 +198,10 @@ public final class OrderRecovery implements RecoveryRules {
         OrderState state = order.state();
         Status before = state.status;
         boolean hasBasket = PackedBasket.hasLines(order.subject().body());
+        if (state.free && ledger.latestAuthorization().isPresent()) {
+            // A lost order of an earlier release, which authorized even a total of zero.
+            order.changeUnseen(lost -> lost.free = false);
+        }
         Ruling ruling = Ruling.of(
                 new Ruling.Stored(
                         before,
@@ -221,7 +225,7 @@ public final class OrderRecovery implements RecoveryRules {
         if (ruling instanceof Ruling.Confirmed) {
             return Claim.CONFIRMED;
         }
-        if (ledger.made(Effect.HOLD).isPresent()) {
+        if (ledger.hasAnyEffect()) {
             return hasBasket ? Claim.AUTHORIZED : Claim.LOST_AND_AUTHORIZED;
         }
         if (ruling instanceof Ruling.Cancelled) {

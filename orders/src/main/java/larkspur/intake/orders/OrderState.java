@@ -25,8 +25,16 @@ final class OrderState implements Cloneable {
     Charge charge = Charge.UNCHARGED;
     String trackingNumber = "";
 
-    /** The sum of the basket's lines. */
+    /** The sum of the basket's lines and adjustments. */
     long total;
+
+    /** It makes no call to payment, so it never has a hold or a charge. */
+    boolean free;
+
+    /** These two are as the payment provider gave them, or empty. */
+    String paymentReference = "";
+
+    String declineCode = "";
 
     /** See {@link History}. */
     long[] history = History.EMPTY;
@@ -101,7 +109,7 @@ final class OrderState implements Cloneable {
 
     /** Its money is where it will stay. It may still get a dead letter, but readers see nothing of that. */
     boolean isSettled() {
-        return isFinal() && (status == Status.CONFIRMED ? charge == Charge.CHARGED : hold == Hold.NONE);
+        return isFinal() && ((status == Status.CONFIRMED && !free) ? charge == Charge.CHARGED : hold == Hold.NONE);
     }
 
     boolean wishes(Decision decision) {

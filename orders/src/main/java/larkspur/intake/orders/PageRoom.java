@@ -14,7 +14,7 @@ public final class PageRoom {
     private static final int BASKET_BYTES = 256 << 10;
 
     /** No basket is larger than the request that brought it. */
-    public static final int MOST_ORDER_BYTES = 64 << 10;
+    public static final int MOST_ORDER_BYTES = 256 << 10;
     /** With the order that fills it and the one beyond. */
     public static final int MOST_PAGE_BYTES = BASKET_BYTES + 2 * MOST_ORDER_BYTES;
 

@@ -17,6 +17,7 @@ import larkspur.events.OrderEvent.OutageTicked;
 import larkspur.events.OrderEvent.PaymentAuthorized;
 import larkspur.events.OrderEvent.PaymentCaptured;
 import larkspur.events.OrderEvent.PaymentDeclined;
+import larkspur.events.OrderEvent.PaymentWaived;
 import larkspur.events.OrderEvent.ShipmentBooked;
 import larkspur.events.OrderEvent.StepDelayed;
 import larkspur.events.OrderEvent.StepParked;
@@ -64,12 +65,13 @@ public final class Progress {
 
     public Progress(Supplier<Duration> retryBudget) {
         untilSettled(PaymentAuthorized.class, Progress::authorized);
+        untilSettled(PaymentWaived.class, (order, _) -> order.change(state -> reach(order, state, Step.STOCK)));
         untilSettled(StockReserved.class, (order, _) -> reserved(order));
         reactions.on(ShipmentBooked.class, Bookings::booked);
         on(PaymentCaptured.class, (order, _) -> captured(order));
-        on(HoldRenewed.class, (order, renewed) -> Replays.renewed(order, renewed.holdExpiresAt()));
+        on(HoldRenewed.class, Replays::renewed);
         on(Noted.class, (order, noted) -> Wishes.noted(order, noted.decision()));
-        on(PaymentDeclined.class, (order, _) -> Rejections.declined(order));
+        on(PaymentDeclined.class, Rejections::declined);
         on(
                 OutOfStock.class,
                 (order, _) -> Rejections.turnedDown(order, Step.STOCK, Outcome.OUT_OF_STOCK, Reason.OUT_OF_STOCK));
@@ -150,9 +152,12 @@ public final class Progress {
             if (state.hold == Hold.UNKNOWN && !state.isRenewing()) {
                 state.hold = Hold.HELD;
             }
-            // An expiry that is known already came from a renewal, and is newer.
+            // An expiry or a reference that is known already came from a renewal, and is newer.
             if (state.holdExpiresAt == 0) {
                 state.holdExpiresAt = authorized.holdExpiresAt();
+            }
+            if (state.paymentReference.isEmpty()) {
+                state.paymentReference = authorized.reference();
             }
             reach(order, state, Step.STOCK);
         });

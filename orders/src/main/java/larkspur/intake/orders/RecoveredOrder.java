@@ -77,6 +77,8 @@ final class RecoveredOrder {
         // otherwise.
         order.changeUnseen(state -> raiseNumbers(state, order.tx().timeline()));
         order.tx().takeParked(order.subject().key());
+        ledger.latestAuthorization()
+                .ifPresent(verdict -> order.changeUnseen(state -> state.paymentReference = verdict.getReceipt()));
         switch (ruling) {
             case Ruling.Confirmed _ -> confirm();
             case Ruling.Cancelled _ -> cancel();
@@ -97,6 +99,7 @@ final class RecoveredOrder {
                 .setPaymentToken(note.getPaymentToken())
                 .setHoldExpiresAt(holdExpiresAt())
                 .setMayRenew(mayRenew)
+                .setFree(state.free)
                 .build()));
         // The steps have nothing left to do on these two, but a service that has been added may.
         if (state.status != stored.status && state.status == Status.CONFIRMED) {
@@ -118,6 +121,10 @@ final class RecoveredOrder {
             state.trackingNumber =
                     ledger.made(Effect.BOOKING).map(Verdict::getReceipt).orElse("");
         });
+        if (stored.free) {
+            order.change(this::dropLettersAndWish);
+            return;
+        }
         mayRenew = stored.charge == Charge.CHARGING
                 && History.endsWith(stored, Outcome.REPLAYED)
                 && hasHoldToSpare()
@@ -191,6 +198,8 @@ final class RecoveredOrder {
             state.reason = reason;
             if (step == Step.PAYMENT) {
                 History.add(state, step, Outcome.DECLINED, order.age());
+                state.declineCode =
+                        ledger.latestAuthorization().map(Verdict::getCode).orElse("");
             } else {
                 Outcome outcome = step == Step.STOCK ? Outcome.OUT_OF_STOCK : Outcome.UNDELIVERABLE;
                 History.stepEnded(state, step, outcome, order.age());
@@ -224,6 +233,7 @@ final class RecoveredOrder {
             state.charge = Charge.UNCHARGED;
             state.hold = Hold.UNKNOWN;
             state.trackingNumber = "";
+            state.declineCode = "";
             state.dismissed = false;
             state.history = History.EMPTY;
             Attempts.restart(order.tx(), state);
@@ -261,7 +271,8 @@ final class RecoveredOrder {
     private void goOn() {
         Step due = stepReached(ledger.standing(Effect.HOLD).isPresent());
         Effect effect = EFFECTS.get(due.getNumber());
-        EFFECTS.subList(0, due.getNumber()).forEach(made -> plans.onLatest(made, Action.KEEP));
+        EFFECTS.subList(stored.free ? Step.STOCK_VALUE : Step.PAYMENT_VALUE, due.getNumber())
+                .forEach(made -> plans.onLatest(made, Action.KEEP));
         boolean replayOwesHold = stored.status == Status.REPLAYING
                 && hasHoldToSpare()
                 && (stored.mayRenew || stored.isRenewing() || stored.step == Step.PAYMENT);
@@ -318,8 +329,9 @@ final class RecoveredOrder {
 
     /** What a stuck order's own step has made is from the call that it gave up in doubt, unless it has been replayed since. */
     private Step stepReached(boolean paid) {
-        Step shown = ledger.made(Effect.RESERVATION).isPresent() ? Step.SHIPPING : paid ? Step.STOCK : Step.PAYMENT;
-        if (stored.isFinal()) {
+        Step unreserved = paid || stored.free ? Step.STOCK : Step.PAYMENT;
+        Step shown = ledger.made(Effect.RESERVATION).isPresent() ? Step.SHIPPING : unreserved;
+        if (stored.isFinal() || (stored.free && stored.step == Step.PAYMENT)) {
             return shown;
         }
         int ahead = shown.getNumber() - stored.step.getNumber();
@@ -343,7 +355,7 @@ final class RecoveredOrder {
             });
         }
         order.change(state -> {
-            if (step != Step.PAYMENT && !History.has(state, Outcome.AUTHORIZED)) {
+            if (step != Step.PAYMENT && !state.free && !History.has(state, Outcome.AUTHORIZED)) {
                 History.stepEnded(state, Step.PAYMENT, Outcome.AUTHORIZED, order.age());
             }
             if (step == Step.SHIPPING && !History.has(state, Outcome.RESERVED)) {

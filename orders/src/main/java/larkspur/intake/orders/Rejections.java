@@ -1,5 +1,6 @@
 package larkspur.intake.orders;
 
+import larkspur.events.OrderEvent.PaymentDeclined;
 import larkspur.events.v1.Reason;
 import larkspur.events.v1.Step;
 import larkspur.intake.v1.HistoryEntry.Outcome;
@@ -10,16 +11,22 @@ import larkspur.intake.v1.Status;
 final class Rejections {
     private Rejections() {}
 
-    static void declined(StoredOrder order) {
-        if (order.state().replays == 0) {
-            turnedDown(order, Step.PAYMENT, Outcome.DECLINED, Reason.PAYMENT_DECLINED);
-        } else if (order.state().isUndecided()) {
-            // A renewal's decline leaves goods to be released, and perhaps a booking to be undone.
-            order.change(state -> {
+    static void declined(StoredOrder order, PaymentDeclined decline) {
+        if (!order.state().isUndecided()) {
+            return;
+        }
+        // A renewal's decline leaves goods to be released, and perhaps a booking to be undone.
+        boolean inReplay = order.state().replays > 0;
+        order.change(state -> {
+            if (inReplay) {
                 DeadLetters.removeAll(order, state);
-                History.add(state, Step.PAYMENT, Outcome.DECLINED, order.age());
-                reject(state, Reason.PAYMENT_DECLINED);
-            });
+            }
+            History.add(state, Step.PAYMENT, Outcome.DECLINED, order.age());
+            reject(state, Reason.PAYMENT_DECLINED);
+            state.paymentReference = decline.reference();
+            state.declineCode = decline.code();
+        });
+        if (inReplay) {
             Wishes.undoEveryStep(order);
         }
     }

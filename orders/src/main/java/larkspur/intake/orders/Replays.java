@@ -10,6 +10,7 @@ import java.util.OptionalLong;
 import larkspur.events.CallRequest;
 import larkspur.events.Events;
 import larkspur.events.Holds;
+import larkspur.events.OrderEvent.HoldRenewed;
 import larkspur.events.OrderEvent.Replayed;
 import larkspur.events.OrderEvent.Replayed.Scope;
 import larkspur.events.OrderEvent.ShipmentBooked;
@@ -113,14 +114,18 @@ final class Replays {
         announce(order, Step.PAYMENT, Scope.RENEW_HOLD, false);
     }
 
-    static void renewed(StoredOrder order, long holdExpiresAt) {
+    static void renewed(StoredOrder order, HoldRenewed hold) {
         if (order.state().isFinal()) {
+            if (!order.state().isSettled() && !hold.reference().equals(order.state().paymentReference)) {
+                order.change(state -> state.paymentReference = hold.reference());
+            }
             return;
         }
         Renewal renewal = order.state().renewal;
         order.change(state -> {
             state.hold = Hold.HELD;
-            state.holdExpiresAt = holdExpiresAt;
+            state.holdExpiresAt = hold.holdExpiresAt();
+            state.paymentReference = hold.reference();
             state.resumedIn = state.replays;
             state.renewal = null;
             if (state.isMoving()) {

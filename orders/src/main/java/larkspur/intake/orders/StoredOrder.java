@@ -8,12 +8,12 @@ import java.util.function.Consumer;
 import larkspur.events.OrderEvent;
 import larkspur.events.OrderRef;
 import larkspur.events.OrderWork;
-import larkspur.events.PackedBasket;
 import larkspur.events.v1.Basket;
 import larkspur.intake.backlog.Backlogs;
 import larkspur.intake.feed.FeedOutbox;
 import larkspur.intake.recovery.Versions;
 import larkspur.intake.tables.Tables;
+import larkspur.intake.v1.Charge;
 import larkspur.intake.v1.Copy;
 import larkspur.intake.v1.FeedEvent;
 import larkspur.intake.v1.Hold;
@@ -47,14 +47,17 @@ public final class StoredOrder {
         return OrderLayout.ORDERS;
     }
 
-    static StoredOrder create(Transaction tx, OrderRef ref, PlaceOrder request, ByteString keyDigest, boolean fed) {
+    static StoredOrder create(
+            Transaction tx, OrderRef ref, PlaceOrder request, long total, ByteString keyDigest, boolean fed) {
         Subject subject = tx.newSubject(ref.key());
-        subject.learn(request.getBasket().toByteString(), request.getTraceparent());
+        subject.learn(request.getBasket(), request.getTraceparent());
         OrderState state = new OrderState();
-        state.total = PackedBasket.total(subject.body());
+        state.total = total;
+        state.free = total == 0;
+        state.hold = state.free ? Hold.NONE : Hold.UNKNOWN;
         state.keyDigest = keyDigest;
         state.stampAheadMillis = Stamps.millis(ref.stamp()) - tx.wallMillis();
-        return new StoredOrder(tx, subject, state).insert(request.getBasket(), fed);
+        return new StoredOrder(tx, subject, state).insert(fed);
     }
 
     /** Brings back, as pending, an order that a restore has lost. Its basket has only the currency, and no lines or address. */
@@ -64,16 +67,18 @@ public final class StoredOrder {
         subject.learn(basket.toByteString(), "");
         OrderState state = new OrderState();
         state.total = total;
+        // Without a currency no call has named the total, and its zero means nothing.
+        state.free = total == 0 && !currency.isEmpty();
         state.keyDigest = keyDigest;
         Backlogs.countAccepted(tx, Math.max(Backlogs.lastStamp(tx), ref.stamp()));
-        return new StoredOrder(tx, subject, state).insert(basket, false);
+        return new StoredOrder(tx, subject, state).insert(false);
     }
 
-    private StoredOrder insert(Basket basket, boolean fed) {
+    private StoredOrder insert(boolean fed) {
         state.version = 1;
         Attempts.restart(tx, state);
         if (fed) {
-            announce(Milestones.placed(basket, state.total));
+            announce(Milestones.placed(subject.body(), state.total));
         }
         Tables.ORDERS.insert(tx, subject.key(), OrderRow.getDefaultInstance());
         write();
@@ -171,6 +176,11 @@ public final class StoredOrder {
         }
         Attempts.settle(tx, subject.key(), state);
         change.accept(state);
+        if (state.free) {
+            // So the rules for confirmations, replays and recovery need no case of their own for a free order's money.
+            state.hold = Hold.NONE;
+            state.charge = Charge.UNCHARGED;
+        }
         if (!wasSettled && state.isSettled()) {
             History.complete(state);
         }
@@ -264,6 +274,8 @@ public final class StoredOrder {
                 .setReason(state.reason)
                 .setHold(state.holdUntimed ? Hold.UNKNOWN : state.hold)
                 .setCharge(state.charge)
+                .setPaymentReference(state.paymentReference)
+                .setDeclineCode(state.declineCode)
                 .setTrackingNumber(state.trackingNumber);
         History.show(state, acceptedAt, view);
         return view.build();

@@ -9,7 +9,7 @@ import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import larkspur.events.OrderEvent.OrderPlaced;
 import larkspur.events.OrderRef;
-import larkspur.events.v1.Basket;
+import larkspur.events.PackedBasket;
 import larkspur.intake.backlog.Backlogs;
 import larkspur.intake.feed.FeedMode;
 import larkspur.intake.feed.FeedOutbox;
@@ -32,8 +32,8 @@ import larkspur.spi.Transaction;
 
 /** What a storefront asks: to place an order, read one, or list a customer's. */
 public final class Storefront {
-    /** More than an order's fields, name, tracking number and longest history take together. */
-    private static final int MOST_BYTES_BESIDE_BASKET = 2048;
+    /** More than an order's fields, name, providers' texts and longest history take together. */
+    private static final int MOST_BYTES_BESIDE_BASKET = 2560;
 
     private final Backlogs backlogs;
     private final IntPredicate shortOfDisk;
@@ -88,12 +88,14 @@ public final class Storefront {
         Backlogs.countAccepted(tx, stamp);
         OrderRef ref = OrderRef.of(request.getCustomer(), stamp);
         ClientKeys.open(tx, key, ref.stamp());
-        StoredOrder order = StoredOrder.create(tx, ref, request, ClientKeys.digestOf(key.row()), fed);
+        PackedBasket basket = PackedBasket.of(request.getBasket());
+        long total = basket.sumOfLines() + request.getAdjustedBy();
+        StoredOrder order = StoredOrder.create(tx, ref, request, total, ClientKeys.digestOf(key.row()), fed);
         Order view = order.show(request.getCustomer(), ref.id());
         order.publish(new OrderPlaced(
-                view.getTotal(),
-                request.getBasket().getCurrency(),
-                request.getPaymentToken(),
+                total,
+                basket.currency(),
+                order.state().free ? "" : request.getPaymentToken(),
                 order.state().keyDigest));
         return Reply.newBuilder().setOrder(view);
     }
@@ -111,8 +113,8 @@ public final class Storefront {
 
     /** An order whose basket a restore has lost is returned whatever the content, since a refusal would invite a new key. */
     public static Reply.Builder repeat(PlaceOrder request, Order earlier) {
-        Basket basket = Bytes.decode(Basket.parser(), earlier.getBasket());
-        return basket.getLinesCount() == 0 || basket.equals(request.getBasket())
+        return !PackedBasket.hasLines(earlier.getBasket())
+                        || earlier.getBasket().equals(request.getBasket())
                 ? Reply.newBuilder().setOrder(earlier).setRepeated(true)
                 : refuse(Refusal.KEY_REUSED);
     }

@@ -42,7 +42,8 @@ final class Wishes {
                 state.keyDigest,
                 mayBeBooked(state),
                 state.total,
-                PackedBasket.currency(order.subject().body())));
+                PackedBasket.currency(order.subject().body()),
+                state.free));
     }
 
     /** The other provider's answer comes to an order that has no wish any more. */

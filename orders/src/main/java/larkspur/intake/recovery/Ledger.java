@@ -57,6 +57,11 @@ public record Ledger(String order, List<Verdict> calls) {
                 .isPresent();
     }
 
+    /** Whether it made a hold or was declined. */
+    public Optional<Verdict> latestAuthorization() {
+        return latest(call -> isAnswered(call, Operation.AUTHORIZE));
+    }
+
     public boolean hasAnyEffect() {
         return Stream.of(Effect.values()).anyMatch(effect -> made(effect).isPresent());
     }

@@ -57,7 +57,7 @@ public sealed interface Ruling {
         if (order.status == Status.REJECTED) {
             return new Rejected(order.reason);
         }
-        boolean keyTaken = order.keyContested && ledger.made(Effect.HOLD).isEmpty();
+        boolean keyTaken = order.keyContested && !ledger.hasAnyEffect();
         return order.canGoOn && !keyTaken ? new GoesOn() : new ToCancel();
     }
 }

@@ -1,6 +1,9 @@
 package larkspur.transport;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.net.URI;
+import java.net.URLEncoder;
 
 /** The URLs that a client can call. */
 public final class Urls {
@@ -15,6 +18,12 @@ public final class Urls {
 
     public static boolean hasTls(URI url) {
         return "https".equalsIgnoreCase(url.getScheme());
+    }
+
+    /** Percent-encodes any text as one segment of a path. */
+    public static String segment(String text) {
+        // The encoder is for forms, in which a plus stands for a space.
+        return URLEncoder.encode(text, UTF_8).replace("+", "%20");
     }
 
     public static int port(URI url) {
