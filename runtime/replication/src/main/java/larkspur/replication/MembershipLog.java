@@ -6,6 +6,7 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import larkspur.platform.StorageFailure;
 import larkspur.replication.v1.Membership;
+import larkspur.storage.Effect;
 import larkspur.storage.Effects;
 import larkspur.storage.GroupLog;
 import larkspur.storage.Key;
@@ -30,6 +31,10 @@ final class MembershipLog {
 
     static ByteString entryOf(Membership membership) {
         return Effects.putOf(ROW, membership.toByteString());
+    }
+
+    static Effect removal() {
+        return new Effect(Effect.Kind.DELETE, ROW, ByteString.EMPTY);
     }
 
     /** Whether the entry is neither the empty one that begins a term nor a membership. */

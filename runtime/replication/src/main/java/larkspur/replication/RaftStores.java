@@ -18,6 +18,8 @@ import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import larkspur.platform.Network;
+import larkspur.replication.Stores.Leadership;
+import larkspur.replication.Stores.ReplicaStatus;
 import larkspur.replication.v1.Envelope;
 import larkspur.replication.v1.LogPosition;
 import larkspur.replication.v1.Membership;
@@ -78,6 +80,7 @@ public final class RaftStores implements Stores {
         logDamage.ifPresent(damage -> LOG.error("{}. What it held must come from peers", damage.getMessage()));
         unopened.addAll(log.groupsWithEntries());
         StoreFolder.inspectAfterDamage(machine.disk(), machine.engine());
+        StoreExport.deleteLeftovers(machine.disk());
         upkeep = new Upkeep(host);
         fetcher = new SnapshotFetcher(host);
         sender = new SnapshotSender(host);
@@ -253,6 +256,11 @@ public final class RaftStores implements Stores {
     public LogPosition committed(GroupId id) {
         Replica replica = replicas.get(id);
         return replica == null ? LogPosition.getDefaultInstance() : Positions.write(replica.committed());
+    }
+
+    @Override
+    public LogTail tail(GroupId id) {
+        return Objects.requireNonNull(replicas.get(id)).tail();
     }
 
     @Override

@@ -83,6 +83,9 @@ final class Replica {
 
     private State state = new Gated();
 
+    /** Null unless this replica leads, and is being backed up. */
+    private @Nullable LogTail tail;
+
     Replica(Host host, Group group, SnapshotFetcher fetcher, Function<Store, Store.Leader> onLeading) {
         this.host = host;
         this.group = group;
@@ -428,7 +431,17 @@ final class Replica {
                 rows.apply(effects, entry, host.batchBytes());
             }
         }
+        if (store == null) {
+            tail = null;
+        } else if (tail != null) {
+            tail.collect();
+        }
         log.release(target - ENTRIES_KEPT_IN_HEAP);
+    }
+
+    LogTail tail() {
+        tail = new LogTail(host, this, log, rows);
+        return tail;
     }
 
     private @Nullable LeaderStore leaderStore() {

@@ -50,6 +50,9 @@ public interface Stores {
     /** The last entry that this node's replica holds and knows to be committed. Its index is 0 if there is none, or no replica. */
     LogPosition committed(GroupId id);
 
+    /** Begins to follow the log of a group that this node leads. It replaces any earlier tail, and must not be used after the term. */
+    LogTail tail(GroupId id);
+
     List<ReplicaStatus> status();
 
     /** Whether a store that it was last given would leave the node short of disk, and so has not been fetched. */

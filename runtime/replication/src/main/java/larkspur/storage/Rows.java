@@ -122,6 +122,15 @@ public final class Rows {
         });
     }
 
+    /** Makes a whole checkpoint on the calling thread, for rows that no node is using. */
+    public void checkpointNow() {
+        freeze();
+        database.write(frozen.effects(), frozenAt);
+        advance(Stage.FROZEN, Stage.IDLE);
+        frozen.clear();
+        checkpoint = frozenAt;
+    }
+
     private boolean tryToWrite(Layer layer, Position position) {
         try {
             database.write(layer.effects(), position);

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import larkspur.platform.Disk;
 import org.jspecify.annotations.Nullable;
@@ -75,6 +76,15 @@ public final class SharedLog implements AutoCloseable {
             segments.add(Segment.allocate(disk, 1, segmentBytes, () -> {}));
         }
         groups.values().forEach(GroupLog::synced);
+    }
+
+    /** Writes a new log with its first records, in a folder on which no node runs. */
+    public static void create(Disk disk, int segmentBytes, Consumer<SharedLog> records) {
+        try (SharedLog log = new SharedLog(disk, new Worker(), segmentBytes, FEWEST_SEGMENTS)) {
+            log.begin();
+            records.accept(log);
+            log.syncAndSeal();
+        }
     }
 
     /** What recovery had to pass over, if anything. A group may then have lost entries, as on an old disk. */

@@ -7,12 +7,21 @@ import larkspur.platform.Loop;
 
 /** Does slow work off the loop, one piece at a time and in order. Whatever the work throws is thrown on the loop. */
 public final class Worker {
-    private final Loop loop;
+    private final Executor loop;
     private final Executor thread;
     private volatile boolean failed;
 
     /** The executor must run its tasks one after another. */
     public Worker(Loop loop, Executor thread) {
+        this((Executor) loop::execute, thread);
+    }
+
+    /** Does the work within the call, where there is no loop to hold up. */
+    Worker() {
+        this((Executor) Runnable::run, Runnable::run);
+    }
+
+    private Worker(Executor loop, Executor thread) {
         this.loop = loop;
         this.thread = thread;
     }

@@ -5,7 +5,10 @@ import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import larkspur.replication.GroupId;
+import larkspur.replication.LogTail;
 import larkspur.replication.Stores;
+import larkspur.replication.Stores.Leadership;
+import larkspur.replication.Stores.ReplicaStatus;
 import larkspur.replication.v1.LogPosition;
 import org.jspecify.annotations.Nullable;
 
@@ -55,6 +58,11 @@ public abstract class TappedStores implements Stores {
     @Override
     public LogPosition committed(GroupId id) {
         return real.committed(id);
+    }
+
+    @Override
+    public LogTail tail(GroupId id) {
+        return real.tail(id);
     }
 
     @Override
