@@ -63,9 +63,11 @@ final class Attempts {
         order.reason = clock.getElsewhere()
                 ? Steps.unavailableElsewhere(countedStep(order))
                 : Steps.unavailable(countedStep(order));
+        long due = Math.min(backoff.nextAttemptAt(failing), mostFailingMillis(order, clock));
+        long next = clock.getOrigin() + due - failingMillisAt(0, order, clock);
+        boolean ahead = clock.getDown() && due > order.failingMillis && next > order.countedAt - TICK_SLACK_MILLIS;
+        order.nextAttemptAt = ahead ? next : 0;
         order.failingMillis = failing;
-        long next = clock.getOrigin() + clock.getDownMillis() + backoff.nextAttemptAt(failing) - failing;
-        order.nextAttemptAt = clock.getDown() && next > order.countedAt - TICK_SLACK_MILLIS ? next : 0;
         countNow(tx, order, clock);
     }
 
@@ -165,12 +167,30 @@ final class Attempts {
     }
 
     private static long failingMillis(OrderState order, OutageClock clock) {
+        return Math.min(failingMillisAt(clock.getDownMillis(), order, clock), mostFailingMillis(order, clock));
+    }
+
+    /**
+     * A step's last try comes at the end of the budget, so the clock counts no rounds past that. It keeps those from before the budget
+     * changed, which readers may have seen.
+     */
+    private static long mostFailingMillis(OrderState order, OutageClock clock) {
+        if (clock.getBudgetMillis() == 0) {
+            return Long.MAX_VALUE;
+        }
+        long seen = clock.getBudgetSince() < order.outageMillis
+                ? order.failingMillis
+                : failingMillisAt(clock.getBudgetSince(), order, clock);
+        return Math.max(seen, clock.getBudgetMillis());
+    }
+
+    private static long failingMillisAt(long downMillis, OrderState order, OutageClock clock) {
         // An outage is declared a few seconds after it began. The order has waited through as much of that as it was
         // here for.
         long unnoticed = Math.min(
                 clock.getUnnoticedMillis() - order.outageUnnoticedMillis,
                 Math.max(0, clock.getNoticedAt() - order.countedAt));
-        return order.failingMillis + unnoticed + clock.getDownMillis() - order.outageMillis;
+        return order.failingMillis + unnoticed + downMillis - order.outageMillis;
     }
 
     private static void countNow(Transaction tx, OrderState order, OutageClock clock) {

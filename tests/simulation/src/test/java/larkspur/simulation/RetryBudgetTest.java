@@ -73,6 +73,25 @@ class RetryBudgetTest {
         });
     }
 
+    /** Stock's rules can neither take the order's event nor park it, so stock has no call that it could give up. */
+    @Test
+    void anOutageCountsNoRoundsPastTheBudgetForAnOrderThatItsStepHasNotTaken() {
+        Shop.run(Shop.small(Duration.ofSeconds(4), Duration.ofSeconds(1), 2 * ORDERS + 1), Plant.NONE, shop -> {
+            shop.takeDown(Provider.WAREHOUSE);
+            shop.world.fleet.poison().set("stock", 1);
+            shop.place(2 * ORDERS);
+            SeenOrder order = shop.ask(shop.world.shoppers.newOrder(Fleet.POISONED_CUSTOMER))
+                    .getOrders(0);
+            shop.idle(150);
+
+            assertThat(shop.read(order))
+                    .extracting(SeenOrder::getStatus, SeenOrder::getReason, SeenOrder::getAttempt)
+                    .containsExactly("pending", "warehouse_unavailable", 3);
+            shop.world.fleet.poison().set("stock", 0);
+            shop.heal();
+        });
+    }
+
     @Test
     void replaysOutwaitAProviderThatIsAlwaysLate() {
         Plant late = new Plant() {

@@ -98,7 +98,11 @@ final class OutageTimer {
                     .setNoticedAt(Math.max(
                             clock.getNoticedAt(), store.world().wallClock().millis()));
         }
-        if (down != clock.getDown() || elsewhere != clock.getElsewhere() || !originSet) {
+        boolean newBudget = outlet.retryBudget().toMillis() != clock.getBudgetMillis();
+        if (newBudget) {
+            next.setBudgetMillis(outlet.retryBudget().toMillis()).setBudgetSince(clock.getDownMillis());
+        }
+        if (down != clock.getDown() || elsewhere != clock.getElsewhere() || !originSet || newBudget) {
             next.setChanges(clock.getChanges() + 1)
                     .setOrigin(store.world().wallClock().millis() - downMillis);
             originSet = true;
