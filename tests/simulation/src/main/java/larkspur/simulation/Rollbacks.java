@@ -81,6 +81,9 @@ final class Rollbacks {
         }
         for (int restores = dice.oneOf(1, 1, 2); restores > 0; restores--) {
             world.simulation.runFor(dice.millis(1, 20_000));
+            // A crash can come just after the last trouble has ended. Its restart must not start a node under this
+            // restore.
+            restarts.forEach(Loop.Timer::cancel);
             boolean announced = alone.isPresent() || dice.chance(0.5);
             if (announced) {
                 world.backups.restore(copy);
@@ -128,7 +131,6 @@ final class Rollbacks {
             world.simulation.runFor(time);
         }
         arrival.cancel();
-        // A restart that is still due could start the nodes while the next restore has them down.
         restarts.forEach(Loop.Timer::cancel);
         world.recoveries.attend();
         world.cues.onNext(Cues.Moment.CALLED_IN_A_RECOVERY, _ -> {});
