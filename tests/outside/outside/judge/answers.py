@@ -19,7 +19,7 @@ DOCUMENTED = {
     "forbidden": {(403, "forbidden")},
     "replay": {(202, None)},
     "replay_all": {(202, None)},
-    "cancel": {(202, None), (409, "not_stuck")},
+    "cancel": {(202, None), (409, "not_cancellable")},
 }
 UNDECIDED = {(0, None), (503, "unavailable"), (503, "overloaded")}
 LACKING = "a listing lacks an order that was shown before it began"

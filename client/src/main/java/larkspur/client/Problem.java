@@ -19,7 +19,7 @@ import tools.jackson.databind.node.MissingNode;
  */
 public record Problem(int status, String code, String detail, String field, Duration retryAfter) {
     private static final Set<String> API_CODES = Set.of("""
-            invalid_request unauthorized token_expired forbidden not_found method_not_allowed request_timeout not_stuck
+            invalid_request unauthorized token_expired forbidden not_found method_not_allowed request_timeout not_cancellable
             not_dismissible capture_not_failed stale_token unsafe too_large tls_required unsupported_media_type key_reused
             key_expired internal_error backlog_full storage_full overloaded unavailable""".split("\\s"));
 

@@ -17,6 +17,7 @@ import larkspur.events.OrderEvent.OutageTicked;
 import larkspur.events.OrderEvent.PaymentAuthorized;
 import larkspur.events.OrderEvent.PaymentCaptured;
 import larkspur.events.OrderEvent.PaymentDeclined;
+import larkspur.events.OrderEvent.PaymentStopped;
 import larkspur.events.OrderEvent.PaymentWaived;
 import larkspur.events.OrderEvent.Replayed;
 import larkspur.events.OrderEvent.Replayed.Scope;
@@ -25,6 +26,7 @@ import larkspur.events.OrderEvent.ShipmentCancelled;
 import larkspur.events.OrderEvent.StepDelayed;
 import larkspur.events.OrderEvent.StepParked;
 import larkspur.events.OrderEvent.StockReserved;
+import larkspur.events.OrderEvent.StockStopped;
 import larkspur.events.OrderEvent.Undeliverable;
 import larkspur.events.v1.Event;
 import larkspur.events.v1.Parked;
@@ -60,7 +62,10 @@ final class EventFormat {
                 out.getOrderConfirmedBuilder().setTotal(total).setCurrency(currency);
             case OrderRecovered(RecoveryOutcome outcome) ->
                 out.setOrderRecovered(outcome.toBuilder().setBasket(basket));
-            case OrderCancelled _ -> out.getOrderCancelledBuilder();
+            case OrderCancelled(boolean moving) ->
+                out.getOrderCancelledBuilder().setMoving(moving);
+            case PaymentStopped _ -> out.getPaymentStoppedBuilder();
+            case StockStopped _ -> out.getStockStoppedBuilder();
             case NoteWanted(
                     Decision decision,
                     long number,
@@ -162,7 +167,9 @@ final class EventFormat {
                         in.getOrderConfirmed().getTotal(),
                         in.getOrderConfirmed().getCurrency());
             case ORDER_RECOVERED -> new OrderRecovered(in.getOrderRecovered());
-            case ORDER_CANCELLED -> new OrderCancelled();
+            case ORDER_CANCELLED -> new OrderCancelled(in.getOrderCancelled().getMoving());
+            case PAYMENT_STOPPED -> new PaymentStopped();
+            case STOCK_STOPPED -> new StockStopped();
             case NOTE_WANTED ->
                 new NoteWanted(
                         decision(in.getNoteWanted().getDecision()),

@@ -19,12 +19,14 @@ import larkspur.events.OrderEvent.OutageTicked;
 import larkspur.events.OrderEvent.PaymentAuthorized;
 import larkspur.events.OrderEvent.PaymentCaptured;
 import larkspur.events.OrderEvent.PaymentDeclined;
+import larkspur.events.OrderEvent.PaymentStopped;
 import larkspur.events.OrderEvent.PaymentWaived;
 import larkspur.events.OrderEvent.ShipmentBooked;
 import larkspur.events.OrderEvent.ShipmentCancelled;
 import larkspur.events.OrderEvent.StepDelayed;
 import larkspur.events.OrderEvent.StepParked;
 import larkspur.events.OrderEvent.StockReserved;
+import larkspur.events.OrderEvent.StockStopped;
 import larkspur.events.OrderEvent.Undeliverable;
 import larkspur.events.v1.Event;
 import larkspur.events.v1.Event.KindCase;
@@ -44,6 +46,8 @@ public final class Events {
             Map.entry(PaymentCaptured.class, KindCase.PAYMENT_CAPTURED),
             Map.entry(HoldReleased.class, KindCase.HOLD_RELEASED),
             Map.entry(HoldRenewed.class, KindCase.HOLD_RENEWED),
+            Map.entry(PaymentStopped.class, KindCase.PAYMENT_STOPPED),
+            Map.entry(StockStopped.class, KindCase.STOCK_STOPPED),
             Map.entry(StockReserved.class, KindCase.STOCK_RESERVED),
             Map.entry(OutOfStock.class, KindCase.OUT_OF_STOCK),
             Map.entry(ShipmentBooked.class, KindCase.SHIPMENT_BOOKED),

@@ -20,8 +20,12 @@ public sealed interface OrderEvent extends Message.Payload {
 
     record OrderConfirmed(long total, String currency) implements OrderEvent {}
 
-    /** An operator has cancelled it, or its card was declined in a replay. */
-    record OrderCancelled() implements OrderEvent {}
+    /**
+     * It has been cancelled, or its card was declined in a replay.
+     *
+     * @param moving a step may be making its forward call, or be about to. The steps then stop one after another before any undoes
+     */
+    record OrderCancelled(boolean moving) implements OrderEvent {}
 
     /**
      * Somebody has made a decision about the order, which is carried out once a provider has a note of it.
@@ -96,10 +100,16 @@ public sealed interface OrderEvent extends Message.Payload {
     /** A replay has replaced the order's hold. */
     record HoldRenewed(long holdExpiresAt, String reference) implements OrderEvent {}
 
+    /** Payment has heard of a cancellation, and will start no later step. */
+    record PaymentStopped() implements OrderEvent {}
+
     // From stock.
     record StockReserved(long holdExpiresAt) implements OrderEvent {}
 
     record OutOfStock() implements OrderEvent {}
+
+    /** Stock has heard of a cancellation, and will start no booking. */
+    record StockStopped() implements OrderEvent {}
 
     // From shipping.
     record ShipmentBooked(String trackingNumber, long holdExpiresAt) implements OrderEvent {}

@@ -229,7 +229,7 @@ public final class Intake implements RequestHandler<Request, Reply> {
 
     @Override
     public boolean isRepeatable(Request request) {
-        return !request.hasReplay() && !request.hasCancel() && !request.hasDismiss();
+        return !request.hasReplay() && !request.hasDismiss();
     }
 
     @Override

@@ -11,12 +11,14 @@ import larkspur.events.OrderEvent.HoldReleased;
 import larkspur.events.OrderEvent.HoldRenewed;
 import larkspur.events.OrderEvent.NoteWanted;
 import larkspur.events.OrderEvent.Noted;
+import larkspur.events.OrderEvent.OrderCancelled;
 import larkspur.events.OrderEvent.OrderConfirmed;
 import larkspur.events.OrderEvent.OrderPlaced;
 import larkspur.events.OrderEvent.OutOfStock;
 import larkspur.events.OrderEvent.PaymentAuthorized;
 import larkspur.events.OrderEvent.PaymentCaptured;
 import larkspur.events.OrderEvent.PaymentDeclined;
+import larkspur.events.OrderEvent.PaymentStopped;
 import larkspur.events.OrderEvent.PaymentWaived;
 import larkspur.events.OrderEvent.ShipmentCancelled;
 import larkspur.events.OrderEvent.Undeliverable;
@@ -43,6 +45,11 @@ public final class Payment implements StepRules {
                 placed -> CallRequest.toPay(
                         placed.total(), placed.currency(), placed.paymentToken(), placed.keyDigest()));
         events.on(OrderConfirmed.class, (step, confirmed) -> step.capture(confirmed.total(), confirmed.currency()));
+        events.on(OrderCancelled.class, (step, cancelled) -> {
+            if (cancelled.moving()) {
+                step.stop();
+            }
+        });
         events.on(OutOfStock.class, (step, _) -> step.undo());
         events.on(Undeliverable.class, (step, _) -> step.undo());
         events.on(ShipmentCancelled.class, (step, _) -> step.undo());
@@ -87,6 +94,7 @@ public final class Payment implements StepRules {
                 PaymentCaptured.class,
                 HoldReleased.class,
                 HoldRenewed.class,
+                PaymentStopped.class,
                 Noted.class);
     }
 
@@ -104,5 +112,10 @@ public final class Payment implements StepRules {
     @Override
     public boolean isRepeatable() {
         return true;
+    }
+
+    @Override
+    public Optional<OrderEvent> stopped() {
+        return Optional.of(new PaymentStopped());
     }
 }

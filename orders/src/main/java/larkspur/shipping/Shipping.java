@@ -15,13 +15,14 @@ import larkspur.events.OrderEvent.OrderConfirmed;
 import larkspur.events.OrderEvent.ShipmentBooked;
 import larkspur.events.OrderEvent.ShipmentCancelled;
 import larkspur.events.OrderEvent.StockReserved;
+import larkspur.events.OrderEvent.StockStopped;
 import larkspur.events.OrderEvent.Undeliverable;
 import larkspur.events.v1.Step;
 import larkspur.spi.v1.Verdict;
 import larkspur.step.StepRules;
 
 /**
- * Books a reserved order's shipment. A cancellation comes here first, wherever the order is stuck, so that money and goods
+ * Books a reserved order's shipment. A cancelled order is undone here first, however far it had got, so that money and goods
  * are released only once no booking exists or can appear.
  */
 public final class Shipping implements StepRules {
@@ -39,7 +40,12 @@ public final class Shipping implements StepRules {
     public void subscribe(Subscriptions events) {
         events.startOn(StockReserved.class, reserved -> CallRequest.onHoldUntil(reserved.holdExpiresAt()));
         events.on(OrderConfirmed.class, (step, _) -> step.forget());
-        events.on(OrderCancelled.class, (step, _) -> step.undo());
+        events.on(OrderCancelled.class, (step, cancelled) -> {
+            if (!cancelled.moving()) {
+                step.undo();
+            }
+        });
+        events.on(StockStopped.class, (step, _) -> step.stop());
         events.on(NoteWanted.class, (step, wanted) -> {
             // Other decisions are about money, so payment notes them unless the order is free.
             if (wanted.decision() == Decision.CANCELLED || wanted.free()) {

@@ -14,6 +14,7 @@ import larkspur.spi.CallKey;
 import larkspur.spi.Message;
 import larkspur.spi.Subject;
 import larkspur.spi.Transaction;
+import larkspur.step.v1.StepRow.Cancellation;
 import larkspur.step.v1.StepRow.Phase;
 import org.jspecify.annotations.Nullable;
 
@@ -27,10 +28,11 @@ final class OpenStep {
     @Nullable
     StepState state;
 
-    /** These two are written with the next change of the state. */
+    /** These three are written with the next change of the state. */
     StepState.Tries tries;
 
     StepState.Hold hold;
+    Cancellation cancellation;
 
     private final StepLayout layout;
 
@@ -43,6 +45,7 @@ final class OpenStep {
         this.state = tx.get(layout, subject);
         this.tries = state == null ? StepState.Tries.NONE : state.tries();
         this.hold = state == null ? StepState.Hold.NONE : state.hold();
+        this.cancellation = state == null ? Cancellation.NOT_CANCELLED : state.cancellation();
     }
 
     void announceParked(Reason reason, String error) {
@@ -69,7 +72,7 @@ final class OpenStep {
     /** Undoes what was made under the key, and waits for that in the given phase. */
     void undo(CallKey key, Phase phase, @Nullable Call parked) {
         callUndo(key, parked != null && parked.needsBothFences());
-        save(new StepState(phase, key, null, parked, null, 0, tries, hold));
+        save(new StepState(phase, key, null, parked, null, 0, tries, hold, cancellation));
     }
 
     void callUndo(CallKey key, boolean mayBeBooked) {
@@ -118,6 +121,10 @@ final class OpenStep {
         tries = tries.atLeast(Operation.of(ended), ended.key().tries());
     }
 
+    boolean isStopped() {
+        return cancellation != Cancellation.NOT_CANCELLED;
+    }
+
     boolean isIn(Phase phase) {
         return state != null && state.phase() == phase;
     }
@@ -128,13 +135,14 @@ final class OpenStep {
 
     /** Begins a phase afresh. */
     void enter(Phase phase, @Nullable Call parked) {
-        save(new StepState(phase, null, null, parked, null, 0, tries, hold));
+        save(new StepState(phase, null, null, parked, null, 0, tries, hold, cancellation));
     }
 
     /** Changes the phase and the calls that wait, and keeps the rest. */
     void amend(Phase phase, @Nullable Call parked, @Nullable Call refused) {
         StepState was = existing();
-        save(new StepState(phase, was.made(), was.request(), parked, refused, was.endedInReplay(), tries, hold));
+        save(new StepState(
+                phase, was.made(), was.request(), parked, refused, was.endedInReplay(), tries, hold, cancellation));
     }
 
     void save(StepState next) {

@@ -108,7 +108,7 @@ record Replaying(OpenStep step) {
         } else {
             replayed.authorization().ifPresent(this::authorizeWith);
             step.retryRefused(step.state);
-            if ((replayed.resumes() || step.hold.confirmed()) && isParked()) {
+            if ((replayed.resumes() || step.hold.confirmed()) && isParked() && !step.isStopped()) {
                 resume(step.state.parkedCall(), replayed);
             } else {
                 step.amend(step.state.phase(), step.state.parked(), null);
@@ -121,7 +121,7 @@ record Replaying(OpenStep step) {
     }
 
     boolean isToRenew(Replayed replayed) {
-        return replayed.renews() && step.isIn(Phase.DONE);
+        return replayed.renews() && step.isIn(Phase.DONE) && !step.isStopped();
     }
 
     private void resume(Call parked, Replayed replayed) {
@@ -163,7 +163,8 @@ record Replaying(OpenStep step) {
                 was.refused(),
                 was.endedInReplay(),
                 step.tries,
-                step.hold));
+                step.hold,
+                step.cancellation));
     }
 
     private void renew(CallKey held, CallRequest authorization) {
@@ -173,7 +174,8 @@ record Replaying(OpenStep step) {
 
     private void awaitReversal(@Nullable CallKey reversed, Call next) {
         step.hold = step.hold.failingSince(0);
-        step.save(new StepState(Phase.REVERSING_TO_RESUME, reversed, null, next, null, 0, step.tries, step.hold));
+        step.save(new StepState(
+                Phase.REVERSING_TO_RESUME, reversed, null, next, null, 0, step.tries, step.hold, step.cancellation));
         ReversalWaits.add(step.tx, step.subject, step.replay, 0);
     }
 }

@@ -14,6 +14,7 @@ import larkspur.spi.Rows;
 import larkspur.spi.Subject;
 import larkspur.spi.Table;
 import larkspur.step.v1.StepRow;
+import larkspur.step.v1.StepRow.Cancellation;
 import larkspur.step.v1.StepRow.Phase;
 import org.jspecify.annotations.Nullable;
 
@@ -41,6 +42,7 @@ record StepLayout(Operation forward) implements Layout<StepState> {
         record.number(state.hold().heldInReplay())
                 .flag(state.hold().confirmed())
                 .number(state.hold().reversalFailingSince());
+        record.number(state.cancellation().getNumber());
     }
 
     @Override
@@ -53,7 +55,8 @@ record StepLayout(Operation forward) implements Layout<StepState> {
                 record.flag() ? CALLS.read(record) : null,
                 record.count(),
                 new StepState.Tries(record.count(), record.count(), record.count()),
-                record.format() < 3 ? readOldHold(record) : readHold(record));
+                record.format() < 3 ? readOldHold(record) : readHold(record),
+                record.format() < 3 ? Cancellation.NOT_CANCELLED : Cancellation.forNumber(record.count()));
     }
 
     private static StepState.Hold readHold(RecordReader record) {
@@ -89,7 +92,8 @@ record StepLayout(Operation forward) implements Layout<StepState> {
                         ? StepState.Tries.NONE
                         : new StepState.Tries(
                                 row.getTries(0), row.getTries(1), row.getTriesCount() > 2 ? row.getTries(2) : 0),
-                new StepState.Hold(row.getHeldInReplay(), row.getConfirmed(), row.getReversalFailingSince()));
+                new StepState.Hold(row.getHeldInReplay(), row.getConfirmed(), row.getReversalFailingSince()),
+                row.getCancellation());
     }
 
     @Override
@@ -108,6 +112,7 @@ record StepLayout(Operation forward) implements Layout<StepState> {
     private StepRow rowOf(Subject subject, StepState state) {
         StepRow.Builder row = StepRow.newBuilder()
                 .setPhase(state.phase())
+                .setCancellation(state.cancellation())
                 .setEndedInReplay(state.endedInReplay())
                 .addTries(state.tries().forward())
                 .addTries(state.tries().undo())

@@ -20,6 +20,7 @@ import larkspur.spi.Table;
 import larkspur.spi.Transaction;
 import larkspur.spi.UnreadableException;
 import larkspur.step.v1.RecoveringOrder;
+import larkspur.step.v1.StepRow.Cancellation;
 import larkspur.step.v1.StepRow.Phase;
 import org.jspecify.annotations.Nullable;
 
@@ -107,6 +108,7 @@ final class StepRecovery implements Recoverable {
         CallKey made = keyOf(step, plan);
         // Keys name the timeline, so their counts begin again.
         step.tries = StepState.Tries.NONE;
+        step.cancellation = Cancellation.NOT_CANCELLED;
         step.hold = StepState.Hold.NONE.heldIn(step.replay - (outcome.getMayRenew() ? 1 : 0));
         // It keeps the key's digest for the capture, since an earlier release's authorization had none.
         CallRequest kept = token.isEmpty() ? null : request;
@@ -143,7 +145,7 @@ final class StepRecovery implements Recoverable {
     }
 
     private static void keep(OpenStep step, CallKey made, @Nullable CallRequest request) {
-        step.save(new StepState(Phase.DONE, made, request, null, null, 0, step.tries, step.hold));
+        step.save(new StepState(Phase.DONE, made, request, null, null, 0, step.tries, step.hold, step.cancellation));
     }
 
     private void park(OpenStep step, Call next, @Nullable CallKey inDoubt) {

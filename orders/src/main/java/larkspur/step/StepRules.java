@@ -34,6 +34,11 @@ public interface StepRules {
     /** Reads the provider's answer, which is one that the operation can have. */
     Outcome outcome(Result result, Verdict verdict, CallRequest request, long now);
 
+    /** What tells the next step that this one has stopped for a cancellation. The last step has none, and begins the undoing. */
+    default Optional<OrderEvent> stopped() {
+        return Optional.empty();
+    }
+
     /** What it announces once nothing of its work is left or can appear. */
     default Optional<OrderEvent> undone() {
         return Optional.empty();

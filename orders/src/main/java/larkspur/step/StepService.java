@@ -9,6 +9,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import larkspur.events.CallFormat;
@@ -41,6 +42,7 @@ import larkspur.spi.UnreadableException;
 import larkspur.spi.v1.Envelope;
 import larkspur.spi.v1.OutageClock;
 import larkspur.spi.v1.Verdict;
+import larkspur.step.v1.StepRow.Cancellation;
 
 /** Makes a service of a step's rules, by adding what every step does when it is delayed, parked or replayed. */
 public final class StepService implements Caller {
@@ -149,7 +151,7 @@ public final class StepService implements Caller {
     public void onVerdict(Transaction tx, Subject subject, Call call, Verdict verdict) {
         Decision noted = CallRequest.in(call).reason();
         if (noted == null) {
-            stepOf(tx, subject, call).decide(call, verdict);
+            ended(tx, subject, call, step -> step.decide(call, verdict));
         } else {
             // Any verdict that an undo can have shows that the provider has stored the call.
             var _ = Operation.of(call).resultIn(verdict);
@@ -179,14 +181,19 @@ public final class StepService implements Caller {
     }
 
     @Override
+    public boolean hasWithdrawn(Object state) {
+        return ((StepState) state).cancellation() != Cancellation.NOT_CANCELLED;
+    }
+
+    @Override
     public void onExpired(Transaction tx, Subject subject, Call call) {
-        stepOf(tx, subject, call).expire(call);
+        ended(tx, subject, call, step -> step.expire(call));
     }
 
     @Override
     public void onAbandoned(Transaction tx, Subject subject, Call call, String error, boolean elsewhere) {
         Reason reason = elsewhere ? Steps.unavailableElsewhere(rules.step()) : Steps.unavailable(rules.step());
-        stepOf(tx, subject, call).park(call, reason, error);
+        ended(tx, subject, call, step -> step.park(call, reason, error));
     }
 
     @Override
@@ -242,9 +249,22 @@ public final class StepService implements Caller {
         tx.publish(new Message(tx.subject(ByteString.EMPTY), 0, new OutageTicked(rules.step(), clock)));
     }
 
+    /** Applies the rule for a call's end, and then lets a cancellation that has waited for it go on. */
+    private void ended(Transaction tx, Subject subject, Call call, Consumer<StepWork> rule) {
+        StepWork step = stepOf(tx, subject, call);
+        StepState before = step.state().state;
+        rule.accept(step);
+        if (before != null
+                && before.cancellation() == Cancellation.AWAITING_CALL
+                && call.operation() == forwardOperation()) {
+            stepOf(new OrderWork(tx, subject, Math.max(call.replay(), before.endedInReplay())))
+                    .passCancellationOn();
+        }
+    }
+
     private void parkForOperator(Transaction tx, Subject subject, Call call, String error) {
         if (call.operation() == forwardOperation()) {
-            stepOf(tx, subject, call).park(call, Reason.PROCESSING_ERROR, error);
+            ended(tx, subject, call, step -> step.park(call, Reason.PROCESSING_ERROR, error));
         } else {
             stepOf(tx, subject, call).replaying().refuse(call, error);
         }
@@ -283,7 +303,7 @@ public final class StepService implements Caller {
     }
 
     private StepWork stepOf(OrderWork work) {
-        return new StepWork(rules, layout, work);
+        return new StepWork(rules, layout, startTypes, work);
     }
 
     private StepWork stepOf(Transaction tx, Subject subject, Call call) {

@@ -5,6 +5,7 @@ import larkspur.events.CallRequest;
 import larkspur.events.Operation;
 import larkspur.spi.Call;
 import larkspur.spi.CallKey;
+import larkspur.step.v1.StepRow.Cancellation;
 import larkspur.step.v1.StepRow.Phase;
 import org.jspecify.annotations.Nullable;
 
@@ -25,7 +26,8 @@ record StepState(
         @Nullable Call refused,
         int endedInReplay,
         Tries tries,
-        Hold hold) {
+        Hold hold,
+        Cancellation cancellation) {
     /**
      * What decides whether a hold is made again, and what follows then.
      *

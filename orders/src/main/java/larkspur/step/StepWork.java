@@ -1,8 +1,11 @@
 package larkspur.step;
 
 import com.google.protobuf.ByteString;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import larkspur.events.CallRequest;
+import larkspur.events.Decision;
 import larkspur.events.Holds;
 import larkspur.events.Operation;
 import larkspur.events.OrderEvent;
@@ -11,8 +14,11 @@ import larkspur.events.OrderEvent.StepParked;
 import larkspur.events.OrderWork;
 import larkspur.events.v1.Reason;
 import larkspur.spi.Call;
+import larkspur.spi.Message;
 import larkspur.spi.v1.Verdict;
+import larkspur.step.v1.StepRow.Cancellation;
 import larkspur.step.v1.StepRow.Phase;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One step's work on one order, within a transaction. Besides notes it has at most one call under way, and it ignores news that doesn't fit its phase.
@@ -25,12 +31,19 @@ import larkspur.step.v1.StepRow.Phase;
  * </pre>
  *
  * A replay may also renew a hold, which goes through REVERSING to CALLING: from DONE, or from FOLLOWING_UP if the capture found the
- * hold gone. Notes are calls of their own beside all this, and change no state.
+ * hold gone. Notes are calls of their own beside all this.
+ *
+ * <p>The cancellation of a moving order takes the same way as the events that start the steps, and so never overtakes one. A step that
+ * has no state of the order by then will never be started, and need remember nothing.
  */
 public final class StepWork {
     private final OpenStep step;
+    private final @Nullable Message cause;
+    private final Set<Integer> startTypes;
 
-    StepWork(StepRules rules, StepLayout layout, OrderWork work) {
+    StepWork(StepRules rules, StepLayout layout, Set<Integer> startTypes, OrderWork work) {
+        this.cause = work.cause();
+        this.startTypes = startTypes;
         this.step = new OpenStep(rules, layout, work);
     }
 
@@ -59,8 +72,52 @@ public final class StepWork {
         new Undoing(step).end();
     }
 
+    /** The order is cancelled. This step starts no more forward work, and passes the cancellation on once it has none under way. */
+    public void stop() {
+        if (step.state == null && step.tx.isRetrying(step.subject.key(), startTypes)) {
+            // A start that has failed is tried again behind later events, and would find no trace of this one.
+            step.tx.defer(Objects.requireNonNull(cause));
+        } else if (step.isIn(Phase.CALLING)) {
+            step.save(new StepState(
+                    Phase.CALLING,
+                    null,
+                    null,
+                    null,
+                    null,
+                    step.replay,
+                    step.tries,
+                    step.hold,
+                    Cancellation.AWAITING_CALL));
+        } else {
+            passCancellationOn();
+        }
+    }
+
+    void passCancellationOn() {
+        step.tx.takeParked(step.subject.key());
+        halt();
+        step.rules.stopped().ifPresentOrElse(stopped -> step.publish(step.replay, stopped), this::undo);
+    }
+
+    /** A wish to cancel is never withdrawn, so forward work that waits for a provider need not be done when that returns. */
+    public void heed(NoteWanted wanted) {
+        if (wanted.decision() == Decision.CANCELLED && !step.isStopped()) {
+            halt();
+        }
+    }
+
+    private void halt() {
+        StepState state = step.state;
+        if (state != null) {
+            step.cancellation = Cancellation.STOPPED;
+            Phase phase = step.isIn(Phase.REVERSING_TO_RESUME) ? Phase.REVERSING : state.phase();
+            step.amend(phase, state.parked(), state.refused());
+        }
+    }
+
     /** Has the provider take a note of a decision, by an undo of a key that was never used. */
     public void note(NoteWanted wanted) {
+        heed(wanted);
         step.submit(step.newCall(
                 step.rules.effect().undo,
                 CallRequest.toNote(wanted.decision(), wanted.keyDigest(), wanted.mayBeBooked())
@@ -117,8 +174,8 @@ public final class StepWork {
                 ? CallRequest.toPay(request.amount(), request.currency(), request.paymentToken())
                 : null;
         step.hold = step.hold.heldIn(step.replay);
-        step.save(new StepState(Phase.DONE, call.key(), kept, null, null, 0, step.tries, step.hold));
-        if (request.renews() || !step.hold.confirmed()) {
+        step.save(new StepState(Phase.DONE, call.key(), kept, null, null, 0, step.tries, step.hold, step.cancellation));
+        if (!step.isStopped() && (request.renews() || !step.hold.confirmed())) {
             step.publish(step.replay, event);
         }
         if (step.hold.confirmed()) {
@@ -126,11 +183,13 @@ public final class StepWork {
         }
     }
 
-    /** The call's deadline has passed, because its hold is at its end or because its stored request could not be read. */
+    /** The call has been withdrawn, or its deadline has passed, because its hold is at its end or its stored request could not be read. */
     void expire(Call call) {
         Operation operation = Operation.of(call);
         String lost = "what its " + operation.word() + " must say has been lost; ";
-        if (CallRequest.in(call).isWhole(operation, step.subject)) {
+        if (step.isStopped() && operation == step.rules.effect().operation) {
+            setAside(call);
+        } else if (CallRequest.in(call).isWhole(operation, step.subject)) {
             park(call, Reason.HOLD_EXPIRED, Holds.EXPIRED);
         } else if (operation == step.rules.effect().operation) {
             park(call, Reason.PROCESSING_ERROR, lost + "cancel the order");
@@ -142,7 +201,7 @@ public final class StepWork {
         }
     }
 
-    void park(Call call, Reason reason, String error) {
+    private void setAside(Call call) {
         step.count(call);
         if (call.inDoubt() && step.rules.isRepeatable()) {
             // From here on the key is dead, whatever the provider made of it.
@@ -150,6 +209,10 @@ public final class StepWork {
         } else {
             step.enter(Phase.PARKED, call);
         }
+    }
+
+    void park(Call call, Reason reason, String error) {
+        setAside(call);
         if (step.hold.confirmed()) {
             step.announceFollowUpParked(
                     reason == Reason.PROCESSING_ERROR ? OpenStep.reasonToRefuse(call) : reason, error);

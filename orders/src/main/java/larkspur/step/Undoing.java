@@ -23,7 +23,15 @@ record Undoing(OpenStep step) {
             case REVERSING, REVERSING_TO_RESUME, FOLLOWING_UP -> {
                 step.retryRefused(state);
                 step.save(new StepState(
-                        Phase.FOLLOWING_UP, state.made(), null, null, null, step.replay, step.tries, step.hold));
+                        Phase.FOLLOWING_UP,
+                        state.made(),
+                        null,
+                        null,
+                        null,
+                        step.replay,
+                        step.tries,
+                        step.hold,
+                        step.cancellation));
             }
             case CALLING, MARKING, UNRECOGNIZED ->
                 throw new IllegalStateException("an order ended during its forward call");

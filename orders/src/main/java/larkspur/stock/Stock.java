@@ -1,20 +1,25 @@
 package larkspur.stock;
 
 import java.util.List;
+import java.util.Optional;
 import larkspur.events.CallRequest;
 import larkspur.events.Effect;
 import larkspur.events.Operation.Result;
 import larkspur.events.OrderEvent;
+import larkspur.events.OrderEvent.NoteWanted;
 import larkspur.events.OrderEvent.OrderConfirmed;
 import larkspur.events.OrderEvent.OutOfStock;
 import larkspur.events.OrderEvent.PaymentAuthorized;
+import larkspur.events.OrderEvent.PaymentStopped;
 import larkspur.events.OrderEvent.PaymentWaived;
 import larkspur.events.OrderEvent.ShipmentCancelled;
 import larkspur.events.OrderEvent.StockReserved;
+import larkspur.events.OrderEvent.StockStopped;
 import larkspur.events.OrderEvent.Undeliverable;
 import larkspur.events.v1.Step;
 import larkspur.spi.v1.Verdict;
 import larkspur.step.StepRules;
+import larkspur.step.StepWork;
 
 /** Reserves an authorized order's goods, and gives them back if it won't be shipped. The warehouse owns the counts. */
 public final class Stock implements StepRules {
@@ -33,8 +38,10 @@ public final class Stock implements StepRules {
         events.startOn(PaymentAuthorized.class, authorized -> CallRequest.onHoldUntil(authorized.holdExpiresAt()));
         events.startOn(PaymentWaived.class, waived -> CallRequest.toReserveFree(waived.currency(), waived.keyDigest()));
         events.on(OrderConfirmed.class, (step, _) -> step.forget());
+        events.on(PaymentStopped.class, (step, _) -> step.stop());
         events.on(Undeliverable.class, (step, _) -> step.undo());
         events.on(ShipmentCancelled.class, (step, _) -> step.undo());
+        events.on(NoteWanted.class, StepWork::heed);
     }
 
     @Override
@@ -49,6 +56,11 @@ public final class Stock implements StepRules {
 
     @Override
     public List<Class<? extends OrderEvent>> publishes() {
-        return List.of(StockReserved.class, OutOfStock.class);
+        return List.of(StockReserved.class, OutOfStock.class, StockStopped.class);
+    }
+
+    @Override
+    public Optional<OrderEvent> stopped() {
+        return Optional.of(new StockStopped());
     }
 }

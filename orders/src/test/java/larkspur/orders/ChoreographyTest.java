@@ -46,7 +46,7 @@ class ChoreographyTest {
     @ValueSource(booleans = {false, true})
     void everyInterleavingEndsWholeAndHonest(boolean holdsExpire) {
         Set<Status> ends = new HashSet<>();
-        for (int seed = 0; seed < 20_000; seed++) {
+        for (int seed = 0; seed < 30_000; seed++) {
             Run run = new Run(seed, holdsExpire);
             try {
                 ends.add(run.play());
@@ -67,6 +67,7 @@ class ChoreographyTest {
         private final List<String> story = new ArrayList<>();
         private final Map<String, Long> expiries = new HashMap<>();
         private final boolean holdsExpire;
+        private final boolean cancelsWhileMoving;
         private int bookings;
         private int captures;
         private boolean troubled = true;
@@ -75,6 +76,7 @@ class ChoreographyTest {
 
         Run(long seed, boolean holdsExpire) {
             this.holdsExpire = holdsExpire;
+            this.cancelsWhileMoving = seed >= 20_000;
             bench = new RulesBench(seed, 10);
             last = bench.place("key");
         }
@@ -124,7 +126,9 @@ class ChoreographyTest {
             boolean busy = !moves.isEmpty();
             moves.add(() -> bench.ask(Request.newBuilder().setReplay(RulesBench.nameOf(last))));
             if (troubled && chance(0.3)) {
-                moves.add(() -> bench.ask(Request.newBuilder().setCancel(RulesBench.nameOf(last))));
+                if (cancelsWhileMoving || last.getStatus() == Status.STUCK) {
+                    moves.add(() -> bench.ask(Request.newBuilder().setCancel(RulesBench.nameOf(last))));
+                }
                 moves.add(() -> {
                     bench.elapsedMillis += bench.random.nextLong(2 * BUDGET.toMillis());
                     watchVoids(chance(0.7));
@@ -139,6 +143,9 @@ class ChoreographyTest {
                 while (!place.redelivered.isEmpty()) {
                     deliver(place, place.redelivered.remove());
                 }
+                while (!place.deferred.isEmpty()) {
+                    place.tryAgainLater(place.deferred.remove());
+                }
             }
             check();
             return busy
@@ -151,13 +158,20 @@ class ChoreographyTest {
             story.add(place.service.name() + (poison ? " parks " : " hears ") + KindCase.forNumber(event.getType()));
             if (poison
                     && (event.getType() == Event.NOTE_WANTED_FIELD_NUMBER
-                            || event.getType() == Event.NOTED_FIELD_NUMBER)) {
+                            || event.getType() == Event.NOTED_FIELD_NUMBER
+                            || (isStart(place, event) && chance(0.5)))) {
                 place.tryAgainLater(event);
             } else if (poison) {
                 place.park(event);
             } else {
                 place.hear(event);
             }
+        }
+
+        private boolean isStart(Place place, Envelope event) {
+            return !place.equals(bench.intake)
+                    && Set.of(KindCase.ORDER_PLACED, KindCase.PAYMENT_AUTHORIZED, KindCase.STOCK_RESERVED)
+                            .contains(KindCase.forNumber(event.getType()));
         }
 
         private void watchVoids(boolean down) {
@@ -181,6 +195,9 @@ class ChoreographyTest {
             Call call = sent.call();
             boolean forward = call.operation().equals(step.caller().forwardOperation());
             if (call.deadline() != 0 && call.deadline() <= bench.wallMillis) {
+                step.caller().onExpired(step, order, call);
+            } else if (step.hasWithdrawn(sent) && chance(0.5)) {
+                // Otherwise the call had left before the step heard.
                 step.caller().onExpired(step, order, call);
             } else if (troubled && forward && chance(0.15)) {
                 step.caller()
@@ -288,7 +305,7 @@ class ChoreographyTest {
                 assertThat(captures).isOne();
             }
             if (noted) {
-                assertThat(now.getStatus()).isIn(Status.STUCK, Status.CANCELLED);
+                assertThat(now.getStatus()).isNotIn(Status.CONFIRMED, Status.REJECTED);
             } else {
                 assertThat(now.getStatus()).isNotEqualTo(Status.CANCELLED);
             }

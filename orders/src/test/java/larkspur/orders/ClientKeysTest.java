@@ -69,7 +69,7 @@ class ClientKeysTest {
                 .isTrue();
         Request.Builder cancel = replay.setCancel(RulesBench.nameOf(order));
         assertThat(Recalled.complete(cancel.build(), bench.ask(cancel), copies).getRefusal())
-                .isEqualTo(Refusal.NOT_STUCK);
+                .isEqualTo(Refusal.NOT_CANCELLABLE);
     }
 
     @Test

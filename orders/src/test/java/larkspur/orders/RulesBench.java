@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Random;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
@@ -422,6 +423,21 @@ public final class RulesBench {
             List<Envelope> events = parked(subject);
             parked.remove(subject);
             return events;
+        }
+
+        @Override
+        public boolean isRetrying(ByteString subject, Set<Integer> types) {
+            return inbox.getOrDefault("failed", new ArrayDeque<>()).stream()
+                    .anyMatch(event -> types.contains(event.getType())
+                            && event.getSubject().equals(subject));
+        }
+
+        /** Whether the runtime would end the call in {@link Caller#onExpired} instead of sending it. */
+        public boolean hasWithdrawn(Sent sent) {
+            Object state = get(service.layout().orElseThrow(), sent.subject());
+            return sent.call().operation().equals(caller().forwardOperation())
+                    && state != null
+                    && caller().hasWithdrawn(state);
         }
 
         public final Deque<Envelope> redelivered = new ArrayDeque<>();

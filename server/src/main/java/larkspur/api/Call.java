@@ -30,6 +30,7 @@ final class Call {
     private Segments path = Segments.NONE;
     private Query query = Query.NONE;
     private boolean abandoned;
+    private boolean operators;
     private long heldNanos;
     private Runnable onAnswered = () -> {};
 
@@ -62,6 +63,15 @@ final class Call {
     /** Has {@link #isAbandoned} tell of a hang-up from now on. */
     void watchCaller() {
         exchange.onAbandoned(() -> abandoned = true);
+    }
+
+    void markAsOperators() {
+        operators = true;
+    }
+
+    /** Whether it came with the operator's key. */
+    boolean isOperators() {
+        return operators;
     }
 
     boolean isAbandoned() {

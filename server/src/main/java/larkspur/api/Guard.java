@@ -61,6 +61,7 @@ final class Guard {
             if (access == Access.STOREFRONT) {
                 throw forbidden("This needs the storefront's key, not the operator's.");
             }
+            call.markAsOperators();
         } else if (Tokens.resembles(credential)) {
             String customer = customerOf(credential);
             if (access != Access.KEY_OR_TOKEN || !customer.equals(call.customer())) {

@@ -18,7 +18,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.random.RandomGenerator;
 import larkspur.intake.orders.PageRoom;
-import larkspur.intake.v1.Request;
 import larkspur.intake.v1.Verb;
 import larkspur.platform.Loop;
 import larkspur.platform.MemoryBudget;
@@ -84,14 +83,8 @@ public final class HttpApi implements HttpHandler {
                 post("/v1/customers/{customer}/orders", STOREFRONT, orders::place),
                 get("/v1/customers/{customer}/orders", KEY_OR_TOKEN, orders::list, "limit", "cursor"),
                 post("/v1/customers/{customer}/orders/{id}/replay", OPERATOR, orders::replay),
-                post(
-                        "/v1/customers/{customer}/orders/{id}/cancel",
-                        OPERATOR,
-                        orders.acting(Request.Builder::setCancel)),
-                post(
-                        "/v1/customers/{customer}/orders/{id}/dismiss",
-                        OPERATOR,
-                        orders.acting(Request.Builder::setDismiss)),
+                post("/v1/customers/{customer}/orders/{id}/cancel", EITHER_KEY, orders::cancel),
+                post("/v1/customers/{customer}/orders/{id}/dismiss", OPERATOR, orders::dismiss),
                 get("/v1/dead-letters", OPERATOR, letters::list, "service", "reason", "limit", "cursor"),
                 get("/v1/dead-letters/causes", OPERATOR, letters::causes, "service", "reason"),
                 get("/v1/dead-letters/{id}", OPERATOR, letters::read),

@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.UUID;
-import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import larkspur.intake.v1.ListOrders;
 import larkspur.intake.v1.Order;
@@ -87,9 +86,16 @@ final class OrderEndpoints {
         return act(call, request);
     }
 
-    /** An operator's action on one order, such as {@code Request.Builder::setCancel}. */
-    Route.Endpoint acting(BiFunction<Request.Builder, OrderName, Request.Builder> action) {
-        return call -> act(call, action.apply(Request.newBuilder(), name(call)));
+    /** The storefront's cancellation asks only its own shard, since it needs no place among the operators' actions. */
+    Runnable cancel(Call call) {
+        Request.Builder request = Request.newBuilder().setCancel(name(call));
+        return call.isOperators()
+                ? act(call, request)
+                : new Question(call, call.customer(), request.setByStorefront(true), Duration.ZERO, ACCEPTED);
+    }
+
+    Runnable dismiss(Call call) {
+        return act(call, Request.newBuilder().setDismiss(name(call)));
     }
 
     private Runnable act(Call call, Request.Builder request) {

@@ -110,7 +110,11 @@ final class Problem extends RuntimeException {
             case STORAGE_FULL -> refused("storage_full", "There is no room to store the order.");
             case STALE_TOKEN ->
                 new Problem(409, "stale_token", "Send the order again with the Fencing-Token of this answer.");
-            case NOT_STUCK -> new Problem(409, "not_stuck", "Only a stuck order can be cancelled.");
+            case NOT_CANCELLABLE ->
+                new Problem(
+                        409,
+                        "not_cancellable",
+                        "The order is confirmed or rejected already, so it can't be cancelled.");
             case NOT_NOTED ->
                 unavailable(
                         "The order has been cancelled or dismissed, but no provider has taken a note of that yet. It takes effect once one has. Ask again later.");

@@ -190,7 +190,7 @@ class PlacingTest {
         "KEY_EXPIRED, 422",
         "BACKLOG_FULL, 503",
         "STORAGE_FULL, 503",
-        "NOT_STUCK, 409",
+        "NOT_CANCELLABLE, 409",
         "NOT_FOUND, 404"
     })
     void passesRefusalsOn(Refusal refusal, int status) {

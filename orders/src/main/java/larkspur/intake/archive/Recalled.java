@@ -14,6 +14,7 @@ import larkspur.intake.v1.Order;
 import larkspur.intake.v1.Refusal;
 import larkspur.intake.v1.Reply;
 import larkspur.intake.v1.Request;
+import larkspur.intake.v1.Status;
 import larkspur.spi.Bytes;
 
 /** Completes a reply that came with a lookup. An archived order is final and has no dead letter, so no answer changes it. */
@@ -67,8 +68,8 @@ public final class Recalled {
             whole = Storefront.repeat(request.getPlace(), order);
         } else if (reply.getRepeated()) {
             whole = Reply.newBuilder().setOrder(order).setRepeated(true);
-        } else if (request.hasCancel()) {
-            whole = Storefront.refuse(Refusal.NOT_STUCK);
+        } else if (request.hasCancel() && order.getStatus() != Status.CANCELLED) {
+            whole = Storefront.refuse(Refusal.NOT_CANCELLABLE);
         } else if (!request.getPaymentToken().isEmpty()) {
             whole = Storefront.refuse(Refusal.CAPTURE_NOT_FAILED);
         } else if (request.hasDismiss()) {

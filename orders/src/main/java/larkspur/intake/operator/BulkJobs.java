@@ -21,6 +21,7 @@ import larkspur.intake.v1.Refusal;
 import larkspur.intake.v1.Reply;
 import larkspur.intake.v1.Request;
 import larkspur.intake.v1.StartJob;
+import larkspur.intake.v1.Status;
 import larkspur.intake.v1.Verb;
 import larkspur.spi.Bytes;
 import larkspur.spi.Transaction;
@@ -235,7 +236,8 @@ public final class BulkJobs {
         }
         // A dismissal gives up all that an order is owed, so the operator must have seen each of its letters.
         boolean dropsUnseen = verb == Verb.DISMISS && letters < order.letterCount();
-        if (dropsUnseen || OperatorCommands.apply(verb, order, "").isPresent()) {
+        boolean isNotStuck = verb == Verb.CANCEL && order.status() != Status.STUCK;
+        if (dropsUnseen || isNotStuck || OperatorCommands.apply(verb, order, "").isPresent()) {
             refuse(job);
         } else if (order.awaitsNote()) {
             AwaitedNotes.add(tx, entry, letter.order(), letters);

@@ -9,10 +9,11 @@ import larkspur.intake.v1.OrderName;
 import larkspur.intake.v1.Refusal;
 import larkspur.intake.v1.Reply;
 import larkspur.intake.v1.Request;
+import larkspur.intake.v1.Status;
 import larkspur.intake.v1.Verb;
 import larkspur.spi.Transaction;
 
-/** Answers an operator's request to replay, cancel or dismiss one order, and records it in the {@link ActionLog}. */
+/** Answers a request to replay, cancel or dismiss one order, and records an operator's in the {@link ActionLog}. */
 public final class OrderActions {
 
     private OrderActions() {}
@@ -32,14 +33,15 @@ public final class OrderActions {
         if (repeated || request.getWished()) {
             return outcome(verb, order.get()).setRepeated(repeated);
         }
-        boolean changesNothing =
-                order.get().awaitsNote() || (verb == Verb.REPLAY && order.get().letterCount() == 0);
+        boolean changesNothing = order.get().awaitsNote()
+                || (verb == Verb.REPLAY && order.get().letterCount() == 0)
+                || (verb == Verb.CANCEL && order.get().status() == Status.CANCELLED);
         Optional<Refusal> refusal = OperatorCommands.apply(verb, order.get(), request.getPaymentToken());
         if (refusal.isPresent()) {
             return refuse(refusal.get(), order.get());
         }
         ActionKeys.add(tx, keyed);
-        if (!changesNothing) {
+        if (!changesNothing && !request.getByStorefront()) {
             ActionLog.record(
                     tx, Action.newBuilder().setVerb(verb).setOrder(name).setSequence(request.getAfterAction()));
         }

@@ -8,7 +8,7 @@ import larkspur.intake.v1.Refusal;
 import larkspur.intake.v1.Status;
 import larkspur.intake.v1.Verb;
 
-/** An operator's replay, cancellation or dismissal of one order. All are decided here, one at a time, so they can't race. */
+/** A replay, cancellation or dismissal of one order. All are decided here, one at a time, so they can't race. */
 public final class OperatorCommands {
     private OperatorCommands() {}
 
@@ -25,12 +25,18 @@ public final class OperatorCommands {
         OrderState state = order.state();
         return switch (verb) {
             case REPLAY -> replay(order, paymentToken);
-            case CANCEL ->
-                state.status == Status.STUCK ? wish(order, Decision.CANCELLED) : Optional.of(Refusal.NOT_STUCK);
+            case CANCEL -> cancel(order);
             case DISMISS ->
                 isDismissible(state) ? wish(order, Decision.DISMISSED) : Optional.of(Refusal.NOT_DISMISSIBLE);
             case STOP, UNRECOGNIZED -> throw new IllegalArgumentException(verb + " is nothing to do to an order");
         };
+    }
+
+    private static Optional<Refusal> cancel(StoredOrder order) {
+        if (!order.state().isFinal()) {
+            return wish(order, Decision.CANCELLED);
+        }
+        return order.status() == Status.CANCELLED ? Optional.empty() : Optional.of(Refusal.NOT_CANCELLABLE);
     }
 
     private static Optional<Refusal> replay(StoredOrder order, String paymentToken) {

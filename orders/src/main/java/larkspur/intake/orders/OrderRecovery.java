@@ -234,12 +234,12 @@ public final class OrderRecovery implements RecoveryRules {
         return hasBasket ? Claim.STORED : Claim.LOST;
     }
 
-    /** An archived order owes nothing at payment and has no booking to undo, but its goods may not have been released yet. */
+    /** An archived order owes nothing at payment, but the warehouse may not have undone its part yet. */
     private static void finishSteps(Transaction tx, Subject subject, Ledger ledger) {
         Ruling ruling = Ruling.of(new Ruling.Stored(Status.PENDING, Reason.NO_REASON, false, false, false), ledger);
         StepPlans plans = new StepPlans(ledger);
         if (!(ruling instanceof Ruling.Confirmed)) {
-            plans.undo(Effect.RESERVATION);
+            plans.undoAtWarehouse();
         }
         new OrderWork(tx, subject, 0)
                 .publish(new OrderRecovered(plans.outcome(tx).build()));

@@ -45,7 +45,8 @@ import larkspur.spi.v1.Envelope;
  *    │              ▲
  *    ▼              │
  *  stuck ◀──▶ replaying
- *    └──▶ cancelled
+ *
+ * any of the three ──▶ cancelled
  * </pre>
  *
  * One step's news comes in order, but a later step's may overtake it. So the step only ever rises, a final status never
@@ -205,6 +206,10 @@ public final class Progress {
     }
 
     private static void parked(StoredOrder order, StepParked parked) {
+        // The cancellation is on its way to that step, which then drops what it has parked.
+        if (order.status() == Status.CANCELLED) {
+            return;
+        }
         if (parked.step() != Step.PAYMENT && parked.reason() == Reason.HOLD_EXPIRED && Replays.mayRenew(order)) {
             order.change(state -> reach(order, state, parked.step()));
             Replays.renew(order, List.of(DeadLetters.letter(parked.step(), parked.reason(), true)), List.of());

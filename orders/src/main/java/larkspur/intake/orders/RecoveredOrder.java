@@ -105,7 +105,7 @@ final class RecoveredOrder {
         if (state.status != stored.status && state.status == Status.CONFIRMED) {
             order.publish(new OrderConfirmed(state.total, currency));
         } else if (state.status != stored.status && state.status == Status.CANCELLED) {
-            order.publish(new OrderCancelled());
+            order.publish(new OrderCancelled(false));
         }
         if (order.awaitsNote()) {
             Wishes.ask(order);
@@ -243,11 +243,9 @@ final class RecoveredOrder {
     /** Money and goods are released only once no booking exists, so while one stands the earlier steps wait for shipping's word. */
     private void undo() {
         boolean dismissed = order.state().dismissed;
-        Consumer<Effect> earlier = ledger.standing(Effect.BOOKING).isPresent() ? plans::keep : plans::undo;
-        plans.undo(Effect.BOOKING);
-        earlier.accept(Effect.RESERVATION);
+        plans.undoAtWarehouse();
         if (!dismissed) {
-            earlier.accept(Effect.HOLD);
+            plans.undoAfterBooking(Effect.HOLD);
         }
         order.change(state -> {
             dropLettersAndWish(state);

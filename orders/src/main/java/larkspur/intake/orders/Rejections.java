@@ -27,7 +27,7 @@ final class Rejections {
             state.declineCode = decline.code();
         });
         if (inReplay) {
-            Wishes.undoEveryStep(order);
+            Wishes.undoEveryStep(order, false);
         }
     }
 

@@ -29,7 +29,10 @@ final class Wishes {
         List<Step> steps = decision == Decision.DISMISSED
                 ? order.state().letters.stream().map(Letter::getStep).toList()
                 : List.of();
-        order.changeUnseen(state -> state.wish = new Wish(decision, steps));
+        order.changeUnseen(state -> {
+            state.wish = new Wish(decision, steps);
+            state.mayRenew = false;
+        });
         ask(order);
     }
 
@@ -61,13 +64,15 @@ final class Wishes {
         }
     }
 
-    /** News that intake has parked may be any distance ahead of the order's own step. */
+    /** News that is on its way, or that intake has parked, may be any distance ahead of the order's own step. */
     private static boolean mayBeBooked(OrderState order) {
-        return order.step.getNumber() >= Step.SHIPPING_VALUE
+        return order.isMoving()
+                || order.step.getNumber() >= Step.SHIPPING_VALUE
                 || order.letters.stream().anyMatch(letter -> letter.getStep() == Step.DONE);
     }
 
     private static void cancel(StoredOrder order) {
+        boolean moving = order.state().isMoving();
         order.change(state -> {
             state.wish = null;
             DeadLetters.removeAll(order, state);
@@ -75,13 +80,13 @@ final class Wishes {
             state.status = Status.CANCELLED;
             state.reason = Reason.NO_REASON;
         });
-        undoEveryStep(order);
+        undoEveryStep(order, moving);
     }
 
-    /** For an order that has ended. No step may be making a forward call for it. */
-    static void undoEveryStep(StoredOrder order) {
+    /** For an order that has ended. See {@link OrderCancelled}. */
+    static void undoEveryStep(StoredOrder order, boolean moving) {
         order.tx().takeParked(order.subject().key());
-        order.publish(new OrderCancelled());
+        order.publish(new OrderCancelled(moving));
     }
 
     private static void dismiss(StoredOrder order, List<Step> steps) {

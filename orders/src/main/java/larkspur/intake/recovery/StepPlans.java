@@ -41,6 +41,20 @@ public final class StepPlans {
         ledger.standing(effect).ifPresent(made -> put(effect, Action.UNDO, made.getKey()));
     }
 
+    /** Goods are released only once no booking exists, so while one stands stock waits for shipping's word. */
+    public void undoAtWarehouse() {
+        undo(Effect.BOOKING);
+        undoAfterBooking(Effect.RESERVATION);
+    }
+
+    public void undoAfterBooking(Effect effect) {
+        if (ledger.standing(Effect.BOOKING).isPresent()) {
+            keep(effect);
+        } else {
+            undo(effect);
+        }
+    }
+
     public RecoveryOutcome.Builder outcome(Transaction tx) {
         RecoveryOutcome.Builder outcome = RecoveryOutcome.newBuilder().setTimeline(tx.timeline());
         for (Effect effect : Effect.values()) {

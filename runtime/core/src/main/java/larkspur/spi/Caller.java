@@ -44,7 +44,15 @@ public interface Caller extends Service {
         return false;
     }
 
-    /** The call's deadline has passed. It may be in doubt. */
+    /**
+     * Whether a subject in this {@linkplain #layout state} no longer wants its forward call. The call is then not sent again, and ends in
+     * {@link #onExpired} when its turn comes. A key that is in doubt is closed first, and may still yield its verdict.
+     */
+    default boolean hasWithdrawn(Object state) {
+        return false;
+    }
+
+    /** The call's deadline has passed, or it has been withdrawn. It may be in doubt. */
     void onExpired(Transaction tx, Subject subject, Call call);
 
     /**

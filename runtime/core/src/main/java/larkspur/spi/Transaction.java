@@ -3,6 +3,7 @@ package larkspur.spi;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import larkspur.spi.v1.Envelope;
@@ -47,6 +48,9 @@ public interface Transaction extends Rows {
 
     /** Removes and returns them. */
     List<Envelope> takeParked(ByteString subject);
+
+    /** Whether an event of one of these types about the subject has failed or been deferred, and waits for its next try. It reads all that wait. */
+    boolean isRetrying(ByteString subject, Set<Integer> types);
 
     /** Hands an event to this service again, in a transaction of its own that commits with this one. */
     void redeliver(Envelope event);

@@ -1,8 +1,10 @@
 package larkspur.engine;
 
+import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import larkspur.engine.calls.Dispatcher;
 import larkspur.engine.calls.InheritedVerdicts;
 import larkspur.engine.calls.LedgerSource;
@@ -143,6 +145,11 @@ final class ServiceRuntime implements ServiceStore.Outputs {
     @Override
     public void defer(Message event) {
         inbox.defer(event);
+    }
+
+    @Override
+    public boolean isRetrying(ByteString subject, Set<Integer> types) {
+        return inbox.isRetrying(subject, types);
     }
 
     @Override

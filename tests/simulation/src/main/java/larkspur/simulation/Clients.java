@@ -114,8 +114,16 @@ final class Clients {
         intervene(verb, order, OPERATOR.with("idempotency-key", key), then);
     }
 
+    /** Cancels an order with the storefront's key. */
+    void cancel(SeenOrder order, Consumer<Exchange> then) {
+        intervene("cancel", order, STOREFRONT, then);
+    }
+
     private void intervene(String verb, SeenOrder order, Headers headers, Consumer<Exchange> then) {
-        story.tell(story.micros(), () -> "an operator asks to " + verb + " " + order.getId());
+        story.tell(
+                story.micros(),
+                () -> (headers.equals(OPERATOR) ? "an operator" : "a shopper") + " asks to " + verb + " "
+                        + order.getId());
         record(reading(order), HttpRequest.post(pathOf(order) + "/" + verb, headers, new byte[0]), answered -> {
             if (answered.getHttpStatus() != 0) {
                 story.count(verb + " answered " + answered.getHttpStatus() + " " + answered.getProblem(), 1);

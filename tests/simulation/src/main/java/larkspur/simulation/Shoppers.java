@@ -28,6 +28,7 @@ final class Shoppers {
     private final Loop loop;
     private final Dice dice;
     private final Clients clients;
+    private final SecondThoughts secondThoughts;
     private final Map<String, Integer> keysUsed = new HashMap<>();
     private final List<Exchange.Builder> orders = new ArrayList<>();
     private int baskets;
@@ -40,6 +41,7 @@ final class Shoppers {
         this.loop = loop;
         this.dice = dice;
         this.clients = clients;
+        this.secondThoughts = new SecondThoughts(plan, loop, clients, () -> placing);
     }
 
     List<String> customers() {
@@ -133,6 +135,7 @@ final class Shoppers {
         clients.shop(order.setResend(resends), answered -> {
             if (answered.getOrdersCount() > 0) {
                 look(answered.getOrders(0), dice.between(1, MOST_LOOKS));
+                secondThoughts.about(answered.getOrders(0));
             } else if (answered.getHttpStatus() != 422 && resends < MOST_RESENDS && dice.chance(0.9)) {
                 loop.schedule(dice.millis(1, 3000), () -> place(order, resends + 1));
             }

@@ -102,7 +102,7 @@ class OperatorActionsTest {
         post(order + "/cancel", "", "k");
 
         assertThat(post(order + "/cancel", "", "k").status()).isEqualTo(202);
-        assertThat(post(order + "/cancel", "", "other").status()).isEqualTo(409);
+        assertThat(post(order + "/cancel", "", "other").status()).isEqualTo(202);
         assertThat(get("/v1/actions").get("actions")).hasSize(1);
     }
 

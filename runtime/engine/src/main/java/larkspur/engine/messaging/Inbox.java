@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedMap;
+import java.util.Set;
 import java.util.function.Consumer;
 import larkspur.engine.routing.LeaderRouter;
 import larkspur.engine.transactions.Failures;
@@ -159,6 +160,18 @@ public final class Inbox {
                 event.setAside().toBuilder().setDeferredAt(now - waited).build(),
                 0,
                 Math.clamp(waited / WAITED_PER_DEFERRAL, FIRST_WAIT_MILLIS, FIRST_WAIT_MILLIS << MOST_DOUBLINGS));
+    }
+
+    public boolean isRetrying(ByteString subject, Set<Integer> types) {
+        boolean[] found = {false};
+        if (mayHaveFailed) {
+            FAILED.scan(store.rows(), ByteString.EMPTY, ByteString.EMPTY, (_, failed) -> {
+                found[0] = types.contains(failed.getEvent().getType())
+                        && failed.getEvent().getSubject().equals(subject);
+                return !found[0];
+            });
+        }
+        return found[0];
     }
 
     private void setAside(Message event, int earlierFailures, RuntimeException failure) {

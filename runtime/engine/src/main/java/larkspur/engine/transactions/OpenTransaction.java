@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
@@ -232,6 +233,11 @@ public final class OpenTransaction implements Transaction {
     @Override
     public List<Envelope> takeParked(ByteString subject) {
         return ParkedMessages.take(this, subject);
+    }
+
+    @Override
+    public boolean isRetrying(ByteString subject, Set<Integer> types) {
+        return store.outputs().isRetrying(subject, types);
     }
 
     @Override

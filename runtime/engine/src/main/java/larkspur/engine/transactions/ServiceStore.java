@@ -1,7 +1,9 @@
 package larkspur.engine.transactions;
 
+import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import larkspur.engine.fence.GroupFence;
@@ -31,6 +33,8 @@ public final class ServiceStore {
         void redeliver(Envelope event);
 
         void defer(Message event);
+
+        boolean isRetrying(ByteString subject, Set<Integer> types);
 
         /** Throws if the service can't make such a call. */
         void check(Call call);

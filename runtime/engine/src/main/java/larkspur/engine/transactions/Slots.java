@@ -82,6 +82,14 @@ public final class Slots {
         return slot.listed && !slot.holds(service) ? new Slot(key) : slot;
     }
 
+    /** A service's state of the subject, outside any transaction. It must not be changed. */
+    public @Nullable Object peek(Slot slot, int service) {
+        Tenant tenant = tenants[service];
+        return tenant == null || slot.holds(service)
+                ? slot.states[service]
+                : tenant.layout.load(tenant.rows, new Slot(slot.key()));
+    }
+
     /** The slot to use now for one that may have been spilled, or never listed, since it was obtained. */
     public Slot current(Slot slot) {
         Slot listed = slot.listed ? slot : byKey.getOrDefault(slot.key(), slot);
