@@ -131,6 +131,7 @@ final class NodeProcess {
                 listenWhenFit(loop, running, warmUp, listen);
             }
             LOG.info("Started {}", settings);
+            ThreadPriorities.start();
             if (admission.isPresent()) {
                 admission
                         .get()

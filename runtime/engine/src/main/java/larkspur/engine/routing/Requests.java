@@ -179,6 +179,8 @@ public final class Requests<Q extends MessageLite, R extends MessageLite> {
         } else {
             pending.trouble(response.getTrouble());
         }
+        // Replies come in batches, one for each commit, so their answers need not wait for a tick to share a packet.
+        world.ticker().hurry();
     }
 
     private void sweepLater() {

@@ -1,0 +1,107 @@
+package larkspur.node;
+
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+
+import java.io.IOException;
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.invoke.MethodHandle;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.regex.Pattern;
+
+/**
+ * Keeps checkpoints, merges and the compilers to a tenth of the core each while the loop wants it. As its equals they take a third to
+ * a half, and a loop that needs more than the rest falls behind. The compilers are spared until the code is warm, since the loop
+ * would otherwise stay slow for minutes. It works only on Linux. See journal/stalls-on-the-loop.md.
+ */
+final class ThreadPriorities {
+    private static final Path THREADS = Path.of("/proc/self/task");
+    private static final int PRIO_PROCESS = 0;
+
+    /** At the lowest priority, beside a busy process, a thread could starve while it held a lock that the loop needed. */
+    private static final int NICE = 10;
+
+    private static final Duration PERIOD = Duration.ofSeconds(5);
+    private static final Pattern LOOP = Pattern.compile("loop.*");
+    private static final Pattern STORAGE = Pattern.compile("checkpoints|merges");
+    private static final Pattern COMPILERS = Pattern.compile("C[12] Compiler.*");
+
+    /** The code is warm once the loop takes over this share of a core, and the compilers under half of that. */
+    private static final double BUSY_SHARE = 0.1;
+
+    @SuppressWarnings("restricted")
+    private static final MethodHandle SET_PRIORITY = Linker.nativeLinker()
+            .downcallHandle(
+                    Linker.nativeLinker().defaultLookup().findOrThrow("setpriority"),
+                    FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT, JAVA_INT));
+
+    /** A thread, as the kernel knows it. */
+    record Task(int id, String name, long cpuNanos) {}
+
+    private List<Task> before = List.of();
+    private boolean warm;
+
+    /** It goes on looking, since a worker's thread starts only with its first task. */
+    static void start() {
+        var _ = Executors.newSingleThreadScheduledExecutor(
+                        Thread.ofPlatform().name("priorities").daemon().factory())
+                .scheduleWithFixedDelay(new ThreadPriorities()::lower, 0, PERIOD.toSeconds(), TimeUnit.SECONDS);
+    }
+
+    void lower() {
+        for (Task task : background(tasks())) {
+            try {
+                int _ = (int) SET_PRIORITY.invokeExact(PRIO_PROCESS, task.id, NICE);
+            } catch (Throwable e) {
+                throw new AssertionError("setpriority throws nothing", e);
+            }
+        }
+    }
+
+    /** Takes the threads once in each period, and returns those that should give way to the loop. */
+    List<Task> background(List<Task> now) {
+        warm |= share(LOOP, now) > BUSY_SHARE && share(COMPILERS, now) < BUSY_SHARE / 2;
+        before = now;
+        return now.stream()
+                .filter(task -> STORAGE.matcher(task.name).matches()
+                        || (warm && COMPILERS.matcher(task.name).matches()))
+                .toList();
+    }
+
+    private double share(Pattern names, List<Task> now) {
+        long spentNanos = now.stream()
+                .filter(task -> names.matcher(task.name).matches())
+                .mapToLong(task -> task.cpuNanos
+                        - before.stream()
+                                .filter(old -> old.id == task.id)
+                                .mapToLong(Task::cpuNanos)
+                                .sum())
+                .sum();
+        return (double) spentNanos / PERIOD.toNanos();
+    }
+
+    /** Empty on other systems. */
+    private static List<Task> tasks() {
+        List<Task> tasks = new ArrayList<>();
+        for (String id : Objects.requireNonNullElse(THREADS.toFile().list(), new String[0])) {
+            Path folder = THREADS.resolve(id);
+            try {
+                tasks.add(new Task(
+                        Integer.parseInt(id),
+                        Files.readString(folder.resolve("comm")).strip(),
+                        Long.parseLong(
+                                Files.readString(folder.resolve("schedstat")).split(" ", 2)[0])));
+            } catch (IOException _) {
+                // The thread has ended.
+            }
+        }
+        return tasks;
+    }
+}

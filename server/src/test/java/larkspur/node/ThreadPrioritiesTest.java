@@ -1,0 +1,55 @@
+package larkspur.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.FutureTask;
+import larkspur.node.ThreadPriorities.Task;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
+
+class ThreadPrioritiesTest {
+    private final ThreadPriorities priorities = new ThreadPriorities();
+
+    @Test
+    void theCompilerGivesWayOnlyOnceABusyLoopHasLeftItLittleToDo() {
+        assertThat(lowered(10, 10)).containsExactly("merges");
+        assertThat(lowered(2000, 2000)).containsExactly("merges");
+        assertThat(lowered(4000, 2100)).containsExactly("C2 CompilerThre", "merges");
+    }
+
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void theKernelLowersTheCheckpointsThreadAndNoOther() throws Exception {
+        int usual = niceOfThisThread();
+        FutureTask<Integer> nice = new FutureTask<>(() -> {
+            priorities.lower();
+            return niceOfThisThread();
+        });
+        Thread.ofPlatform().name("checkpoints").start(nice);
+
+        assertThat(nice.get()).isGreaterThanOrEqualTo(10);
+        assertThat(niceOfThisThread()).isEqualTo(usual);
+    }
+
+    private List<String> lowered(long loopMillis, long compilerMillis) {
+        return priorities
+                .background(List.of(
+                        new Task(1, "loop-1-1", loopMillis * 1_000_000),
+                        new Task(2, "C2 CompilerThre", compilerMillis * 1_000_000),
+                        new Task(3, "merges", 0),
+                        new Task(4, "relief-merges", 0)))
+                .stream()
+                .map(Task::name)
+                .toList();
+    }
+
+    private static int niceOfThisThread() throws IOException {
+        String stat = Files.readString(Path.of("/proc/thread-self/stat"));
+        return Integer.parseInt(stat.substring(stat.lastIndexOf(')') + 2).split(" ", -1)[16]);
+    }
+}
