@@ -77,7 +77,7 @@ public record CallRequest(
         return switch (operation) {
             case AUTHORIZE -> !paymentToken.isEmpty();
             case CAPTURE -> !currency.isEmpty();
-            case RESERVE, BOOK -> !order.body().isEmpty();
+            case CHECK, RESERVE, BOOK -> !order.body().isEmpty();
             case VOID, RELEASE, UNBOOK -> of != null && !of.given().equals(LOST.given());
         };
     }

@@ -3,6 +3,7 @@ package larkspur.events;
 import com.google.protobuf.ByteString;
 import java.util.Optional;
 import java.util.OptionalLong;
+import larkspur.events.OrderEvent.CheckWanted;
 import larkspur.events.OrderEvent.FollowUpParked;
 import larkspur.events.OrderEvent.HoldReleased;
 import larkspur.events.OrderEvent.HoldRenewed;
@@ -25,6 +26,7 @@ import larkspur.events.OrderEvent.ShipmentBooked;
 import larkspur.events.OrderEvent.ShipmentCancelled;
 import larkspur.events.OrderEvent.StepDelayed;
 import larkspur.events.OrderEvent.StepParked;
+import larkspur.events.OrderEvent.StockChecked;
 import larkspur.events.OrderEvent.StockReserved;
 import larkspur.events.OrderEvent.StockStopped;
 import larkspur.events.OrderEvent.Undeliverable;
@@ -101,6 +103,13 @@ final class EventFormat {
                 out.getHoldRenewedBuilder().setHoldExpiresAt(expiresAt).setReference(reference);
             case StockReserved(long expiresAt) ->
                 out.getStockReservedBuilder().setBasket(basket).setHoldExpiresAt(expiresAt);
+            case CheckWanted(long total, String currency, ByteString keyDigest) ->
+                out.getCheckWantedBuilder()
+                        .setBasket(basket)
+                        .setTotal(total)
+                        .setCurrency(currency)
+                        .setKeyDigest(keyDigest);
+            case StockChecked(boolean inStock) -> out.getStockCheckedBuilder().setInStock(inStock);
             case OutOfStock _ -> out.getOutOfStockBuilder();
             case ShipmentBooked(String tracking, long expiresAt) ->
                 out.getShipmentBookedBuilder().setTrackingNumber(tracking).setHoldExpiresAt(expiresAt);
@@ -152,6 +161,7 @@ final class EventFormat {
         subject.learn(in.getOrderPlaced().getBasket(), "");
         subject.learn(in.getPaymentAuthorized().getBasket(), "");
         subject.learn(in.getPaymentWaived().getBasket(), "");
+        subject.learn(in.getCheckWanted().getBasket(), "");
         subject.learn(in.getStockReserved().getBasket(), "");
         subject.learn(in.getOrderRecovered().getBasket(), "");
         Parked parked = in.hasStepParked() ? in.getStepParked() : in.getFollowUpParked();
@@ -201,6 +211,12 @@ final class EventFormat {
                         in.getHoldRenewed().getHoldExpiresAt(),
                         in.getHoldRenewed().getReference());
             case STOCK_RESERVED -> new StockReserved(in.getStockReserved().getHoldExpiresAt());
+            case CHECK_WANTED ->
+                new CheckWanted(
+                        in.getCheckWanted().getTotal(),
+                        in.getCheckWanted().getCurrency(),
+                        in.getCheckWanted().getKeyDigest());
+            case STOCK_CHECKED -> new StockChecked(in.getStockChecked().getInStock());
             case OUT_OF_STOCK -> new OutOfStock();
             case SHIPMENT_BOOKED ->
                 new ShipmentBooked(

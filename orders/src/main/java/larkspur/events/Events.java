@@ -5,6 +5,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
+import larkspur.events.OrderEvent.CheckWanted;
 import larkspur.events.OrderEvent.FollowUpParked;
 import larkspur.events.OrderEvent.HoldReleased;
 import larkspur.events.OrderEvent.HoldRenewed;
@@ -25,6 +26,7 @@ import larkspur.events.OrderEvent.ShipmentBooked;
 import larkspur.events.OrderEvent.ShipmentCancelled;
 import larkspur.events.OrderEvent.StepDelayed;
 import larkspur.events.OrderEvent.StepParked;
+import larkspur.events.OrderEvent.StockChecked;
 import larkspur.events.OrderEvent.StockReserved;
 import larkspur.events.OrderEvent.StockStopped;
 import larkspur.events.OrderEvent.Undeliverable;
@@ -57,6 +59,8 @@ public final class Events {
             Map.entry(StepParked.class, KindCase.STEP_PARKED),
             Map.entry(FollowUpParked.class, KindCase.FOLLOW_UP_PARKED),
             Map.entry(NoteWanted.class, KindCase.NOTE_WANTED),
+            Map.entry(CheckWanted.class, KindCase.CHECK_WANTED),
+            Map.entry(StockChecked.class, KindCase.STOCK_CHECKED),
             Map.entry(Noted.class, KindCase.NOTED),
             Map.entry(OutageTicked.class, KindCase.OUTAGE_TICKED));
 

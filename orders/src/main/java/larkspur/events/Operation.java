@@ -14,7 +14,8 @@ public enum Operation implements Call.Operation {
     RESERVE(Result.RESERVED, Result.OUT_OF_STOCK),
     RELEASE(Result.RELEASED, Result.NOTHING),
     BOOK(Result.BOOKED, Result.UNDELIVERABLE),
-    UNBOOK(Result.UNBOOKED, Result.NOTHING);
+    UNBOOK(Result.UNBOOKED, Result.NOTHING),
+    CHECK(Result.IN_STOCK, Result.OUT_OF_STOCK);
 
     /** A provider's yes or no. */
     public enum Result {
@@ -25,6 +26,7 @@ public enum Operation implements Call.Operation {
         VOIDED,
         ALREADY_CAPTURED,
         RESERVED,
+        IN_STOCK,
         OUT_OF_STOCK,
         RELEASED,
         BOOKED,
@@ -69,6 +71,7 @@ public enum Operation implements Call.Operation {
             case AUTHORIZE, CAPTURE, VOID -> AUTHORIZE;
             case RESERVE, RELEASE -> RESERVE;
             case BOOK, UNBOOK -> BOOK;
+            case CHECK -> CHECK;
         };
     }
 

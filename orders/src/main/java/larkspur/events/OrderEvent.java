@@ -16,6 +16,9 @@ import larkspur.spi.v1.OutageClock;
  */
 public sealed interface OrderEvent extends Message.Payload {
     // From intake.
+    /** The order has an item that may be sold out, so the warehouse is asked before the card is touched. */
+    record CheckWanted(long total, String currency, ByteString keyDigest) implements OrderEvent {}
+
     record OrderPlaced(long total, String currency, String paymentToken, ByteString keyDigest) implements OrderEvent {}
 
     record OrderConfirmed(long total, String currency) implements OrderEvent {}
@@ -104,6 +107,8 @@ public sealed interface OrderEvent extends Message.Payload {
     record PaymentStopped() implements OrderEvent {}
 
     // From stock.
+    record StockChecked(boolean inStock) implements OrderEvent {}
+
     record StockReserved(long holdExpiresAt) implements OrderEvent {}
 
     record OutOfStock() implements OrderEvent {}

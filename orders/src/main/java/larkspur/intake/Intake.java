@@ -29,6 +29,7 @@ import larkspur.intake.orders.DeadLetters;
 import larkspur.intake.orders.KeyEpochs;
 import larkspur.intake.orders.OrderRecovery;
 import larkspur.intake.orders.Progress;
+import larkspur.intake.orders.StockChecks;
 import larkspur.intake.orders.StoredOrder;
 import larkspur.intake.orders.Storefront;
 import larkspur.intake.orders.Withholding;
@@ -51,7 +52,8 @@ public final class Intake implements RequestHandler<Request, Reply> {
     public static final String NAME = Steps.service(Step.DONE);
 
     private Duration retryBudget = Duration.ofMillis(Long.MAX_VALUE);
-    private final Progress progress = new Progress(() -> retryBudget);
+    private final StockChecks checks = new StockChecks();
+    private final Progress progress = new Progress(() -> retryBudget, checks);
     private final Backlogs backlogs;
     private final Loans loans;
     private final Consumer<Shortage> onShortage;
@@ -82,7 +84,7 @@ public final class Intake implements RequestHandler<Request, Reply> {
         this.backlogs = new Backlogs(backlogLimit, shards);
         this.loans = new Loans(backlogs);
         this.onShortage = onShortage;
-        this.storefront = new Storefront(backlogs, shortOfDisk, feed, new DatedKeys(() -> this.keyWindow));
+        this.storefront = new Storefront(backlogs, shortOfDisk, feed, new DatedKeys(() -> this.keyWindow), checks);
 
         this.jobs = new BulkJobs(backlogs);
         this.chores = new ArchiveRequests(shards);
@@ -182,7 +184,8 @@ public final class Intake implements RequestHandler<Request, Reply> {
         // A job would count the orders that an upgrade has yet to decide as refused.
         boolean upgrading =
                 store.attempt(tx -> RecoveryRow.read(tx).getUpgrading()).orElse(false);
-        return !upgrading && jobs.advance(store);
+        boolean moreOverdue = checks.stopWaiting(store);
+        return (!upgrading && jobs.advance(store)) || moreOverdue;
     }
 
     @Override

@@ -26,6 +26,7 @@ import larkspur.events.OrderEvent.OutageTicked;
 import larkspur.events.OrderEvent.Replayed;
 import larkspur.events.OrderEvent.StepDelayed;
 import larkspur.events.OrderEvent.StepParked;
+import larkspur.events.OrderEvent.StockChecked;
 import larkspur.events.OrderWork;
 import larkspur.events.Reactions;
 import larkspur.events.Steps;
@@ -149,6 +150,11 @@ public final class StepService implements Caller {
 
     @Override
     public void onVerdict(Transaction tx, Subject subject, Call call, Verdict verdict) {
+        if (call.operation() == Operation.CHECK) {
+            boolean inStock = Operation.CHECK.resultIn(verdict) == Operation.Result.IN_STOCK;
+            new OrderWork(tx, subject, call.replay()).publish(new StockChecked(inStock));
+            return;
+        }
         Decision noted = CallRequest.in(call).reason();
         if (noted == null) {
             ended(tx, subject, call, step -> step.decide(call, verdict));
@@ -187,7 +193,9 @@ public final class StepService implements Caller {
 
     @Override
     public void onExpired(Transaction tx, Subject subject, Call call) {
-        ended(tx, subject, call, step -> step.expire(call));
+        if (call.operation() != Operation.CHECK) {
+            ended(tx, subject, call, step -> step.expire(call));
+        }
     }
 
     @Override
@@ -265,7 +273,7 @@ public final class StepService implements Caller {
     private void parkForOperator(Transaction tx, Subject subject, Call call, String error) {
         if (call.operation() == forwardOperation()) {
             ended(tx, subject, call, step -> step.park(call, Reason.PROCESSING_ERROR, error));
-        } else {
+        } else if (call.operation() != Operation.CHECK) {
             stepOf(tx, subject, call).replaying().refuse(call, error);
         }
     }

@@ -60,6 +60,7 @@ record StepState(
                 case AUTHORIZE, RESERVE, BOOK -> forward;
                 case VOID, RELEASE, UNBOOK -> undo;
                 case CAPTURE -> capture;
+                case CHECK -> 0;
             };
         }
 
@@ -69,6 +70,7 @@ record StepState(
                 case AUTHORIZE, RESERVE, BOOK -> new Tries(count, undo, capture);
                 case VOID, RELEASE, UNBOOK -> new Tries(forward, count, capture);
                 case CAPTURE -> new Tries(forward, undo, count);
+                case CHECK -> this;
             };
         }
     }

@@ -9,6 +9,7 @@ import larkspur.events.Decision;
 import larkspur.events.Holds;
 import larkspur.events.Operation;
 import larkspur.events.OrderEvent;
+import larkspur.events.OrderEvent.CheckWanted;
 import larkspur.events.OrderEvent.NoteWanted;
 import larkspur.events.OrderEvent.StepParked;
 import larkspur.events.OrderWork;
@@ -21,7 +22,7 @@ import larkspur.step.v1.StepRow.Phase;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One step's work on one order, within a transaction. Besides notes it has at most one call under way, and it ignores news that doesn't fit its phase.
+ * One step's work on one order, within a transaction. Besides notes and checks it has at most one call under way, and it ignores news that doesn't fit its phase.
  *
  * <pre>
  * start ─▶ CALLING ─▶ DONE ─▶ FOLLOWING_UP ─▶ gone
@@ -31,12 +32,15 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  *
  * A replay may also renew a hold, which goes through REVERSING to CALLING: from DONE, or from FOLLOWING_UP if the capture found the
- * hold gone. Notes are calls of their own beside all this.
+ * hold gone. Notes and checks are calls of their own beside all this.
  *
  * <p>The cancellation of a moving order takes the same way as the events that start the steps, and so never overtakes one. A step that
  * has no state of the order by then will never be started, and need remember nothing.
  */
 public final class StepWork {
+    /** Long after intake has stopped waiting for it, whatever the providers' clocks say. */
+    private static final long CHECK_LIFE_MILLIS = 60_000;
+
     private final OpenStep step;
     private final @Nullable Message cause;
     private final Set<Integer> startTypes;
@@ -70,6 +74,13 @@ public final class StepWork {
     /** The order has ended. Undoes whatever this step did or may have done. */
     public void undo() {
         new Undoing(step).end();
+    }
+
+    /** Asks whether the order's goods are in stock. Nothing depends on an answer, so the call is dropped in the end. */
+    public void check(CheckWanted wanted) {
+        CallRequest request = CallRequest.toPay(wanted.total(), wanted.currency(), "", wanted.keyDigest());
+        long deadline = step.tx.knowsProviderTime(step.subject) ? step.providerMillis() + CHECK_LIFE_MILLIS : 0;
+        step.submit(step.newCall(Operation.CHECK, request).asking(request, deadline));
     }
 
     /** The order is cancelled. This step starts no more forward work, and passes the cancellation on once it has none under way. */

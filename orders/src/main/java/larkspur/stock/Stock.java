@@ -4,8 +4,10 @@ import java.util.List;
 import java.util.Optional;
 import larkspur.events.CallRequest;
 import larkspur.events.Effect;
+import larkspur.events.Operation;
 import larkspur.events.Operation.Result;
 import larkspur.events.OrderEvent;
+import larkspur.events.OrderEvent.CheckWanted;
 import larkspur.events.OrderEvent.NoteWanted;
 import larkspur.events.OrderEvent.OrderConfirmed;
 import larkspur.events.OrderEvent.OutOfStock;
@@ -13,6 +15,7 @@ import larkspur.events.OrderEvent.PaymentAuthorized;
 import larkspur.events.OrderEvent.PaymentStopped;
 import larkspur.events.OrderEvent.PaymentWaived;
 import larkspur.events.OrderEvent.ShipmentCancelled;
+import larkspur.events.OrderEvent.StockChecked;
 import larkspur.events.OrderEvent.StockReserved;
 import larkspur.events.OrderEvent.StockStopped;
 import larkspur.events.OrderEvent.Undeliverable;
@@ -34,7 +37,13 @@ public final class Stock implements StepRules {
     }
 
     @Override
+    public List<Operation> followUps() {
+        return List.of(Operation.RELEASE, Operation.CHECK);
+    }
+
+    @Override
     public void subscribe(Subscriptions events) {
+        events.on(CheckWanted.class, StepWork::check);
         events.startOn(PaymentAuthorized.class, authorized -> CallRequest.onHoldUntil(authorized.holdExpiresAt()));
         events.startOn(PaymentWaived.class, waived -> CallRequest.toReserveFree(waived.currency(), waived.keyDigest()));
         events.on(OrderConfirmed.class, (step, _) -> step.forget());
@@ -56,7 +65,7 @@ public final class Stock implements StepRules {
 
     @Override
     public List<Class<? extends OrderEvent>> publishes() {
-        return List.of(StockReserved.class, OutOfStock.class, StockStopped.class);
+        return List.of(StockChecked.class, StockReserved.class, OutOfStock.class, StockStopped.class);
     }
 
     @Override

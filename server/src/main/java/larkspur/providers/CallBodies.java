@@ -64,7 +64,7 @@ final class CallBodies {
                 basket.adjustmentsField();
                 basket.metadataField();
             }
-            case RESERVE -> lines();
+            case CHECK, RESERVE -> lines();
             case BOOK -> {
                 lines();
                 json.raw(SHIP_TO);

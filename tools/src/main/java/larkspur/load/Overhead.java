@@ -31,7 +31,7 @@ import tools.jackson.databind.json.JsonMapper;
  * draws its sample as orders are seen final, with the same chance for the slow as for the quick.
  */
 final class Overhead {
-    private static final Set<String> FORWARD = Set.of("authorize", "reserve", "book");
+    private static final Set<String> FORWARD = Set.of("check", "authorize", "reserve", "book");
     private static final long LEAST_SAMPLE = 10_000;
     private static final long SAMPLE_A_SECOND = 200;
     private static final int MOST_AT_ONCE = 20_000;

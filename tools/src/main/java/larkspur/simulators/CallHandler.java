@@ -144,9 +144,11 @@ final class CallHandler {
             Reading now = clock.read();
             record(call, claim, execute(call, claim, stock, now.wall()), now, latency);
         };
-        Runnable execute = call.request.operation() == Operation.RESERVE
-                ? () -> stockroom.check(contents.units(), decide)
-                : () -> decide.accept(Availability.IN_STOCK);
+        Runnable execute = switch (call.request.operation()) {
+            case RESERVE -> () -> stockroom.check(contents.units(), decide);
+            case CHECK -> () -> stockroom.look(contents.units(), decide);
+            default -> () -> decide.accept(Availability.IN_STOCK);
+        };
         if (call.suffers(Fault.LATE)) {
             Lateness.afterCallerGivesUp(loop, random, call.exchange, execute);
         } else {

@@ -47,7 +47,7 @@ record Contents(
             }
             case CAPTURE -> given(of) ? lacksMoney() : "of";
             case VOID, RELEASE, UNBOOK -> given(of) ? null : "of";
-            case RESERVE -> lacksBasket();
+            case CHECK, RESERVE -> lacksBasket();
             case BOOK -> shipTo == null ? "ship_to" : lacksBasket();
             case LOOKUP, FENCE, FENCES, CALLS -> null;
         };

@@ -38,6 +38,7 @@ final class Effects {
             case CAPTURE -> capture(requireNonNull(request.contents().of()), now);
             case VOID -> undo(request, Operation.AUTHORIZE, Result.VOIDED, now);
             case RESERVE -> inStock ? reserve(request) : Outcome.of(Result.OUT_OF_STOCK);
+            case CHECK -> Outcome.of(inStock ? Result.IN_STOCK : Result.OUT_OF_STOCK);
             case RELEASE -> undo(request, Operation.RESERVE, Result.RELEASED, now);
             case BOOK -> book(request);
             case UNBOOK -> undo(request, Operation.BOOK, Result.UNBOOKED, now);

@@ -11,6 +11,7 @@ enum Operation {
     RELEASE,
     BOOK,
     UNBOOK,
+    CHECK,
     LOOKUP,
     FENCE,
     FENCES,

@@ -11,7 +11,13 @@ public enum Provider {
         return switch (this) {
             case PAYMENT -> List.of(Operation.AUTHORIZE, Operation.CAPTURE, Operation.VOID, Operation.LOOKUP);
             case WAREHOUSE ->
-                List.of(Operation.RESERVE, Operation.RELEASE, Operation.BOOK, Operation.UNBOOK, Operation.LOOKUP);
+                List.of(
+                        Operation.RESERVE,
+                        Operation.RELEASE,
+                        Operation.BOOK,
+                        Operation.UNBOOK,
+                        Operation.CHECK,
+                        Operation.LOOKUP);
         };
     }
 

@@ -11,6 +11,7 @@ enum Result {
     VOIDED(200),
     ALREADY_CAPTURED(200),
     RESERVED(200),
+    IN_STOCK(200),
     OUT_OF_STOCK(200),
     RELEASED(200),
     BOOKED(200),

@@ -51,7 +51,9 @@ record Settings(
     }
 
     Duration drawLatency(Operation operation, RandomGenerator random) {
-        Latency latency = latencyMs.get(operation);
+        // A check is as slow as a reservation, unless it has been given a latency of its own.
+        Latency latency = latencyMs.getOrDefault(
+                operation, operation == Operation.CHECK ? latencyMs.get(Operation.RESERVE) : null);
         return latency == null ? Duration.ZERO : latency.draw(random);
     }
 

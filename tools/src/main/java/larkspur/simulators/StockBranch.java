@@ -9,6 +9,8 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import larkspur.platform.Loop;
 import larkspur.transport.HttpResponse;
@@ -30,7 +32,7 @@ final class StockBranch implements Stockroom {
 
     private static final Duration GAP_AFTER_FAILURE = Duration.ofMillis(100);
 
-    private record Want(Map<String, Long> units, Consumer<Availability> then) {}
+    private record Want(Map<String, Long> units, boolean question, Consumer<Availability> then) {}
 
     private final Loop loop;
     private final Books books;
@@ -61,16 +63,25 @@ final class StockBranch implements Stockroom {
 
     @Override
     public void check(Map<String, Long> units, Consumer<Availability> then) {
-        if (heardSinceStart && limited(units).isEmpty()) {
-            then.accept(Availability.IN_STOCK);
+        askIfLimited(new Want(units, false, then));
+    }
+
+    @Override
+    public void look(Map<String, Long> units, Consumer<Availability> then) {
+        askIfLimited(new Want(units, true, then));
+    }
+
+    private void askIfLimited(Want want) {
+        if (heardSinceStart && limited(want.units()).isEmpty()) {
+            want.then().accept(Availability.IN_STOCK);
         } else {
-            ask(new Want(units, then));
+            ask(want);
         }
     }
 
     @Override
     public void catchUp(Consumer<Availability> then) {
-        ask(new Want(Map.of(), then));
+        ask(new Want(Map.of(), true, then));
     }
 
     private void ask(Want want) {
@@ -93,15 +104,20 @@ final class StockBranch implements Stockroom {
         }
         List<Want> wants = new ArrayList<>();
         List<Map<String, Long>> baskets = new ArrayList<>();
+        Set<Integer> questions = new TreeSet<>();
         // Releases go first, or a basket could be refused for units that this region has given back.
         for (int lines = 0;
                 unreported.isEmpty() && !waiting.isEmpty() && lines < LINES_IN_A_ROUND;
                 lines += 1 + baskets.getLast().size()) {
             wants.add(waiting.remove());
+            if (wants.getLast().question()) {
+                questions.add(baskets.size());
+            }
             baskets.add(limited(wants.getLast().units()));
         }
         books.setCounter(LAST_ROUND, books.counter(LAST_ROUND) + 1);
-        Round round = new Round(region, books.counter(LAST_ROUND), books.counter(LAST_SETTING), balances, baskets);
+        Round round =
+                new Round(region, books.counter(LAST_ROUND), books.counter(LAST_SETTING), balances, baskets, questions);
         books.afterWritten(() -> peers.ask(Regions.KEEPER, "POST", Simulator.ROUND, Json.bytes(round), answer -> {
             // Whatever the keeper granted may go unused, so the next round says what did.
             baskets.forEach(basket -> unreported.addAll(basket.keySet()));

@@ -46,6 +46,7 @@ final class StockKeeper implements Stockroom {
         Round round = Json.parse(exchange.request().body(), Round.class);
         if (round.balances() == null
                 || round.baskets() == null
+                || round.questions() == null
                 || round.balances().containsValue(null)
                 || round.baskets().stream().anyMatch(basket -> basket == null || basket.containsValue(null))) {
             throw new BadInput("this path is for the warehouse's other regions");
@@ -68,7 +69,7 @@ final class StockKeeper implements Stockroom {
         List<Boolean> granted = new ArrayList<>();
         for (Map<String, Long> basket : round.baskets()) {
             granted.add(has(basket));
-            if (granted.getLast()) {
+            if (granted.getLast() && !round.questions().contains(granted.size() - 1)) {
                 basket.forEach((sku, units) -> move(round.region(), sku, -units));
             }
         }

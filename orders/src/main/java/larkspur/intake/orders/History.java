@@ -50,7 +50,8 @@ final class History {
         }
         if ((has(order, Outcome.RESERVED) || has(order, Outcome.OUT_OF_STOCK))
                 && !has(order, Outcome.AUTHORIZED)
-                && !order.free) {
+                && !order.free
+                && !Rejections.wasSoldOutBeforeHold(order)) {
             stepEnded(order, Step.PAYMENT, Outcome.AUTHORIZED, 0);
         }
     }

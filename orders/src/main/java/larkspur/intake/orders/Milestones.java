@@ -29,7 +29,7 @@ final class Milestones {
         List<FeedEvent.Builder> events = new ArrayList<>(2);
         if (!before.isFinal()) {
             Step reached = reached(before, after);
-            if (passes(before, reached, Step.PAYMENT) && !after.free) {
+            if (passes(before, reached, Step.PAYMENT) && !skipsPayment(after)) {
                 events.add(event(Kind.PAYMENT_AUTHORIZED).setPaymentReference(after.paymentReference));
             }
             if (passes(before, reached, Step.STOCK)) {
@@ -81,9 +81,16 @@ final class Milestones {
         };
     }
 
-    /** A declined or free order never had a hold. */
+    /** A declined order never had a hold. */
     private static boolean isReleased(OrderState order) {
-        return order.isFinal() && order.hold == Hold.NONE && order.reason != Reason.PAYMENT_DECLINED && !order.free;
+        return order.isFinal()
+                && order.hold == Hold.NONE
+                && order.reason != Reason.PAYMENT_DECLINED
+                && !skipsPayment(order);
+    }
+
+    private static boolean skipsPayment(OrderState order) {
+        return order.free || Rejections.wasSoldOutBeforeHold(order);
     }
 
     private static FeedEvent.Builder event(Kind kind) {

@@ -21,6 +21,7 @@ import larkspur.events.OrderEvent.PaymentWaived;
 import larkspur.events.OrderEvent.ShipmentBooked;
 import larkspur.events.OrderEvent.StepDelayed;
 import larkspur.events.OrderEvent.StepParked;
+import larkspur.events.OrderEvent.StockChecked;
 import larkspur.events.OrderEvent.StockReserved;
 import larkspur.events.OrderEvent.Undeliverable;
 import larkspur.events.OrderWork;
@@ -64,7 +65,8 @@ public final class Progress {
 
     private final Reactions reactions = new Reactions();
 
-    public Progress(Supplier<Duration> retryBudget) {
+    public Progress(Supplier<Duration> retryBudget, StockChecks checks) {
+        reactions.on(StockChecked.class, checks::checked);
         untilSettled(PaymentAuthorized.class, Progress::authorized);
         untilSettled(PaymentWaived.class, (order, _) -> order.change(state -> reach(order, state, Step.STOCK)));
         untilSettled(StockReserved.class, (order, _) -> reserved(order));
@@ -73,9 +75,10 @@ public final class Progress {
         on(HoldRenewed.class, Replays::renewed);
         on(Noted.class, (order, noted) -> Wishes.noted(order, noted.decision()));
         on(PaymentDeclined.class, Rejections::declined);
-        on(
-                OutOfStock.class,
-                (order, _) -> Rejections.turnedDown(order, Step.STOCK, Outcome.OUT_OF_STOCK, Reason.OUT_OF_STOCK));
+        on(OutOfStock.class, (order, _) -> {
+            checks.noteOutOfStock(order);
+            Rejections.turnedDown(order, Step.STOCK, Outcome.OUT_OF_STOCK, Reason.OUT_OF_STOCK);
+        });
         on(
                 Undeliverable.class,
                 (order, _) -> Rejections.turnedDown(order, Step.SHIPPING, Outcome.UNDELIVERABLE, Reason.UNDELIVERABLE));

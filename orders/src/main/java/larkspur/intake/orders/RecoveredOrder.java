@@ -96,7 +96,7 @@ final class RecoveredOrder {
                 .setTotal(state.total)
                 .setCurrency(currency)
                 .setKeyDigest(state.keyDigest)
-                .setPaymentToken(note.getPaymentToken())
+                .setPaymentToken(StockChecks.takeToken(order.tx(), order.ref()).orElse(note.getPaymentToken()))
                 .setHoldExpiresAt(holdExpiresAt())
                 .setMayRenew(mayRenew)
                 .setFree(state.free)
@@ -189,6 +189,11 @@ final class RecoveredOrder {
     }
 
     private void reject(Reason reason) {
+        if (reason == Reason.OUT_OF_STOCK && ledger.wasFoundSoldOut() && ledger.holdsMade() == 0) {
+            end(Status.REJECTED, Step.PAYMENT, state -> Rejections.soldOutBeforeHold(order, state));
+            undo();
+            return;
+        }
         Step step = switch (reason) {
             case UNDELIVERABLE -> Step.SHIPPING;
             case OUT_OF_STOCK -> Step.STOCK;

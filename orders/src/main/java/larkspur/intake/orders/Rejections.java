@@ -41,6 +41,20 @@ final class Rejections {
         }
     }
 
+    /** No step has anything to undo. */
+    static void soldOutBeforeHold(StoredOrder order, OrderState state) {
+        History.add(state, Step.STOCK, Outcome.OUT_OF_STOCK, order.age());
+        reject(state, Reason.OUT_OF_STOCK);
+        state.hold = Hold.NONE;
+    }
+
+    /** Any other order that is sold out comes to have no hold only by the release of one. */
+    static boolean wasSoldOutBeforeHold(OrderState order) {
+        return order.reason == Reason.OUT_OF_STOCK
+                && order.hold == Hold.NONE
+                && !History.has(order, Outcome.HOLD_RELEASED);
+    }
+
     private static void reject(OrderState order, Reason reason) {
         order.status = Status.REJECTED;
         order.reason = reason;

@@ -39,8 +39,15 @@ public final class Storefront {
     private final IntPredicate shortOfDisk;
     private final IntFunction<FeedMode> feed;
     private final DatedKeys datedKeys;
+    private final StockChecks checks;
 
-    public Storefront(Backlogs backlogs, IntPredicate shortOfDisk, IntFunction<FeedMode> feed, DatedKeys datedKeys) {
+    public Storefront(
+            Backlogs backlogs,
+            IntPredicate shortOfDisk,
+            IntFunction<FeedMode> feed,
+            DatedKeys datedKeys,
+            StockChecks checks) {
+        this.checks = checks;
         this.datedKeys = datedKeys;
         this.backlogs = backlogs;
         this.shortOfDisk = shortOfDisk;
@@ -92,11 +99,13 @@ public final class Storefront {
         long total = basket.sumOfLines() + request.getAdjustedBy();
         StoredOrder order = StoredOrder.create(tx, ref, request, total, ClientKeys.digestOf(key.row()), fed);
         Order view = order.show(request.getCustomer(), ref.id());
-        order.publish(new OrderPlaced(
-                total,
-                basket.currency(),
-                order.state().free ? "" : request.getPaymentToken(),
-                order.state().keyDigest));
+        checks.start(
+                order,
+                new OrderPlaced(
+                        total,
+                        basket.currency(),
+                        order.state().free ? "" : request.getPaymentToken(),
+                        order.state().keyDigest));
         return Reply.newBuilder().setOrder(view);
     }
 

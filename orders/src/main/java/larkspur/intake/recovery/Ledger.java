@@ -57,6 +57,12 @@ public record Ledger(String order, List<Verdict> calls) {
                 .isPresent();
     }
 
+    /** Whether a check found the goods lacking. The order may have gone on without that answer, and its reservation then decides. */
+    public boolean wasFoundSoldOut() {
+        return calls.stream().anyMatch(call -> isAnswered(call, Operation.CHECK) && Result.OUT_OF_STOCK.isIn(call))
+                && calls.stream().noneMatch(call -> isAnswered(call, Operation.RESERVE));
+    }
+
     /** Whether it made a hold or was declined. */
     public Optional<Verdict> latestAuthorization() {
         return latest(call -> isAnswered(call, Operation.AUTHORIZE));

@@ -41,7 +41,7 @@ public sealed interface Ruling {
         if (ledger.isRefused(Effect.HOLD)) {
             return new Rejected(Reason.PAYMENT_DECLINED);
         }
-        if (ledger.isRefused(Effect.RESERVATION)) {
+        if (ledger.isRefused(Effect.RESERVATION) || ledger.wasFoundSoldOut()) {
             return new Rejected(Reason.OUT_OF_STOCK);
         }
         if (ledger.isRefused(Effect.BOOKING)) {

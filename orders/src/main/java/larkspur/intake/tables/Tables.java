@@ -4,6 +4,7 @@ import com.google.protobuf.UInt64Value;
 import java.util.List;
 import java.util.stream.Stream;
 import larkspur.intake.v1.Action;
+import larkspur.intake.v1.AwaitedCheck;
 import larkspur.intake.v1.Catalog;
 import larkspur.intake.v1.FeedBounds;
 import larkspur.intake.v1.FeedEvent;
@@ -56,6 +57,10 @@ public final class Tables {
 
     /** See {@link larkspur.intake.recovery.UndecidedOrders}. Release 0.3.0 had a cell of this name, under the empty key. */
     public static final Table<RecoveryNote> RECOVERY = new Table<>('u', RecoveryNote.getDefaultInstance());
+
+    /** The orders that wait for the warehouse's check, by stamp and then order. */
+    public static final Table<AwaitedCheck> AWAITED_CHECKS =
+            new Table<>('b', AwaitedCheck.getDefaultInstance()).inSection('c');
 
     // Operators.
 

@@ -2,6 +2,7 @@ package larkspur.intake.tables;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.lang.reflect.Field;
 import java.nio.file.Files;
@@ -17,15 +18,17 @@ import org.junit.jupiter.api.Test;
 class TablesTest {
     @Test
     void noTwoShareALetter() throws ReflectiveOperationException {
-        List<Character> letters = new ArrayList<>();
+        List<String> letters = new ArrayList<>();
         for (Field field : Tables.class.getDeclaredFields()) {
             addLetters(read(field, null), letters);
         }
 
         assertThat(letters)
                 .as("a table, a cell, a list of cells, and all the others")
-                .contains('o', 't', 'p')
-                .doesNotHaveDuplicates();
+                .contains("o", "t.", "p.", "bc")
+                .allSatisfy(one -> assertThat(letters)
+                        .filteredOn(other -> other.startsWith(one))
+                        .hasSize(1));
     }
 
     @Test
@@ -38,9 +41,13 @@ class TablesTest {
         }
     }
 
-    private static void addLetters(Object constant, List<Character> letters) throws ReflectiveOperationException {
+    private static void addLetters(Object constant, List<String> letters) throws ReflectiveOperationException {
         switch (constant) {
-            case Table<?> table -> letters.add(table.name());
+            case Table<?> table ->
+                letters.add(table.name()
+                        + (table.isSingle()
+                                ? "."
+                                : ((ByteString) read(Table.class.getDeclaredField("section"), table)).toStringUtf8()));
             case Cell<?> cell -> addLetters(read(Cell.class.getDeclaredField("table"), cell), letters);
             case Iterable<?> items -> {
                 for (Object item : items) {

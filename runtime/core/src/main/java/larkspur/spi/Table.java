@@ -12,6 +12,7 @@ public final class Table<M extends MessageLite> {
     private static final ByteString END = Bytes.of(-1, -1);
 
     private final char name;
+    private final ByteString section;
     private final boolean single;
     private final boolean lenient;
     private final M empty;
@@ -24,12 +25,13 @@ public final class Table<M extends MessageLite> {
 
     @SuppressWarnings("unchecked") // A generated message's parser is of its own type.
     Table(char name, boolean single, M empty) {
-        this(name, single, false, empty, (Parser<M>) empty.getParserForType());
+        this(name, ByteString.EMPTY, single, false, empty, (Parser<M>) empty.getParserForType());
     }
 
-    private Table(char name, boolean single, boolean lenient, M empty, Parser<M> parser) {
+    private Table(char name, ByteString section, boolean single, boolean lenient, M empty, Parser<M> parser) {
         this.lenient = lenient;
         this.name = name;
+        this.section = section;
         this.single = single;
         this.empty = empty;
         this.parser = parser;
@@ -37,7 +39,12 @@ public final class Table<M extends MessageLite> {
 
     /** The same table, in which a row that can't be decoded reads as empty. So a scan can go on past it. */
     public Table<M> lenient() {
-        return new Table<>(name, single, true, empty, parser);
+        return new Table<>(name, section, single, true, empty, parser);
+    }
+
+    /** A table whose keys begin with a second letter. Such tables can share their first with each other, and with a {@link Cell}. */
+    public Table<M> inSection(char letter) {
+        return new Table<>(name, Bytes.ofByte(letter), single, lenient, empty, parser);
     }
 
     public char name() {
@@ -61,7 +68,7 @@ public final class Table<M extends MessageLite> {
     }
 
     public @Nullable M get(Rows rows, ByteString key) {
-        return rows.get(this, key);
+        return rows.get(this, section.concat(key));
     }
 
     public M getOrEmpty(Rows rows, ByteString key) {
@@ -71,19 +78,19 @@ public final class Table<M extends MessageLite> {
 
     /** See {@link Rows#insert}. */
     public void insert(Rows rows, ByteString key, M row) {
-        rows.insert(this, key, row);
+        rows.insert(this, section.concat(key), row);
     }
 
     public void put(Rows rows, ByteString key, M row) {
-        rows.put(this, key, row);
+        rows.put(this, section.concat(key), row);
     }
 
     public void delete(Rows rows, ByteString key) {
-        rows.delete(this, key);
+        rows.delete(this, section.concat(key));
     }
 
     public void deleteAll(Rows rows, ByteString prefix) {
-        rows.deleteRange(this, prefix, endOf(prefix));
+        rows.deleteRange(this, section.concat(prefix), section.concat(endOf(prefix)));
     }
 
     /** Visits the rows whose keys have the prefix and are not below {@code from}, until the visitor returns false. */
@@ -91,7 +98,11 @@ public final class Table<M extends MessageLite> {
         ByteString start = Bytes.compare(from, prefix) > 0 ? from : prefix;
         ByteString stop = endOf(prefix);
         if (Bytes.compare(start, stop) < 0) {
-            rows.scan(this, start, stop, visitor);
+            rows.scan(
+                    this,
+                    section.concat(start),
+                    section.concat(stop),
+                    section.isEmpty() ? visitor : (key, row) -> visitor.test(key.substring(1), row));
         }
     }
 

@@ -68,7 +68,8 @@ final class Providers {
     static List<String> operationsOf(Provider provider) {
         return switch (provider) {
             case PAYMENT -> List.of("authorize", "capture", "void", "lookup", "fence", "fences", "calls");
-            case WAREHOUSE -> List.of("reserve", "release", "book", "unbook", "lookup", "fence", "fences", "calls");
+            case WAREHOUSE ->
+                List.of("reserve", "release", "book", "unbook", "check", "lookup", "fence", "fences", "calls");
         };
     }
 

@@ -24,7 +24,7 @@ import larkspur.simulators.v1.Call;
 final class Recollection {
     static final long NO_BASKET =
             OrderJson.digest(Contents.newBuilder().setCurrency("USD").build());
-    private static final Set<String> FORWARD = Set.of("authorize", "reserve", "book", "capture");
+    private static final Set<String> FORWARD = Set.of("check", "authorize", "reserve", "book", "capture");
 
     private final Forks forks;
     private final List<Call> calls;

@@ -94,6 +94,8 @@ final class RightThings {
     }
 
     private static boolean movesGoods(Call call) {
-        return call.getOperation().equals("reserve") || call.getOperation().equals("book");
+        return call.getOperation().equals("check")
+                || call.getOperation().equals("reserve")
+                || call.getOperation().equals("book");
     }
 }

@@ -53,8 +53,7 @@ final class Settling {
             if (!live.isEmpty() && !order.mayHaveDismissedUndo(step)) {
                 return Words.of(live.getFirst().made()) + " was never undone";
             }
-            forGood |= order.calls(step.operation).stream()
-                    .anyMatch(call -> call.getResult().equals(step.refusal));
+            forGood |= !order.refusals(step).isEmpty();
         }
         return forGood ? null : "no provider said no, so it was rejected for a temporary error";
     }

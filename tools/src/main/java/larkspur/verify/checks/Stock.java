@@ -110,9 +110,8 @@ final class Stock {
     private static void checkSoldOut(OrderEvidence order, Terms terms, Findings findings) {
         for (State state : order.states()) {
             if (state.order().getReason().equals(Step.STOCK.reason)
-                    && order.calls("reserve").stream()
-                            .noneMatch(call -> call.getResult().equals(Step.STOCK.refusal)
-                                    && !terms.before(state.first().answeredMicros(), call.getExecutedMicros()))) {
+                    && order.refusals(Step.STOCK).stream()
+                            .allMatch(call -> terms.before(state.first().answeredMicros(), call.getExecutedMicros()))) {
                 findings.flag(P20, order, Words.of(state.first()) + ", but the warehouse had never lacked its lines");
                 return;
             }

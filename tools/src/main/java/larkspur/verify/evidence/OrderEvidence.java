@@ -141,4 +141,13 @@ public record OrderEvidence(
         }
         return explained || end.is("cancelled");
     }
+
+    /** The calls in which the provider said no to this step. The warehouse can also say so in a check. */
+    public List<Call> refusals(Step step) {
+        return calls.stream()
+                .filter(call -> call.getOperation().equals(step.operation)
+                        || (step == Step.STOCK && call.getOperation().equals("check")))
+                .filter(call -> call.getResult().equals(step.refusal))
+                .toList();
+    }
 }
