@@ -58,7 +58,7 @@ def _flaws_of_content(order: Order, final: View, events: list[Event]) -> list[st
     data = dict(zip(types, (event["data"] for event in firsts), strict=True))
     placed = {"customer": final.customer, "lines": body["lines"], "total": total(body), "currency": body["currency"]}
     return _failed(
-        course=[kind for kind in types if kind not in PAUSES] in _courses(final),
+        course=[kind for kind in types if kind not in PAUSES] in _courses(order, final),
         replays=0 <= final.replays - types.count("order.replayed") <= types.count("payment.capture_failed"),
         refused="payment.capture_failed" not in types or order.first("no_hold") < math.inf,
         stuck="order.stuck" in types or all(seen.view.status not in ("stuck", "cancelled") for seen in order.sightings),
@@ -70,11 +70,13 @@ def _flaws_of_content(order: Order, final: View, events: list[Event]) -> list[st
     )
 
 
-def _courses(final: View) -> list[list[str]]:
+def _courses(order: Order, final: View) -> list[list[str]]:
     if final.status == "confirmed":
         return [[*STEPS, "order.confirmed", "payment.captured"]]
     if final.status == "rejected":
-        reached = REACHED.get(final.reason, 0)
+        # A check finds an order sold out before its card is touched.
+        unheld = final.reason == "out_of_stock" and not order.effects["authorize"]
+        reached = 1 if unheld else REACHED.get(final.reason, 0)
         return [STEPS[:reached] + ["order.rejected"] + ["payment.released"] * (reached > 1)]
     # An order that was cancelled at payment may have had no hold to release.
     cancelled = [STEPS[:reached] + ["order.cancelled", "payment.released"] for reached in (1, 2, 3)]

@@ -54,6 +54,7 @@ final class Topic implements Plant {
     private final Map<String, List<FeedEvent>> firstCopies = new HashMap<>();
     private final List<String> flaws = new ArrayList<>();
     private Loop outside;
+    private Providers providers;
     private int repeats;
 
     private int id;
@@ -67,6 +68,7 @@ final class Topic implements Plant {
     /** Late events arrive on this loop, so they outlive their sender. */
     void standIn(World world) {
         outside = world.simulation.loop();
+        providers = world.providers;
     }
 
     @Override
@@ -138,7 +140,7 @@ final class Topic implements Plant {
         return differences;
     }
 
-    private static String ending(SeenOrder order) {
+    private String ending(SeenOrder order) {
         String released = order.getHold().equals("none") ? " payment_released" : "";
         String rejected = WAITS + " order_rejected";
         return switch (order.getStatus() + " " + order.getReason()) {
@@ -146,11 +148,17 @@ final class Topic implements Plant {
                 RESERVED + WAITS + " order_confirmed( payment_capture_failed)*"
                         + (order.getCharge().equals("charged") ? " payment_captured" : " payment_capture_failed");
             case "rejected payment_declined" -> rejected;
-            case "rejected out_of_stock" -> AUTHORIZED + rejected + released;
+            case "rejected out_of_stock" -> wasAuthorized(order) ? AUTHORIZED + rejected + released : rejected;
             case "rejected undeliverable" -> RESERVED + rejected + released;
             case "cancelled " -> "(|" + AUTHORIZED + "|" + RESERVED + ")" + WAITS + " order_cancelled" + released;
             default -> " is not finished";
         };
+    }
+
+    private boolean wasAuthorized(SeenOrder order) {
+        return providers.calls().stream()
+                .anyMatch(call -> call.getOrder().equals(order.getId())
+                        && call.getResult().equals("authorized"));
     }
 
     private void take(List<FeedEvent> events, Loop sender, Consumer<Sink.Outcome> then) {
