@@ -28,7 +28,12 @@ public final class MemoryStore implements Store {
 
     @Override
     public void write(Batch batch, Runnable done) {
-        batch.writeTo((table, key, value) -> rows(table)
+        batch.writeTo(this::put);
+        done.run();
+    }
+
+    void put(Table table, byte[] key, byte[] value) {
+        rows(table)
                 .merge(
                         key,
                         value,
@@ -37,8 +42,7 @@ public final class MemoryStore implements Store {
                                         .put(old)
                                         .put(next)
                                         .array()
-                                : next));
-        done.run();
+                                : next);
     }
 
     private NavigableMap<byte[], byte[]> rows(Table table) {

@@ -89,7 +89,7 @@ public final class SimulateCommand implements Callable<Integer> {
             spec.commandLine().getErr().println(failure.getMessage());
             return ExitCode.SOFTWARE;
         }
-        // Nothing that was answered depends on this. It stops RocksDB's threads before the process unloads their code.
+        // Nothing that was answered depends on this. It lets the batch that is being written end.
         Runtime.getRuntime().addShutdownHook(new Thread(server::close));
         spec.commandLine()
                 .getOut()

@@ -25,10 +25,10 @@ public final class SimulatorServer implements AutoCloseable {
     private static final Duration FLUSH_GAP = Duration.ofMillis(5);
 
     private final List<NettyLoop> loops;
-    private final RocksStore store;
+    private final FileStore store;
     private final HttpServer http;
 
-    private SimulatorServer(List<NettyLoop> loops, RocksStore store, HttpServer http) {
+    private SimulatorServer(List<NettyLoop> loops, FileStore store, HttpServer http) {
         this.loops = loops;
         this.store = store;
         this.http = http;
@@ -48,9 +48,9 @@ public final class SimulatorServer implements AutoCloseable {
         NettyLoop logic = new NettyLoop(provider.toString());
         NettyLoop parser = new NettyLoop("parser");
         List<NettyLoop> loops = List.of(sockets, parser, logic);
-        RocksStore store = null;
+        FileStore store = null;
         try {
-            store = new RocksStore(dataDir, logic);
+            store = new FileStore(dataDir, logic);
             Simulator simulator = new Simulator(
                     provider,
                     regions,

@@ -5,9 +5,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The sorted tables that outlast a simulator's process. Calls, both ways, are on the loop. */
 public interface Store {
-    /** The names are part of the stored format. */
+    /** The names and their order are part of the stored format. */
     enum Table {
-        /** Ledger lines by number. */
+        /** Ledger lines by number, which are written in order. */
         LEDGER,
         /** Stock ledger lines by number. */
         STOCK_LEDGER,

@@ -23,7 +23,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import picocli.CommandLine;
 
-/** The command as a process of its own, with real sockets and RocksDB. */
+/** The command as a process of its own, with real sockets and files. */
 @Timeout(180)
 class ProcessTest {
     private static final Duration PATIENCE = Duration.ofSeconds(60);
