@@ -2,10 +2,10 @@ package larkspur.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.net.URLEncoder;
 import java.time.Duration;
 import larkspur.transport.Headers;
 import larkspur.transport.HttpRequest;
+import larkspur.transport.Urls;
 
 /** Spells out the storefront's requests. Whatever a caller passes stays inside its own part of the path or its own header. */
 public final class ApiRequests {
@@ -38,7 +38,8 @@ public final class ApiRequests {
     /** The cursor is empty for the first page. */
     public HttpRequest list(String customer, int limit, String cursor) {
         return HttpRequest.get(
-                orders(customer) + "?limit=" + limit + (cursor.isEmpty() ? "" : "&cursor=" + escape(cursor)), bearer);
+                orders(customer) + "?limit=" + limit + (cursor.isEmpty() ? "" : "&cursor=" + Urls.segment(cursor)),
+                bearer);
     }
 
     HttpRequest awaitChange(Order order, Duration wait) {
@@ -64,11 +65,11 @@ public final class ApiRequests {
         if (text.isEmpty()) {
             throw new IllegalArgumentException("The " + name + " is empty");
         }
-        return escape(text);
-    }
-
-    private static String escape(String text) {
-        return URLEncoder.encode(text, UTF_8).replace("+", "%20");
+        // The encoder would write a question mark for it, and so name somebody else.
+        if (!new String(text.getBytes(UTF_8), UTF_8).equals(text)) {
+            throw new IllegalArgumentException("The " + name + " has a lone surrogate");
+        }
+        return Urls.segment(text);
     }
 
     private static String printable(String name, String text) {

@@ -1,4 +1,14 @@
 package larkspur.client;
 
-/** So many of one item. The price is in minor units, such as cents. */
-public record Line(String sku, int quantity, long unitPrice) {}
+import java.util.Map;
+
+/** So many of one item. The price is in minor units, such as cents. The metadata is your own, such as the seller, and providers get it. */
+public record Line(String sku, int quantity, long unitPrice, Map<String, String> metadata) {
+    public Line {
+        metadata = Map.copyOf(metadata);
+    }
+
+    public Line(String sku, int quantity, long unitPrice) {
+        this(sku, quantity, unitPrice, Map.of());
+    }
+}

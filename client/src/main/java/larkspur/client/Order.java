@@ -2,6 +2,7 @@ package larkspur.client;
 
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** An order as one answer showed it. docs/api.md describes each field. */
@@ -17,11 +18,15 @@ public record Order(
         @Nullable String reason,
         Hold hold,
         Charge charge,
+        @Nullable String paymentReference,
+        @Nullable String declineCode,
         @Nullable String trackingNumber,
         long total,
         String currency,
         Instant acceptedAt,
         List<Line> lines,
+        List<Adjustment> adjustments,
+        Map<String, String> metadata,
         @Nullable Address shipTo,
         List<Entry> history) {
 
@@ -50,7 +55,7 @@ public record Order(
         HELD
     }
 
-    /** Only a confirmed order leaves {@code UNCHARGED}. */
+    /** Only a confirmed order leaves {@code UNCHARGED}, and a free one never does. */
     public enum Charge {
         UNCHARGED,
         CHARGING,

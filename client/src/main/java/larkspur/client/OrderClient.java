@@ -1,6 +1,8 @@
 package larkspur.client;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import java.net.URI;
 import java.time.Duration;
 import java.util.Collections;
@@ -17,6 +19,8 @@ import larkspur.transport.Trust;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.MapperFeature;
 import tools.jackson.databind.PropertyNamingStrategies;
+import tools.jackson.databind.cfg.EnumFeature;
+import tools.jackson.databind.cfg.MutableConfigOverride;
 import tools.jackson.databind.json.JsonMapper;
 
 /**
@@ -34,6 +38,9 @@ public final class OrderClient implements AutoCloseable {
             .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
             .enable(MapperFeature.ACCEPT_CASE_INSENSITIVE_ENUMS)
             .changeDefaultPropertyInclusion(inclusion -> inclusion.withValueInclusion(JsonInclude.Include.NON_NULL))
+            .withConfigOverride(Map.class, OrderClient::absentIfEmpty)
+            .withConfigOverride(List.class, OrderClient::absentIfEmpty)
+            .enable(EnumFeature.WRITE_ENUMS_TO_LOWERCASE)
             .build();
 
     private record Purchase(String customer, String key) {}
@@ -177,6 +184,12 @@ public final class OrderClient implements AutoCloseable {
             session = new Session(session.router::on);
         }
         return session;
+    }
+
+    private static void absentIfEmpty(MutableConfigOverride collections) {
+        collections
+                .setIncludeAsProperty(JsonInclude.Value.empty().withValueInclusion(JsonInclude.Include.NON_EMPTY))
+                .setNullHandling(JsonSetter.Value.forValueNulls(Nulls.AS_EMPTY));
     }
 
     private static Order order(Answer answer) {

@@ -1,5 +1,5 @@
 // The parts of an order that the shopper's page and the console both show.
-import { moment, money } from "./format.js";
+import { label, moment, money } from "./format.js";
 import { now } from "./http.js";
 import { html } from "./lit-html.js";
 import { aboutMoney, aboutMoneyThen, isFinal, outcome, outlook, standing, stepsDone } from "./wording.js";
@@ -39,15 +39,19 @@ export function timeline(order, describe = outcome) {
 }
 
 export function receipt(order) {
-  const { name, line1, line2, city, region, postal_code, country } = order.ship_to ?? {};
-  const address = [name, line1, line2, city, region, postal_code, country].filter(Boolean);
+  const { name, line1, line2, city, region, postal_code, country, phone, email } = order.ship_to ?? {};
+  const address = [name, line1, line2, city, region, postal_code, country, phone, email].filter(Boolean);
+  const row = (what, amount) =>
+    html`<div class="row spread"><span>${what}</span><span>${money(amount, order.currency)}</span></div>`;
+  const lines = order.lines.map((line) =>
+    row(html`${line.quantity} × <bdi>${line.sku}</bdi>`, line.quantity * line.unit_price),
+  );
+  const adjustments = order.adjustments?.map((each) =>
+    row(html`${label(each.kind)} <bdi class="quiet">${each.label}</bdi>`, each.amount),
+  );
   return html`<dl class="facts">
     <dt>Items</dt>
-    <dd>${order.lines.length ? "" : "No longer on record"}${order.lines.map(
-      (line) => html`<div class="row spread">
-        <span>${line.quantity} × <bdi>${line.sku}</bdi></span><span>${money(line.quantity * line.unit_price, order.currency)}</span>
-      </div>`,
-    )}</dd>
+    <dd>${lines.length ? lines : "No longer on record"}${adjustments}${adjustments && row("Total", order.total)}</dd>
     <dt>Ship to</dt>
     <dd>${address.map((part, index) => html`${index ? ", " : ""}<bdi>${part}</bdi>`)}</dd>
     ${order.tracking_number ? html`<dt>Tracking</dt><dd><code>${order.tracking_number}</code></dd>` : ""}

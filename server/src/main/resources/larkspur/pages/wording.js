@@ -20,6 +20,13 @@ const REASONS = {
   undeliverable: "Sorry, we can't deliver to this address.",
 };
 
+// Any other code stays unexplained, since some tell of suspected fraud.
+const DECLINES = new Map([
+  ["authentication_required", "Your bank wants you to confirm this payment. Please order again."],
+  ["insufficient_funds", "Your card was declined for lack of funds."],
+  ["expired_card", "Your card was declined because it has expired."],
+]);
+
 const OUTCOMES = {
   authorized: "Card approved",
   declined: "Card declined",
@@ -40,14 +47,19 @@ export function isFinal(order) {
   return ["confirmed", "rejected", "cancelled"].includes(order.status);
 }
 
+function isFree(order) {
+  return order.total === 0 && order.hold === "none" && order.charge === "uncharged";
+}
+
 /** A final order still changes until its money is charged or let go. An operator can replay a charge that failed. */
 export function mayChange(order) {
-  return order.status === "confirmed" ? order.charge !== "charged" : !isFinal(order) || order.hold !== "none";
+  const toBePaid = order.status === "confirmed" && !isFree(order);
+  return toBePaid ? order.charge !== "charged" : !isFinal(order) || order.hold !== "none";
 }
 
 /** The tone, a word or two for the badge, and what is going on. */
 export function standing(order) {
-  const reason = REASONS[order.reason];
+  const reason = DECLINES.get(order.decline_code) ?? REASONS[order.reason];
   switch (order.status) {
     case "confirmed":
       return {
@@ -87,6 +99,9 @@ export function outlook(order, nowMs) {
 }
 
 export function aboutMoney(order) {
+  if (isFree(order)) {
+    return "There is nothing to pay.";
+  }
   const total = money(order.total, order.currency);
   switch (order.charge) {
     case "charged":
@@ -106,7 +121,7 @@ export function aboutMoney(order) {
 
 /** For an order that may have changed since it was read. It says nothing of the present, except what can't change. */
 export function aboutMoneyThen(order, readAtMs) {
-  return order.charge === "charged"
+  return order.charge === "charged" || isFree(order)
     ? aboutMoney(order)
     : `This was the latest at ${moment(readAtMs)}. We can't tell just now whether your card has been charged.`;
 }
@@ -135,6 +150,9 @@ export function stepsDone(order) {
   }
   const stoppedAt = { payment_declined: 0, out_of_stock: 1, undeliverable: 2 }[order.reason];
   const outcomes = new Set(order.history.map((entry) => entry.outcome));
+  if (isFree(order)) {
+    outcomes.add("authorized");
+  }
   const passed = ["authorized", "reserved", "booked"].filter((word) => outcomes.has(word)).length;
   return isFinal(order) ? (stoppedAt ?? passed) : STEPS.indexOf(order.step);
 }

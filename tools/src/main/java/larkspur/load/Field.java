@@ -64,6 +64,13 @@ record Field(String path, JsonNode json) {
         return (int) value;
     }
 
+    boolean flag() {
+        if (!json.isBoolean()) {
+            throw expected("true or false");
+        }
+        return json.asBoolean();
+    }
+
     double share() {
         return isPercentage() ? percentage(1) : number(0, 1);
     }

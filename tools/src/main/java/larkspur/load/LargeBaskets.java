@@ -8,11 +8,13 @@ import org.apache.commons.rng.UniformRandomProvider;
 final class LargeBaskets {
     /** An ordinary order is nearly this large. */
     static final int LEAST_BYTES = 1_000;
-    /** Leaves room for the address and the token in the API's 64 KiB. */
-    static final int MOST_BYTES = 64_000;
+    /** Leaves room for the address and the token in the API's 256 KiB. */
+    static final int MOST_BYTES = 260_000;
 
-    /** The API's limit. */
-    private static final int MOST_LINES = 100;
+    /** Up to {@link #MOST_BYTES_IN_FEW_LINES}, a larger basket has longer SKUs and no more lines than these. */
+    private static final int FEW_LINES = 100;
+
+    private static final int MOST_BYTES_IN_FEW_LINES = 64_000;
     /** The API's limit. A SKU of more bytes needs characters of several bytes each. */
     private static final int MOST_SKU_CHARACTERS = 255;
     /** The JSON of a line, apart from its SKU. */
@@ -21,7 +23,9 @@ final class LargeBaskets {
     private LargeBaskets() {}
 
     static List<String> skus(int basketBytes, UniformRandomProvider random) {
-        int lines = Math.min(MOST_LINES, basketBytes / (LINE_BYTES + MOST_SKU_CHARACTERS));
+        int lines = Math.min(
+                FEW_LINES * Math.ceilDiv(basketBytes, MOST_BYTES_IN_FEW_LINES),
+                basketBytes / (LINE_BYTES + MOST_SKU_CHARACTERS));
         return Stream.generate(() -> sku(basketBytes / lines - LINE_BYTES, random))
                 .limit(lines)
                 .toList();

@@ -96,7 +96,9 @@ final class Overhead {
                         .toString(),
                 HttpRequest.get(
                         "/sim/ledger?order=" + URLEncoder.encode(order.getId(), UTF_8)
-                                + (regions.size() > 1 ? "&customer=" + order.getCustomer() : ""),
+                                + (regions.size() > 1
+                                        ? "&customer=" + URLEncoder.encode(order.getCustomer(), UTF_8)
+                                        : ""),
                         Headers.NONE),
                 TIMEOUT);
     }

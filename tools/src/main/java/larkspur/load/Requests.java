@@ -1,18 +1,14 @@
 package larkspur.load;
 
-import java.io.ByteArrayOutputStream;
 import larkspur.client.ApiRequests;
 import larkspur.load.history.OrderJson;
-import larkspur.load.v1.Contents;
 import larkspur.load.v1.Exchange;
 import larkspur.load.v1.ExchangeOrBuilder;
-import larkspur.load.v1.Place;
 import larkspur.transport.Headers;
 import larkspur.transport.HttpClient;
 import larkspur.transport.HttpRequest;
 import larkspur.transport.HttpResponse;
 import tools.jackson.core.JacksonException;
-import tools.jackson.core.JsonGenerator;
 import tools.jackson.databind.json.JsonMapper;
 
 /** Between the history's exchanges and the HTTP API. What is sent is made from what is recorded, so the two can't differ. */
@@ -26,7 +22,7 @@ public final class Requests {
     public static HttpRequest toHttp(ExchangeOrBuilder exchange, ApiRequests api) {
         String customer = exchange.getCustomer();
         return switch (exchange.getRequestCase()) {
-            case PLACE -> api.place(customer, exchange.getPlace().getKey(), body(exchange.getPlace()));
+            case PLACE -> api.place(customer, exchange.getPlace().getKey(), PlaceJson.of(exchange.getPlace()));
             case READ -> api.read(customer, exchange.getRead().getOrderId());
             case LIST ->
                 api.list(
@@ -63,37 +59,5 @@ public final class Requests {
         } else {
             exchange.addOrders(OrderJson.order(response.body()));
         }
-    }
-
-    static byte[] body(Place place) {
-        ByteArrayOutputStream bytes = new ByteArrayOutputStream(512);
-        try (JsonGenerator out = JsonMapper.shared().createGenerator(bytes)) {
-            out.writeStartObject().writeArrayPropertyStart("lines");
-            for (Contents.Line line : place.getContents().getLinesList()) {
-                out.writeStartObject()
-                        .writeStringProperty("sku", line.getSku())
-                        .writeNumberProperty("quantity", line.getQuantity())
-                        .writeNumberProperty("unit_price", line.getUnitPrice())
-                        .writeEndObject();
-            }
-            Contents.Address address = place.getContents().getShipTo();
-            out.writeEndArray()
-                    .writeStringProperty("currency", place.getContents().getCurrency())
-                    .writeStringProperty("payment_token", place.getPaymentToken())
-                    .writeObjectPropertyStart("ship_to")
-                    .writeStringProperty("name", address.getName())
-                    .writeStringProperty("line1", address.getLine1())
-                    .writeStringProperty("city", address.getCity())
-                    .writeStringProperty("postal_code", address.getPostalCode())
-                    .writeStringProperty("country", address.getCountry());
-            if (!address.getLine2().isEmpty()) {
-                out.writeStringProperty("line2", address.getLine2());
-            }
-            if (!address.getRegion().isEmpty()) {
-                out.writeStringProperty("region", address.getRegion());
-            }
-            out.writeEndObject().writeEndObject();
-        }
-        return bytes.toByteArray();
     }
 }

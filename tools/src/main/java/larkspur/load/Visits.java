@@ -20,6 +20,8 @@ final class Visits {
     /** When the last look comes. Nearly every order of flash is final by then, and needs no read after the run. */
     private static final Duration LOOKING = Duration.ofSeconds(4);
 
+    static final String UNDELIVERABLE = "00000";
+
     private static final double WALK_SHARE = 0.1;
     private static final HexFormat HEX = HexFormat.of();
 
@@ -79,6 +81,7 @@ final class Visits {
         String customer = random.nextDouble() < workload.customers().hotShare()
                 ? "reseller-" + (1 + random.nextInt(workload.customers().hotAccounts()))
                 : "customer-" + customers.withUniformRandomProvider(random).sample();
+        customer = workload.marketplace() ? MarketplaceOrders.customer(customer) : customer;
         List<Workload.Mark> marks = new ArrayList<>();
         for (Workload.Mark mark : workload.marks()) {
             if (random.nextDouble() < mark.share() || mark.order() == number + 1) {
@@ -110,15 +113,18 @@ final class Visits {
         if (fate < workload.declinedShare()) {
             tokenPrefix = tokenPrefix.equals("tok") ? "tok_decline" : tokenPrefix;
         } else if (fate < workload.declinedShare() + workload.undeliverableShare()) {
-            address.setPostalCode("00000");
+            address.setPostalCode(UNDELIVERABLE);
         }
-        Place place = Place.newBuilder()
+        Place.Builder place = Place.newBuilder()
                 .setKey(new UUID(random.nextLong(), random.nextLong()).toString())
                 .setPaymentToken(
                         tokenPrefix + "_" + HEX.toHexDigits(random.nextLong()) + HEX.toHexDigits(random.nextInt()))
-                .setContents(contents.setShipTo(address))
-                .build();
-        return new Visit(customer, place, duplicateAfter(random), looks(random));
+                .setContents(contents.setShipTo(address));
+        if (workload.marketplace()) {
+            SharedStateDiscreteSampler ranks = skus.withUniformRandomProvider(random);
+            MarketplaceOrders.enrich(place, () -> line("SKU-" + ranks.sample(), random.nextInt(1, 25)), random);
+        }
+        return new Visit(customer, place.build(), duplicateAfter(random), looks(random));
     }
 
     private List<Contents.Line> lines(UniformRandomProvider random) {

@@ -10,6 +10,7 @@ import tools.jackson.databind.JsonNode;
  *
  * @param json the file, with what it inherits
  * @param lineWeights how often a basket has one line, two lines and so on
+ * @param marketplace whether its orders are {@link MarketplaceOrders}
  * @param timeline in order of time
  */
 record Workload(
@@ -20,6 +21,7 @@ record Workload(
         Customers customers,
         Skus skus,
         List<Double> lineWeights,
+        boolean marketplace,
         double duplicateShare,
         double declinedShare,
         double undeliverableShare,

@@ -28,6 +28,7 @@ final class WorkloadFile {
     static final List<String> BUILT_IN = List.of(
             "flash",
             "plain",
+            "shop",
             "payment-refusing",
             "payment-hanging",
             "fragile-return",
@@ -138,6 +139,7 @@ final class WorkloadFile {
                 "customers",
                 "skus",
                 "line_weights",
+                "marketplace",
                 "duplicate_share",
                 "declined_share",
                 "undeliverable_share",
@@ -163,6 +165,7 @@ final class WorkloadFile {
                 customers(file.get("customers")),
                 skus(file.get("skus")),
                 lineWeights(file.get("line_weights")),
+                file.get("marketplace").flag(),
                 file.get("duplicate_share").share(),
                 declined,
                 undeliverable,

@@ -26,6 +26,8 @@ final class Answers {
             Result result,
             @Nullable Instant expiresAt,
             @Nullable String trackingNumber,
+            @Nullable String paymentReference,
+            @Nullable String declineCode,
             @Nullable String reason) {
         static Verdict of(LedgerLine line) {
             return new Verdict(
@@ -34,12 +36,14 @@ final class Answers {
                     line.result(),
                     line.expiresAt(),
                     line.trackingNumber(),
+                    line.paymentReference(),
+                    line.declineCode(),
                     line.contents().reason());
         }
 
         /** Without what names its call. */
         Verdict alone() {
-            return new Verdict(null, null, result, expiresAt, trackingNumber, null);
+            return new Verdict(null, null, result, expiresAt, trackingNumber, paymentReference, declineCode, null);
         }
     }
 
@@ -104,7 +108,15 @@ final class Answers {
     static HttpResponse of(Outcome outcome) {
         int status = Objects.requireNonNull(outcome.result().status);
         HttpResponse answer = status == 200
-                ? json(new Verdict(null, null, outcome.result(), outcome.expiresAt(), outcome.trackingNumber(), null))
+                ? json(new Verdict(
+                        null,
+                        null,
+                        outcome.result(),
+                        outcome.expiresAt(),
+                        outcome.trackingNumber(),
+                        outcome.paymentReference(),
+                        outcome.declineCode(),
+                        null))
                 : problem(status, outcome.result().toString(), meaning(status));
         return outcome.replayed() ? answer.with("idempotent-replayed", "true") : answer;
     }

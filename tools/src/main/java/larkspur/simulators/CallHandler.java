@@ -205,6 +205,8 @@ final class CallHandler {
                 outcome.result(),
                 outcome.expiresAt(),
                 outcome.trackingNumber(),
+                outcome.paymentReference(),
+                outcome.declineCode(),
                 outcome.undone().isEmpty() ? null : outcome.undone(),
                 outcome.replayed(),
                 call.fate.fault(),

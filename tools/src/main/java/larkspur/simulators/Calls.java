@@ -4,17 +4,12 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.time.Instant;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.stream.IntStream;
 import larkspur.simulators.v1.Call;
 import org.jspecify.annotations.Nullable;
 
 /** Ledger lines to and from their stored form, which is a third of their JSON and much quicker to write and to read. */
 final class Calls {
-    private static final List<String> ADDRESS =
-            List.of("name", "line1", "line2", "city", "region", "postal_code", "country");
 
     private Calls() {}
 
@@ -32,6 +27,8 @@ final class Calls {
                 .setStatus(requireNonNullElse(line.status(), 0))
                 .setExpiresMicros(micros(line.expiresAt()))
                 .setTrackingNumber(text(line.trackingNumber()))
+                .setPaymentReference(text(line.paymentReference()))
+                .setDeclineCode(text(line.declineCode()))
                 .setReplayed(line.replayed())
                 .setCaller(text(line.caller()))
                 .setPosition(text(line.position()))
@@ -60,17 +57,7 @@ final class Calls {
         if (contents.skus() != null) {
             contents.skus().forEach(sku -> call.addPaidFor(text(sku)));
         }
-        if (contents.lines() != null) {
-            for (Contents.Line line : contents.lines()) {
-                if (line != null) {
-                    call.addSkus(text(line.sku())).addQuantities(line.quantity());
-                }
-            }
-        }
-        Map<String, String> address = contents.shipTo();
-        if (address != null) {
-            ADDRESS.forEach(field -> call.addShipTo(text(address.get(field))));
-        }
+        CallBaskets.store(contents, call);
         return call;
     }
 
@@ -91,6 +78,8 @@ final class Calls {
                 Fields.named(call.getResult(), List.of(Result.values())).orElseThrow(),
                 time(call.getExpiresMicros()),
                 given(call.getTrackingNumber()),
+                given(call.getPaymentReference()),
+                given(call.getDeclineCode()),
                 call.getUndoneCount() == 0 ? null : call.getUndoneList(),
                 call.getReplayed(),
                 call.getFault().isEmpty()
@@ -108,12 +97,6 @@ final class Calls {
     }
 
     private static Contents contents(Call call) {
-        Map<String, String> address = new HashMap<>();
-        for (int i = 0; i < call.getShipToCount(); i++) {
-            if (!call.getShipTo(i).isEmpty()) {
-                address.put(ADDRESS.get(i), call.getShipTo(i));
-            }
-        }
         return new Contents(
                 call.getOrder(),
                 given(call.getCustomer()),
@@ -122,18 +105,16 @@ final class Calls {
                 given(call.getCurrency()),
                 given(call.getPaymentToken()),
                 call.getPaidForCount() == 0 ? null : List.copyOf(call.getPaidForList()),
-                call.getSkusCount() == 0
-                        ? null
-                        : IntStream.range(0, call.getSkusCount())
-                                .mapToObj(i -> new Contents.Line(call.getSkus(i), call.getQuantities(i)))
-                                .toList(),
-                call.getShipToCount() == 0 ? null : address,
+                CallBaskets.lines(call),
+                CallBaskets.adjustments(call),
+                CallBaskets.metadata(call.getMetadataMap()),
+                CallBaskets.address(call),
                 given(call.getClose()),
                 given(call.getReason()),
                 given(call.getClientKeyDigest()));
     }
 
-    private static String text(@Nullable String text) {
+    static String text(@Nullable String text) {
         return requireNonNullElse(text, "");
     }
 

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -17,12 +18,20 @@ record Contents(
         @Nullable String paymentToken,
         @Nullable List<String> skus,
         @Nullable List<Line> lines,
+        @Nullable List<Adjustment> adjustments,
+        @Nullable SortedMap<String, String> metadata,
         @Nullable Map<String, String> shipTo,
         @Nullable String close,
         @Nullable String reason,
         @Nullable String clientKeyDigest) {
 
-    record Line(String sku, int quantity) {}
+    record Line(
+            String sku,
+            int quantity,
+            @Nullable Long unitPrice,
+            @Nullable SortedMap<String, String> metadata) {}
+
+    record Adjustment(String kind, long amount, @Nullable String label) {}
 
     /** Checks only what a ledger line needs, so that a call which is wrong in another way still gets one. */
     static Contents parse(byte[] body) {

@@ -17,6 +17,10 @@ import larkspur.simulators.v1.KeyRecord;
  */
 final class Effects {
     private static final String DECLINED_TOKENS = "tok_decline";
+    /** A declined token that holds one of these is declined with it. */
+    private static final List<String> DECLINE_CODES =
+            List.of("insufficient_funds", "authentication_required", "expired_card");
+
     private static final String UNDELIVERABLE_POSTAL_CODE = "00000";
 
     private final Books books;
@@ -54,12 +58,16 @@ final class Effects {
     }
 
     private Outcome authorize(Request request, Instant now) {
-        if (requireNonNull(request.contents().paymentToken()).startsWith(DECLINED_TOKENS)) {
-            return Outcome.of(Result.DECLINED);
+        String token = requireNonNull(request.contents().paymentToken());
+        String reference = "pay_" + Long.toUnsignedString(request.fingerprint() + books.nextSeq(), Character.MAX_RADIX);
+        if (token.startsWith(DECLINED_TOKENS)) {
+            String code =
+                    DECLINE_CODES.stream().filter(token::contains).findFirst().orElse("generic_decline");
+            return new Outcome(Result.DECLINED, null, null, reference, code, List.of(), List.of(), false);
         }
         Instant expiresAt = now.plus(Micros.seconds(conditions.settings.holdLifetimeS()));
         List<Effect> made = made(request, Effect.newBuilder().setExpiresMicros(Micros.of(expiresAt)));
-        return new Outcome(Result.AUTHORIZED, expiresAt, null, made, List.of(), false);
+        return new Outcome(Result.AUTHORIZED, expiresAt, null, reference, null, made, List.of(), false);
     }
 
     /** A hold that is already captured is captured again. */
@@ -79,7 +87,7 @@ final class Effects {
         Map<String, Long> wanted = request.contents().units();
         wanted.forEach((sku, units) -> books.addFreeUnits(sku, -units));
         List<Effect> made = made(request, Effect.newBuilder().putAllUnits(wanted));
-        return new Outcome(Result.RESERVED, null, null, made, List.of(), false);
+        return new Outcome(Result.RESERVED, null, null, null, null, made, List.of(), false);
     }
 
     private Outcome book(Request request) {
@@ -91,7 +99,7 @@ final class Effects {
         // The line's number makes it unique here even if a restart repeats the seed; the rest, among several
         // warehouses.
         String tracking = "LK" + HexFormat.of().withUpperCase().toHexDigits(random.nextInt()) + books.nextSeq();
-        return new Outcome(Result.BOOKED, null, tracking, made, List.of(), false);
+        return new Outcome(Result.BOOKED, null, tracking, null, null, made, List.of(), false);
     }
 
     private Outcome undo(Request request, Operation made, Result success, Instant now) {
@@ -113,7 +121,7 @@ final class Effects {
         keys.put(of, left);
         return undone.isEmpty()
                 ? Outcome.of(Result.NOTHING)
-                : new Outcome(success, null, null, List.of(), undone, false);
+                : new Outcome(success, null, null, null, null, List.of(), undone, false);
     }
 
     private List<Effect> made(Request request, Effect.Builder effect) {

@@ -41,7 +41,9 @@ final class Keys {
             SavedAnswer.Builder saved = SavedAnswer.newBuilder()
                     .setFingerprint(fingerprint)
                     .setReceivedMicros(Micros.of(receivedAt))
-                    .setResult(heard.result().toString());
+                    .setResult(heard.result().toString())
+                    .setPaymentReference(Calls.text(heard.paymentReference()))
+                    .setDeclineCode(Calls.text(heard.declineCode()));
             if (heard.expiresAt() != null) {
                 saved.setExpiresMicros(Micros.of(heard.expiresAt()));
             }
@@ -113,6 +115,8 @@ final class Keys {
                 Fields.named(saved.getResult(), RESULTS).orElseThrow(),
                 saved.hasExpiresMicros() ? Micros.toInstant(saved.getExpiresMicros()) : null,
                 saved.hasTrackingNumber() ? saved.getTrackingNumber() : null,
+                Calls.given(saved.getPaymentReference()),
+                Calls.given(saved.getDeclineCode()),
                 List.of(),
                 List.of(),
                 true);

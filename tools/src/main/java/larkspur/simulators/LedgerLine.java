@@ -17,6 +17,8 @@ record LedgerLine(
         Result result,
         @Nullable Instant expiresAt,
         @Nullable String trackingNumber,
+        @Nullable String paymentReference,
+        @Nullable String declineCode,
         @Nullable List<Long> undone,
         boolean replayed,
         @Nullable Fault fault,

@@ -16,11 +16,13 @@ record Outcome(
         Result result,
         @Nullable Instant expiresAt,
         @Nullable String trackingNumber,
+        @Nullable String paymentReference,
+        @Nullable String declineCode,
         List<Effect> made,
         List<Long> undone,
         boolean replayed) {
     static Outcome of(Result result) {
-        return new Outcome(result, null, null, List.of(), List.of(), false);
+        return new Outcome(result, null, null, null, null, List.of(), List.of(), false);
     }
 
     boolean executed() {

@@ -181,7 +181,7 @@ class VisitsTest {
                 dir.resolve("large.json"), "{\"marks\": [{\"share\": 1, \"basket_bytes\": " + bytes + "}]}");
 
         for (Visit visit : draw(visits(file.toString(), 1), 20)) {
-            assertThat(Requests.body(visit.place()).length).isBetween(bytes - 200, bytes + 500);
+            assertThat(PlaceJson.of(visit.place()).length).isBetween(bytes - 200, bytes + 500);
             assertThat(lines(visit))
                     .hasSizeBetween(1, 100)
                     .allMatch(line -> line.getSku().length() <= 255);

@@ -10,7 +10,9 @@ class PaymentTest {
     @Test
     void authorizesAndCaptures() {
         assertThat(payment.authorize("a").body())
-                .isEqualTo(Rig.json("{'result':'authorized','expires_at':'2027-01-12T09:30:00.000000Z'}"));
+                .isEqualTo(
+                        Rig.json(
+                                "{'result':'authorized','expires_at':'2027-01-12T09:30:00.000000Z', 'payment_reference': 'pay_2l1v3okkoesiw'}"));
         assertThat(payment.capture("c", "a").result()).isEqualTo("captured");
         assertThat(payment.undo("void", "v", "a").result()).isEqualTo("already_captured");
         assertThat(payment.column("executed")).containsExactly("true", "true", "false");
@@ -71,7 +73,7 @@ class PaymentTest {
         payment.capture("c", "a");
         payment.pass(1e7);
         assertThat(payment.lookup().body()).isEqualTo(Rig.json("""
-                {'verdicts': [{'key':'a','operation':'authorize','result':'authorized','expires_at':'2027-01-12T09:30:00.000000Z'},
+                {'verdicts': [{'key':'a','operation':'authorize','result':'authorized','expires_at':'2027-01-12T09:30:00.000000Z', 'payment_reference': 'pay_2l1v3okkoesiw'},
                               {'key':'c','operation':'capture','result':'captured'}],'unanswered':[]}"""));
     }
 

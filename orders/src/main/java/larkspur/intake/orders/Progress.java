@@ -67,7 +67,7 @@ public final class Progress {
 
     public Progress(Supplier<Duration> retryBudget, StockChecks checks) {
         reactions.on(StockChecked.class, checks::checked);
-        untilSettled(PaymentAuthorized.class, Progress::authorized);
+        on(PaymentAuthorized.class, Progress::authorized);
         untilSettled(PaymentWaived.class, (order, _) -> order.change(state -> reach(order, state, Step.STOCK)));
         untilSettled(StockReserved.class, (order, _) -> reserved(order));
         reactions.on(ShipmentBooked.class, Bookings::booked);
@@ -151,6 +151,14 @@ public final class Progress {
     }
 
     private static void authorized(StoredOrder order, PaymentAuthorized authorized) {
+        if (order.state().isSettled()) {
+            // This news had been parked. The reference is all that later news doesn't imply.
+            if (order.state().paymentReference.isEmpty()
+                    && !authorized.reference().isEmpty()) {
+                order.change(state -> state.paymentReference = authorized.reference());
+            }
+            return;
+        }
         order.change(state -> {
             History.stepEnded(state, Step.PAYMENT, Outcome.AUTHORIZED, order.age());
             if (state.hold == Hold.UNKNOWN && !state.isRenewing()) {

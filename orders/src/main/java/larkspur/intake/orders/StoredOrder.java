@@ -169,6 +169,7 @@ public final class StoredOrder {
         Backlogs.Tally tally = state.tally();
         boolean wasSettled = state.isSettled();
         int entries = state.history.length;
+        String reference = state.paymentReference;
         OrderState before = state;
         // The feed compares the two states. Otherwise the transaction's own copy will do.
         if (written || before.feedEvents > 0) {
@@ -185,7 +186,7 @@ public final class StoredOrder {
             History.complete(state);
         }
         // Readers see nothing of a settled order's dead letters.
-        if (!wasSettled || state.history.length != entries) {
+        if (!wasSettled || state.history.length != entries || !state.paymentReference.equals(reference)) {
             state.version++;
         }
         state.holdUntimed &= state.hasHoldThatMayLapse();

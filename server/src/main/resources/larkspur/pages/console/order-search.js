@@ -66,6 +66,20 @@ function propose(verb, order) {
   }));
 }
 
+/** The shopper's page leaves this out, since it is the shop's own. */
+function metadata(order) {
+  const owners = [["Order", order], ...order.lines.map((line, index) => [`Line ${index + 1}`, line])];
+  const entries = owners.flatMap(([name, owner]) =>
+    Object.entries(owner.metadata ?? {}).map(([key, value]) => ({ name, key, value })),
+  );
+  const rows = table(entries, (entry) => `${entry.name}:${entry.key}`, {
+    Of: (entry) => entry.name,
+    Key: (entry) => html`<bdi>${entry.key}</bdi>`,
+    Value: (entry) => html`<bdi>${entry.value}</bdi>`,
+  });
+  return entries.length > 0 ? section("Metadata", rows) : "";
+}
+
 function detail(order) {
   const since = (entry) => `+${number((Date.parse(entry.at) - Date.parse(order.accepted_at)) / 1000)} s`;
   const facts = {
@@ -76,6 +90,8 @@ function detail(order) {
     Replays: order.replays,
     Hold: order.hold,
     Charge: order.charge,
+    "Payment reference": order.payment_reference,
+    "Decline code": order.decline_code,
   };
   const dismissed = order.charge === "failed" && order.history.some((entry) => entry.outcome === "dismissed");
   const refused = order.charge === "failed" && !dismissed;
@@ -98,6 +114,7 @@ function detail(order) {
     )}
     ${section("What the shopper sees", html`${steps(order)}${message(order, found.readAt)}`)}
     ${section("Contents", receipt(order), html`<a href=${url`#/orders/${order.customer}`}>This customer's orders</a>`)}
+    ${metadata(order)}
   </div>`;
 }
 

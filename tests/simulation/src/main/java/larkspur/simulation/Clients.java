@@ -22,6 +22,7 @@ import larkspur.transport.Headers;
 import larkspur.transport.HttpClient;
 import larkspur.transport.HttpRequest;
 import larkspur.transport.HttpResponse;
+import larkspur.transport.Urls;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
@@ -223,6 +224,6 @@ final class Clients {
     }
 
     private static String pathOf(SeenOrder order) {
-        return "/v1/customers/" + order.getCustomer() + "/orders/" + order.getId();
+        return "/v1/customers/" + Urls.segment(order.getCustomer()) + "/orders/" + order.getId();
     }
 }

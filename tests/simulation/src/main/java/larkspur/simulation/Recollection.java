@@ -73,17 +73,22 @@ final class Recollection {
         return order.getContentsDigest() == NO_BASKET;
     }
 
-    /** No two baskets or cards are alike. */
+    /** No two baskets, cards or maps of metadata are alike. */
     private void traceRequests() {
         Map<Object, Exchange> placings = new HashMap<>();
         answers.stream().filter(Exchange::hasPlace).forEach(placing -> {
             placings.putIfAbsent(OrderJson.digest(placing.getPlace().getContents()), placing);
             placings.putIfAbsent(placing.getPlace().getPaymentToken(), placing);
+            placings.putIfAbsent(Map.copyOf(placing.getPlace().getContents().getMetadataMap()), placing);
         });
+        placings.remove("");
+        placings.remove(Map.of());
         shown(answers.stream())
                 .forEach(
                         order -> requests.computeIfAbsent(order.getId(), _ -> placings.get(order.getContentsDigest())));
         calls.forEach(call -> requests.computeIfAbsent(call.getOrder(), _ -> placings.get(call.getPaymentToken())));
+        calls.forEach(call ->
+                requests.computeIfAbsent(call.getOrder(), _ -> placings.get(Map.copyOf(call.getMetadataMap()))));
         // An order whose 202 was lost and that was called off before its first call shows neither. Its note names its
         // key.
         Map<String, Exchange> byDigest = new HashMap<>();

@@ -14,11 +14,15 @@ import larkspur.load.v1.ListPage;
 import larkspur.load.v1.Place;
 import larkspur.load.v1.SeenOrder;
 import larkspur.platform.Loop;
+import larkspur.verify.evidence.Requests;
 
 /** Customers who place orders in bursts, click twice, send again and keep checking. */
 final class Shoppers {
     /** A provider's fault can be narrowed to orders that hold it. */
     static final String FRAGILE_SKU = "FRAGILE";
+
+    /** Each of these characters means something in a path, a query, JSON or a dead letter's id. Scripts keep plain names. */
+    private static final String AWKWARD = "|a+b/c~d e%2F?#\"ë🌸";
 
     private static final int MOST_RESENDS = 5;
     private static final int MOST_LOOKS = 12;
@@ -46,7 +50,7 @@ final class Shoppers {
 
     List<String> customers() {
         return IntStream.range(0, plan.customers())
-                .mapToObj(number -> "customer-" + number)
+                .mapToObj(number -> "customer-" + number + (number % 2 == 1 && plan.orders() > 0 ? AWKWARD : ""))
                 .toList();
     }
 
@@ -118,6 +122,9 @@ final class Shoppers {
                 place.getContentsBuilder().addLines(line(sku));
             }
         }
+        if (baskets % 3 == 0) {
+            addWhatShopsSend(place, baskets % 2 == 0);
+        }
         orders.add(order);
         place(order, 0);
         if (dice.chance(0.25)) {
@@ -125,6 +132,23 @@ final class Shoppers {
                     ? order
                     : order.clone().setPlace(newBasket().setKey(place.getKey()));
             loop.schedule(dice.millis(0.01, 10_000), () -> place(again, 0));
+        }
+    }
+
+    private void addWhatShopsSend(Place.Builder place, boolean free) {
+        Contents.Builder contents = place.getContentsBuilder().putMetadata("cart", "\"" + baskets + "\"\n");
+        contents.getLinesBuilder(0).putMetadata("seller", "Zoë");
+        contents.getShipToBuilder().setPhone("+1 555 0100");
+        contents.addAdjustmentsBuilder().setKind("shipping").setAmount(499);
+        if (free) {
+            long total = Requests.total(contents.build());
+            contents.addAdjustmentsBuilder()
+                    .setKind("discount")
+                    .setAmount(-total)
+                    .setLabel("Gift card");
+            if (baskets % 4 == 0) {
+                place.clearPaymentToken();
+            }
         }
     }
 

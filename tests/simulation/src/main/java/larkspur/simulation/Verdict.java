@@ -91,6 +91,8 @@ final class Verdict {
                         placing -> placing.getPlace().getKey() + " of " + placing.getCustomer(),
                         (one, other) -> one.equals(other) ? one : ""));
         keysByCard.values().removeIf(String::isEmpty);
+        // A free order has no card.
+        keysByCard.remove("");
         Map<String, String> keysByOrder = new HashMap<>();
         calls.forEach(
                 call -> keysByOrder.computeIfAbsent(call.getOrder(), _ -> keysByCard.get(call.getPaymentToken())));

@@ -128,7 +128,7 @@ final class Topic implements Plant {
             // The replay of a capture is counted, but changes no status. Only poison parks one that has not failed.
             boolean captureMayHaveParked = story.contains("payment_capture_failed")
                     || (story.contains("order_confirmed") && order.getCustomer().equals(Fleet.POISONED_CUSTOMER));
-            if (!story.matches("order_placed" + ending(order))
+            if (!story.matches("order_placed" + (order.getTotal() == 0 ? withoutPayment(ending(order)) : ending(order)))
                     || (captureMayHaveParked
                             && story.matches(".*order_stuck (payment_authorized|stock_reserved|order_confirmed).*"))
                     || (captureMayHaveParked ? replays > order.getReplays() : replays != order.getReplays())
@@ -138,6 +138,10 @@ final class Topic implements Plant {
             }
         }
         return differences;
+    }
+
+    private static String withoutPayment(String story) {
+        return story.replaceAll(" payment_\\w+", "");
     }
 
     private String ending(SeenOrder order) {

@@ -1,7 +1,9 @@
 package larkspur.load.history;
 
 import java.time.DateTimeException;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.zip.CRC32;
 import java.util.zip.CRC32C;
 import larkspur.load.v1.Contents;
@@ -84,11 +86,19 @@ public final class OrderJson {
                 case "hold" -> order.setHold(text(in));
                 case "charge" -> order.setCharge(text(in));
                 case "tracking_number" -> order.setTrackingNumber(text(in));
+                case "payment_reference" -> order.setPaymentReference(text(in));
+                case "decline_code" -> order.setDeclineCode(text(in));
                 case "total" -> order.setTotal(in.getLongValue());
                 case "accepted_at" -> order.setAcceptedMicros(micros(in, text(in)));
                 case "history" -> order.setFinalMicros(finalMicros(in));
                 case "currency" -> contents.setCurrency(text(in));
                 case "ship_to" -> contents.setShipTo(address(in));
+                case "metadata" -> contents.putAllMetadata(metadata(in));
+                case "adjustments" -> {
+                    while (in.nextToken() == JsonToken.START_OBJECT) {
+                        contents.addAdjustments(adjustment(in));
+                    }
+                }
                 case "lines" -> {
                     while (in.nextToken() == JsonToken.START_OBJECT) {
                         contents.addLines(line(in));
@@ -109,10 +119,32 @@ public final class OrderJson {
                 case "sku" -> line.setSku(text(in));
                 case "quantity" -> line.setQuantity(in.getIntValue());
                 case "unit_price" -> line.setUnitPrice(in.getLongValue());
+                case "metadata" -> line.putAllMetadata(metadata(in));
                 default -> in.skipChildren();
             }
         }
         return line.build();
+    }
+
+    private static Contents.Adjustment adjustment(JsonParser in) {
+        Contents.Adjustment.Builder adjustment = Contents.Adjustment.newBuilder();
+        while (nextField(in)) {
+            switch (in.currentName()) {
+                case "kind" -> adjustment.setKind(text(in));
+                case "amount" -> adjustment.setAmount(in.getLongValue());
+                case "label" -> adjustment.setLabel(text(in));
+                default -> in.skipChildren();
+            }
+        }
+        return adjustment.build();
+    }
+
+    private static Map<String, String> metadata(JsonParser in) {
+        Map<String, String> sorted = new TreeMap<>();
+        while (nextField(in)) {
+            sorted.put(in.currentName(), text(in));
+        }
+        return sorted;
     }
 
     private static Contents.Address address(JsonParser in) {
@@ -126,6 +158,8 @@ public final class OrderJson {
                 case "region" -> address.setRegion(text(in));
                 case "postal_code" -> address.setPostalCode(text(in));
                 case "country" -> address.setCountry(text(in));
+                case "phone" -> address.setPhone(text(in));
+                case "email" -> address.setEmail(text(in));
                 default -> in.skipChildren();
             }
         }

@@ -34,7 +34,7 @@ final class ApiRules {
         findings.count(CONTRACT, order.sightings().size());
         Map<Long, State> byVersion = new HashMap<>();
         for (State state : order.states()) {
-            String malformed = malformed(state.first(), order.origin());
+            String malformed = malformed(state.first(), order.origin(), order.isFree());
             if (malformed != null) {
                 findings.flag(CONTRACT, order, malformed + ": " + Words.of(state.first()));
             }
@@ -80,7 +80,7 @@ final class ApiRules {
         }
     }
 
-    private static @Nullable String malformed(Sighting sighting, @Nullable Origin origin) {
+    private static @Nullable String malformed(Sighting sighting, @Nullable Origin origin, boolean free) {
         SeenOrder seen = sighting.order();
         if (!STATUSES.contains(seen.getStatus())
                 || sighting.stepsDone() < 0
@@ -91,7 +91,10 @@ final class ApiRules {
         if (sighting.isFinal() != seen.getStep().equals("done")) {
             return "the step must be done if the order is final, and only then";
         }
-        if (sighting.is("confirmed") == seen.getCharge().equals("uncharged")) {
+        if (free && !sighting.showsFree()) {
+            return "a free order must have a total of zero, no hold and no charge";
+        }
+        if (!free && sighting.is("confirmed") == seen.getCharge().equals("uncharged")) {
             return "an order must leave uncharged if it is confirmed, and only then";
         }
         if (sighting.is("confirmed") && seen.getTrackingNumber().isEmpty()) {
@@ -102,7 +105,7 @@ final class ApiRules {
             return "its reason doesn't fit its status";
         }
         if (origin != null && seen.getTotal() != Requests.total(origin.request().getContents())) {
-            return "its total is " + seen.getTotal() + ", but its lines come to "
+            return "its total is " + seen.getTotal() + ", but its lines and adjustments come to "
                     + Requests.total(origin.request().getContents());
         }
         return null;

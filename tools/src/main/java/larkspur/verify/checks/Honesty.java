@@ -106,6 +106,7 @@ final class Honesty {
                 .toList();
         for (Step step : Step.values()) {
             boolean claimed = sighting.isFinal() ? sighting.is("confirmed") : sighting.isPast(step);
+            claimed &= step != Step.PAYMENT || !order.isFree();
             claimed |= step == Step.PAYMENT && seen.getHold().equals("held");
             if (claimed && !hasExecuted(byThen, step.operation)) {
                 return "its " + step.effect;
@@ -137,7 +138,36 @@ final class Honesty {
                                 call.getExecuted() && call.getTrackingNumber().equals(seen.getTrackingNumber()))) {
             return "the tracking number " + seen.getTrackingNumber();
         }
-        return null;
+        return showsProvidersWords(seen, byThen, sighting.equals(order.end()))
+                ? null
+                : "the payment reference '%s' and the decline code '%s'"
+                        .formatted(seen.getPaymentReference(), seen.getDeclineCode());
+    }
+
+    /**
+     * A charged or declined order shows those of the authorization that decided it, and any other those of any one, or none. News of a
+     * capture may overtake that of its hold, so a charged order needs its reference only at the end.
+     */
+    private static boolean showsProvidersWords(SeenOrder seen, List<Call> calls, boolean atEnd) {
+        boolean charged = seen.getCharge().equals("charged");
+        boolean declined = seen.getReason().equals(Step.PAYMENT.reason);
+        boolean none =
+                seen.getPaymentReference().isEmpty() && seen.getDeclineCode().isEmpty();
+        if (none && !(charged && atEnd) && !declined) {
+            return true;
+        }
+        return calls.stream()
+                .filter(call -> call.getResult().equals("declined")
+                        || (!declined && call.getResult().equals("authorized")))
+                .filter(call -> !charged
+                        || calls.stream()
+                                .anyMatch(capture -> capture.getExecuted()
+                                        && capture.getOperation().equals("capture")
+                                        && capture.getOf().equals(call.getKey())))
+                // Releases up to 0.3.0 kept neither, and named no caller.
+                .anyMatch(call -> (none && call.getCaller().isEmpty())
+                        || (call.getPaymentReference().equals(seen.getPaymentReference())
+                                && seen.getDeclineCode().equals(declined ? call.getDeclineCode() : "")));
     }
 
     /** Releases up to 0.3.0 left no notes, and named no caller in their calls. */

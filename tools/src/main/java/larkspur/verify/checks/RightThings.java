@@ -3,6 +3,7 @@ package larkspur.verify.checks;
 import static larkspur.verify.checks.Promise.P19;
 
 import java.util.List;
+import java.util.Set;
 import larkspur.load.history.OrderJson;
 import larkspur.load.v1.Contents;
 import larkspur.load.v1.Place;
@@ -16,6 +17,8 @@ import org.jspecify.annotations.Nullable;
 
 /** P19: providers are asked for what the shopper asked for, and goods and money move only when the rest is in place. */
 final class RightThings {
+    private static final Set<String> PAYMENT_CALLS = Set.of("authorize", "capture", "void");
+
     private RightThings() {}
 
     static void check(OrderEvidence order, Terms terms, Findings findings) {
@@ -25,12 +28,15 @@ final class RightThings {
                 && !order.states().isEmpty()
                 && order.states().getFirst().order().getContentsDigest()
                         != OrderJson.digest(origin.request().getContents())) {
-            findings.flag(P19, order, "it shows other lines, currency or address than were sent");
+            findings.flag(P19, order, "it shows other contents than were sent");
         }
         for (Call call : order.calls()) {
             String wrong = origin == null ? unlikeOrder(order, call) : unlikeRequest(origin.request(), call);
             if (!call.getCustomer().isEmpty() && !call.getCustomer().equals(order.customer())) {
                 wrong = "the customer " + call.getCustomer();
+            }
+            if (PAYMENT_CALLS.contains(call.getOperation()) && order.isFree()) {
+                wrong = "no place in a free order";
             }
             if (wrong != null) {
                 findings.flag(P19, order, Words.of(call) + " has " + wrong);
@@ -46,13 +52,19 @@ final class RightThings {
 
     private static @Nullable String unlikeRequest(Place request, Call call) {
         Contents asked = request.getContents();
+        boolean authorizes = call.getOperation().equals("authorize");
+        if ((authorizes || movesGoods(call)) && !Requests.hasMetadataOf(asked, call)) {
+            return "other metadata than was sent";
+        }
+        if (authorizes && !call.getAdjustmentsList().equals(Requests.adjustments(asked))) {
+            return "other adjustments than were sent";
+        }
         if (movesMoney(call)) {
             if (call.getAmount() != Requests.total(asked) || !call.getCurrency().equals(asked.getCurrency())) {
                 return "%d %s instead of %d %s"
                         .formatted(call.getAmount(), call.getCurrency(), Requests.total(asked), asked.getCurrency());
             }
-            return call.getOperation().equals("authorize")
-                            && !call.getPaymentToken().equals(request.getPaymentToken())
+            return authorizes && !call.getPaymentToken().equals(request.getPaymentToken())
                     ? "another card than was sent"
                     : null;
         }
@@ -81,9 +93,10 @@ final class RightThings {
     private static void requireLive(OrderEvidence order, Call call, List<Step> steps, Terms terms, Findings findings) {
         long at = call.getExecutedMicros();
         for (Step step : steps) {
-            if (order.effects(step).stream()
-                    .allMatch(effect ->
-                            terms.before(at, effect.fromMicros()) || terms.before(effect.untilMicros(), at))) {
+            if (!(step == Step.PAYMENT && order.isFree())
+                    && order.effects(step).stream()
+                            .allMatch(effect ->
+                                    terms.before(at, effect.fromMicros()) || terms.before(effect.untilMicros(), at))) {
                 findings.flag(P19, order, Words.of(call) + " executed without a live " + step.effect);
             }
         }

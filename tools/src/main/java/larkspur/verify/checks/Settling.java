@@ -34,13 +34,14 @@ final class Settling {
     }
 
     private static @Nullable String lacking(OrderEvidence order) {
+        boolean unpaid = order.isDismissed() || order.isFree();
         for (Step step : Step.values()) {
             int live = order.liveAtEnd(step).size();
-            if (live != 1 && !(live == 0 && step == Step.PAYMENT && order.isDismissed())) {
+            if (live != 1 && !(live == 0 && step == Step.PAYMENT && unpaid)) {
                 return "has " + live + " live " + step.effect + "s";
             }
         }
-        return order.executed("capture").isEmpty() && !order.isDismissed() ? "was never captured" : null;
+        return order.executed("capture").isEmpty() && !unpaid ? "was never captured" : null;
     }
 
     private static @Nullable String leftOver(OrderEvidence order, Sighting end) {

@@ -70,6 +70,22 @@ public record OrderEvidence(
                 .min(Comparator.comparingLong(Call::getReceivedMicros));
     }
 
+    /** Whether the promises ask for no hold or capture. Releases up to 0.3.0 authorized even a total of zero, and named no caller. */
+    public boolean isFree() {
+        return hasTotalOfZero()
+                && calls("authorize").stream()
+                        .noneMatch(call -> call.getCaller().isEmpty());
+    }
+
+    private boolean hasTotalOfZero() {
+        if (origin != null) {
+            return Requests.total(origin.request().getContents()) == 0;
+        }
+        return sightings.isEmpty()
+                ? calls.stream().anyMatch(call -> call.hasAmount() && call.getAmount() == 0)
+                : sightings.getFirst().showsFree();
+    }
+
     /** An operator has settled its capture or undo by other means, so the ledgers stay short of that. */
     public boolean isDismissed() {
         return note("dismissed").isPresent();
@@ -130,7 +146,8 @@ public record OrderEvidence(
         if (end.is("confirmed")) {
             return end.order().getCharge().equals("failed")
                     ? !calls("capture").isEmpty()
-                    : !executed("capture").isEmpty() && !executed("book").isEmpty();
+                    : (isFree() || !executed("capture").isEmpty())
+                            && !executed("book").isEmpty();
         }
         boolean explained = false;
         for (Step step : Step.values()) {

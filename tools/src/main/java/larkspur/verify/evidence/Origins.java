@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.BiPredicate;
 import larkspur.load.history.OrderJson;
+import larkspur.load.v1.Contents;
 import larkspur.load.v1.Exchange;
 import larkspur.load.v1.Place;
 import larkspur.simulators.v1.Call;
@@ -74,6 +75,14 @@ final class Origins {
     private static boolean isSame(OrderEvidence order, Place request) {
         boolean showsNoBasket = order.sightings().isEmpty()
                 || order.sightings().getFirst().order().getBasketLost();
+        if (showsNoBasket && order.calls("authorize").isEmpty()) {
+            // A free order has no card, so only its reservation tells whose it is.
+            Contents asked = request.getContents();
+            return Requests.total(asked) == 0
+                    && order.calls("reserve").stream()
+                            .anyMatch(call -> Requests.units(call).equals(Requests.units(asked))
+                                    && Requests.hasMetadataOf(asked, call));
+        }
         return hasCard(order, request)
                 ? showsNoBasket || hasContents(order, request)
                 : order.calls("authorize").isEmpty() && hasContents(order, request);

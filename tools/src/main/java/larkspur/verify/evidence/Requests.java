@@ -21,6 +21,9 @@ public final class Requests {
         for (Contents.Line line : contents.getLinesList()) {
             total += line.getQuantity() * line.getUnitPrice();
         }
+        for (Contents.Adjustment adjustment : contents.getAdjustmentsList()) {
+            total += adjustment.getAmount();
+        }
         return total;
     }
 
@@ -41,13 +44,39 @@ public final class Requests {
 
     /** As {@link Call#getShipToList} has it. */
     public static List<String> address(Contents.Address to) {
-        return List.of(
+        List<String> all = List.of(
                 to.getName(),
                 to.getLine1(),
                 to.getLine2(),
                 to.getCity(),
                 to.getRegion(),
                 to.getPostalCode(),
-                to.getCountry());
+                to.getCountry(),
+                to.getPhone(),
+                to.getEmail());
+        return to.getPhone().isEmpty() && to.getEmail().isEmpty() ? all.subList(0, all.size() - 2) : all;
+    }
+
+    /** Whether a forward call has the metadata of the order and of each line. */
+    public static boolean hasMetadataOf(Contents asked, Call call) {
+        for (int i = 0; i < asked.getLinesCount(); i++) {
+            Map<String, String> sent =
+                    i < call.getLineDetailsCount() ? call.getLineDetails(i).getMetadataMap() : Map.of();
+            if (!sent.equals(asked.getLines(i).getMetadataMap())) {
+                return false;
+            }
+        }
+        return call.getMetadataMap().equals(asked.getMetadataMap());
+    }
+
+    /** As {@link Call#getAdjustmentsList} has them. */
+    public static List<Call.Adjustment> adjustments(Contents contents) {
+        return contents.getAdjustmentsList().stream()
+                .map(each -> Call.Adjustment.newBuilder()
+                        .setKind(each.getKind())
+                        .setAmount(each.getAmount())
+                        .setLabel(each.getLabel())
+                        .build())
+                .toList();
     }
 }

@@ -30,9 +30,15 @@ public record Sighting(SeenOrder order, Exchange via) {
         return isFinal() && !is("confirmed");
     }
 
+    public boolean showsFree() {
+        return order.getTotal() == 0
+                && order.getHold().equals("none")
+                && order.getCharge().equals("uncharged");
+    }
+
     /** Whether it shows nothing that the pipeline still has to do by itself. */
     public boolean isAtRest() {
-        return is("confirmed")
+        return (is("confirmed") && !showsFree())
                 ? order.getCharge().equals("charged") || order.getCharge().equals("failed")
                 : isFinal() && order.getHold().equals("none");
     }
