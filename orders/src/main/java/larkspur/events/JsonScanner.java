@@ -35,6 +35,15 @@ public final class JsonScanner {
     /** Jackson's limit. Skipping recurses, and the stack holds this many levels with ease. */
     private static final int MOST_DEPTH = 500;
 
+    /** By byte. One look-up replaces four comparisons. */
+    private static final boolean[] PLAIN = new boolean[1 << Byte.SIZE];
+
+    static {
+        for (char c = ' '; c <= '~'; c++) {
+            PLAIN[c] = c != '"' && c != '\\';
+        }
+    }
+
     private final byte[] json;
     private int at;
 
@@ -61,6 +70,10 @@ public final class JsonScanner {
 
     public void advance() {
         at++;
+    }
+
+    public void advance(int bytes) {
+        at += bytes;
     }
 
     /** Moves past white space, and returns the byte that follows it. */
@@ -108,18 +121,26 @@ public final class JsonScanner {
     }
 
     public String string() {
+        int length = plainStringLength();
         expect('"');
-        int first = at;
-        int end = first;
-        // The bytes of characters beyond ASCII are negative.
-        while (end < json.length && json[end] >= ' ' && json[end] != '"' && json[end] != '\\') {
-            end++;
-        }
-        if (end == json.length || json[end] != '"') {
+        if (length < 0) {
             return unusualString();
         }
-        at = end + 1;
-        return new String(json, first, end - first, ISO_8859_1);
+        String text = new String(json, at, length, ISO_8859_1);
+        at += length + 1;
+        return text;
+    }
+
+    /** The length between the quotes, if a string of printable ASCII without escapes comes next, and otherwise -1. It stops at the opening quote. */
+    public int plainStringLength() {
+        if (peek() != '"') {
+            return -1;
+        }
+        int end = at + 1;
+        while (end < json.length && PLAIN[json[end] & 0xff]) {
+            end++;
+        }
+        return end < json.length && json[end] == '"' ? end - at - 1 : -1;
     }
 
     /** A number, true, false or null, as it is written. */

@@ -1,5 +1,8 @@
 package larkspur.events;
 
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -25,13 +28,16 @@ public record OrderRef(ByteString key) {
     private static final int BUCKET_DIGITS = 2 * Short.BYTES;
     private static final int ID_LENGTH = ID_PREFIX.length() + STAMP_DIGITS + BUCKET_DIGITS;
     private static final int HASH_BYTES = 4;
+    private static final VarHandle INT = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
+    private static final VarHandle LONG = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
     private static final byte[] HEX_DIGITS = "0123456789abcdef".getBytes(US_ASCII);
     /** ASCII's digits have it too. */
     private static final int LOWER_CASE_BIT = 0x20;
 
     public static OrderRef of(String customer, long stamp) {
-        return new OrderRef(UnsafeByteOperations.unsafeWrap(
-                startKey(customer, Long.BYTES).putLong(~stamp).array()));
+        byte[] key = startKey(customer, Long.BYTES);
+        LONG.set(key, key.length - Long.BYTES, ~stamp);
+        return new OrderRef(UnsafeByteOperations.unsafeWrap(key));
     }
 
     /** Empty if this can't be the id of an order of this customer. */
@@ -62,15 +68,16 @@ public record OrderRef(ByteString key) {
     /** What the keys of all the customer's orders start with. It begins with the bucket, in two bytes, and the rest of the hash
      * that the bucket comes from, so that storage can tell from four bytes where a customer has no orders. */
     public static ByteString prefixOf(String customer) {
-        return UnsafeByteOperations.unsafeWrap(startKey(customer, 0).array());
+        return UnsafeByteOperations.unsafeWrap(startKey(customer, 0));
     }
 
-    private static ByteBuffer startKey(String customer, int moreBytes) {
+    private static byte[] startKey(String customer, int moreBytes) {
         byte[] name = customer.getBytes(UTF_8);
-        return ByteBuffer.allocate(HASH_BYTES + name.length + 1 + moreBytes)
-                .putInt(Integer.rotateLeft(Buckets.hashOf(name), Short.SIZE))
-                .put(name)
-                .put((byte) 0);
+        // A zero ends the name.
+        byte[] key = new byte[HASH_BYTES + name.length + 1 + moreBytes];
+        INT.set(key, 0, Integer.rotateLeft(Buckets.hashOf(name), Short.SIZE));
+        System.arraycopy(name, 0, key, HASH_BYTES, name.length);
+        return key;
     }
 
     public String id() {

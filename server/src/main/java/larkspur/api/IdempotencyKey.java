@@ -1,5 +1,6 @@
 package larkspur.api;
 
+import larkspur.transport.Urls;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -54,8 +55,16 @@ record IdempotencyKey(String text, @Nullable String flaw) {
         boolean quoted = value.length() >= 2 && value.startsWith("\"") && value.endsWith("\"");
         String text =
                 quoted ? ESCAPE.matcher(value.substring(1, value.length() - 1)).replaceAll("$1") : value;
+        if (isUsual(text)) {
+            return new IdempotencyKey(text, null);
+        }
         check(text);
         return new IdempotencyKey(text, flawOf(text, quoted));
+    }
+
+    /** Whether it has only the characters of a UUID or of base64url, which can have no flaw. */
+    private static boolean isUsual(String key) {
+        return !key.isEmpty() && key.length() <= MAX_CHARACTERS && Urls.isUnreserved(key);
     }
 
     /** Refuses what no release has accepted. A key is compared byte for byte, and decoded only to be measured. */

@@ -1,5 +1,6 @@
 package larkspur.api;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.nio.ByteBuffer;
@@ -26,7 +27,6 @@ final class JsonInput {
     private static final byte[] TRUE = "true".getBytes(UTF_8);
     private static final byte[] FALSE = "false".getBytes(UTF_8);
     private static final byte[] NULL = "null".getBytes(UTF_8);
-    private static final char DELETE = 0x7f;
     private static final int QUOTES = 2;
 
     /** The fields of an object, the required ones first. */
@@ -207,19 +207,27 @@ final class JsonInput {
 
     /** Empty if it is blank, as a form sends a field that was left out. */
     String textOrEmpty() {
-        in.peek();
-        int from = in.position();
-        String text = opaque();
-        // A text with one character for each of its bytes is ASCII without escapes, as most are, and has little left to
-        // check.
-        boolean plain = in.position() - from == text.length() + QUOTES;
-        boolean fine =
-                plain && text.length() <= MAX_TEXT_CHARACTERS && !text.startsWith(" ") && text.indexOf(DELETE) < 0;
-        if (fine) {
-            return text;
+        int length = skipPlainText();
+        if (length > 0) {
+            return new String(body, in.position() - 1 - length, length, ISO_8859_1);
         }
+        String text = opaque();
         check(text, MAX_TEXT_CHARACTERS, "");
         return text.codePoints().allMatch(Character::isSpaceChar) ? "" : text;
+    }
+
+    /** Reads a {@link #text()} into a field of a message. */
+    void text(MessageEncoder message, int field) {
+        if (!copiesPlainText(message, field)) {
+            message.bytes(field, text().getBytes(UTF_8));
+        }
+    }
+
+    /** Reads a {@link #textOrEmpty()} into a field of a message. */
+    void textOrEmpty(MessageEncoder message, int field) {
+        if (!copiesPlainText(message, field)) {
+            message.bytes(field, textOrEmpty().getBytes(UTF_8));
+        }
     }
 
     /** A text that is kept exactly, and may be empty or have several lines, as a gift message does. */
@@ -232,6 +240,22 @@ final class JsonInput {
     /** A refusal of the value that is being read. */
     Problem invalid(String cause) {
         return faults().invalid(token, cause);
+    }
+
+    private boolean copiesPlainText(MessageEncoder message, int field) {
+        int length = skipPlainText();
+        message.bytes(field, body, in.position() - 1 - length, length);
+        return length > 0;
+    }
+
+    /** Most texts are printable ASCII without escapes, and need no other check. Moves past such a one and returns its length, or returns 0. */
+    private int skipPlainText() {
+        int length = in.plainStringLength();
+        if (length <= 0 || length > MAX_TEXT_CHARACTERS || body[in.position() + 1] == ' ') {
+            return 0;
+        }
+        in.advance(length + QUOTES);
+        return length;
     }
 
     private void check(String text, int maxCharacters, String allowedControls) {

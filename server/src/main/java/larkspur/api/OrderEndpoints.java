@@ -30,6 +30,7 @@ final class OrderEndpoints {
     private final Shards shards;
     private final FencingTokens tokens;
     private final MemoryBudget budget;
+    private final OrderInput input = new OrderInput();
     private final OrderJson json = new OrderJson();
 
     OrderEndpoints(Loop loop, Shards shards, FencingTokens tokens, MemoryBudget budget) {
@@ -51,7 +52,7 @@ final class OrderEndpoints {
             throw Problem.invalid(
                     IdempotencyKey.NAME, "is missing: send a new one with each order, and the same with each retry");
         }
-        PlaceOrder.Builder order = OrderInput.read(call.json())
+        PlaceOrder.Builder order = input.read(call.json())
                 .setCustomer(customer)
                 .setIdempotencyKey(key.text())
                 .setTraceparent(Traceparent.read(call.headers()));

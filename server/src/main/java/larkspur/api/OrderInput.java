@@ -1,5 +1,6 @@
 package larkspur.api;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.toUnmodifiableSet;
 import static larkspur.api.JsonInput.MAX_SAFE_INTEGER;
 
@@ -14,7 +15,7 @@ import larkspur.intake.v1.PlaceOrder;
 
 /**
  * Checks a new order, and encodes its basket once and for all. Bodies that mean the same give the same bytes, in every release, so
- * intake can tell a repeat by comparing them.
+ * intake can tell a repeat by comparing them. For one thread.
  */
 final class OrderInput {
     private static final int MAX_LINES = 1000;
@@ -31,66 +32,80 @@ final class OrderInput {
     private static final Set<String> COUNTRIES =
             Stream.concat(Stream.of(Locale.getISOCountries()), Stream.of("XK")).collect(toUnmodifiableSet());
 
-    private OrderInput() {}
+    /** Stands for any sum of lines that is too high. */
+    private static final long TOO_HIGH = MAX_SAFE_INTEGER + 1;
+
+    private final MessageEncoder basket = new MessageEncoder();
+    /** A line or the address. */
+    private final MessageEncoder part = new MessageEncoder();
+
+    private String currency = "";
+    private long sumOfLines;
+    private long quantity;
+    private long unitPrice;
 
     /** An order in a currency that is no longer in use is marked {@code repeat_only}. */
-    static PlaceOrder.Builder read(JsonInput in) {
+    PlaceOrder.Builder read(JsonInput in) {
         PlaceOrder.Builder order = PlaceOrder.newBuilder();
-        Basket.Builder contents = Basket.newBuilder();
+        basket.clear();
+        sumOfLines = 0;
         in.document(ORDER, field -> {
             switch (field) {
-                case "lines" -> in.array(MAX_LINES, () -> contents.addLines(line(in)));
-                case "currency" -> contents.setCurrency(code(in, Currencies.KNOWN, Currencies.RULE));
+                case "lines" -> in.array(MAX_LINES, () -> line(in));
+                case "currency" -> currency = code(in, Currencies.KNOWN, Currencies.RULE);
                 case "payment_token" -> order.setPaymentToken(in.textOrEmpty());
-                case "ship_to" -> contents.setShipTo(address(in));
+                case "ship_to" -> address(in);
                 case "adjustments" -> {
                     AdjustmentsInput adjustments = new AdjustmentsInput(in);
-                    contents.setAdjustments(adjustments.json());
+                    basket.bytes(Basket.ADJUSTMENTS_FIELD_NUMBER, adjustments.json().toByteArray());
                     order.setAdjustedBy(adjustments.sum());
                 }
-                case "metadata" -> contents.setMetadata(MetadataInput.read(in));
+                case "metadata" -> basket.bytes(Basket.METADATA_FIELD_NUMBER, MetadataInput.read(in).toByteArray());
                 default -> throw new IllegalStateException(field);
             }
         });
-        Basket basket = contents.build();
-        if (total(basket, order.getAdjustedBy()) > 0 && order.getPaymentToken().isEmpty()) {
+        if (total(order.getAdjustedBy()) > 0 && order.getPaymentToken().isEmpty()) {
             throw Problem.invalid("payment_token", "is missing or blank, and only a total of zero needs none");
         }
-        return order.setBasket(basket.toByteString()).setRepeatOnly(!Currencies.isInUse(basket.getCurrency()));
+        basket.bytes(Basket.CURRENCY_FIELD_NUMBER, currency.getBytes(UTF_8));
+        return order.setBasket(basket.toByteString()).setRepeatOnly(!Currencies.isInUse(currency));
     }
 
-    private static Line line(JsonInput in) {
-        Line.Builder line = Line.newBuilder();
+    private void line(JsonInput in) {
+        part.clear();
         in.object(LINE, field -> {
             switch (field) {
-                case "sku" -> line.setSku(in.text());
-                case "quantity" -> line.setQuantity((int) in.integer(1, MAX_QUANTITY));
-                case "unit_price" -> line.setUnitPrice(in.integer(0, MAX_SAFE_INTEGER));
-                case "metadata" -> line.setMetadata(MetadataInput.read(in));
+                case "sku" -> in.text(part, Line.SKU_FIELD_NUMBER);
+                case "quantity" -> quantity = in.integer(1, MAX_QUANTITY);
+                case "unit_price" -> unitPrice = in.integer(0, MAX_SAFE_INTEGER);
+                case "metadata" -> part.bytes(Line.METADATA_FIELD_NUMBER, MetadataInput.read(in).toByteArray());
                 default -> throw new IllegalStateException(field);
             }
         });
-        return line.build();
+        part.number(Line.QUANTITY_FIELD_NUMBER, quantity);
+        part.number(Line.UNIT_PRICE_FIELD_NUMBER, unitPrice);
+        basket.message(Basket.LINES_FIELD_NUMBER, part);
+        sumOfLines = unitPrice > (TOO_HIGH - sumOfLines) / quantity ? TOO_HIGH : sumOfLines + unitPrice * quantity;
     }
 
-    private static Address address(JsonInput in) {
-        Address.Builder address = Address.newBuilder();
+    private void address(JsonInput in) {
+        part.clear();
         in.object(ADDRESS, field -> {
             switch (field) {
-                case "name" -> address.setName(in.text());
-                case "line1" -> address.setLine1(in.text());
-                case "line2" -> address.setLine2(in.textOrEmpty());
-                case "city" -> address.setCity(in.text());
-                case "region" -> address.setRegion(in.textOrEmpty());
-                case "postal_code" -> address.setPostalCode(in.textOrEmpty());
+                case "name" -> in.text(part, Address.NAME_FIELD_NUMBER);
+                case "line1" -> in.text(part, Address.LINE1_FIELD_NUMBER);
+                case "line2" -> in.textOrEmpty(part, Address.LINE2_FIELD_NUMBER);
+                case "city" -> in.text(part, Address.CITY_FIELD_NUMBER);
+                case "region" -> in.textOrEmpty(part, Address.REGION_FIELD_NUMBER);
+                case "postal_code" -> in.textOrEmpty(part, Address.POSTAL_CODE_FIELD_NUMBER);
                 case "country" ->
-                    address.setCountry(code(in, COUNTRIES, "must be an ISO 3166-1 alpha-2 code, such as US or GB"));
-                case "phone" -> address.setPhone(in.textOrEmpty());
-                case "email" -> address.setEmail(in.textOrEmpty());
+                    part.bytes(Address.COUNTRY_FIELD_NUMBER, code(in, COUNTRIES, "must be an ISO 3166-1 alpha-2 code, such as US or GB").getBytes(UTF_8));
+                case "phone" -> in.textOrEmpty(part, Address.PHONE_FIELD_NUMBER);
+                case "email" -> in.textOrEmpty(part, Address.EMAIL_FIELD_NUMBER);
                 default -> throw new IllegalStateException(field);
             }
         });
-        return address.build();
+        basket.message(Basket.SHIP_TO_FIELD_NUMBER, part);
     }
 
     private static String code(JsonInput in, Set<String> known, String rule) {
@@ -101,16 +116,11 @@ final class OrderInput {
         return code;
     }
 
-    private static long total(Basket basket, long adjustedBy) {
-        long lines = 0;
-        for (Line line : basket.getLinesList()) {
-            if (line.getUnitPrice() > (MAX_SAFE_INTEGER - lines) / line.getQuantity()) {
-                throw Problem.invalid(
-                        "lines", "must have a total (quantity times unit_price) of at most " + MAX_SAFE_INTEGER);
-            }
-            lines += line.getUnitPrice() * line.getQuantity();
+    private long total(long adjustedBy) {
+        if (sumOfLines == TOO_HIGH) {
+            throw Problem.invalid("lines", "must have a total (quantity times unit_price) of at most " + MAX_SAFE_INTEGER);
         }
-        long total = lines + adjustedBy;
+        long total = sumOfLines + adjustedBy;
         if (total < 0 || total > MAX_SAFE_INTEGER) {
             throw Problem.invalid(
                     "adjustments", "must leave a total from 0 to " + MAX_SAFE_INTEGER + ", and make it " + total);

@@ -18,6 +18,8 @@ final class Segments {
     /** The bytes of the segments, as one character each, with one more between each two segments. */
     private final String text;
 
+    private final byte[] bytes;
+
     private int[] ends = new int[USUAL_SEGMENTS];
     private int size;
 
@@ -31,6 +33,7 @@ final class Segments {
         }
         endSegment(length);
         text = path.indexOf('%') >= 0 ? decode(path) : path;
+        bytes = text.getBytes(ISO_8859_1);
     }
 
     private void endSegment(int at) {
@@ -59,7 +62,7 @@ final class Segments {
     }
 
     String get(int index) {
-        return new String(text.substring(start(index), ends[index]).getBytes(ISO_8859_1), UTF_8);
+        return new String(bytes, start(index), ends[index] - start(index), UTF_8);
     }
 
     boolean has(int index, String segment) {

@@ -64,7 +64,7 @@ final class RequestCost {
     private static HttpHandler api(NettyLoop loop) {
         FakeCluster cluster = new FakeCluster(loop);
         PlaceOrder placed =
-                OrderInput.read(new JsonInput(BODY)).setCustomer("alice").build();
+                new OrderInput().read(new JsonInput(BODY)).setCustomer("alice").build();
         Cluster.Outcome answer = FakeCluster.answer(Reply.newBuilder().setOrder(FakeCluster.order(placed)));
         cluster.shards = (_, _) -> {
             cluster.asked.clear();

@@ -1,5 +1,6 @@
 package larkspur.transport;
 
+import io.netty.buffer.Unpooled;
 import io.netty.buffer.ByteBuf;
 import io.netty.handler.codec.http2.DefaultHttp2HeadersDecoder;
 import io.netty.handler.codec.http2.Http2Exception;
@@ -17,6 +18,12 @@ final class HeadDecoder extends DefaultHttp2HeadersDecoder {
      * its connection, only if it may be collected in full. This is more than the usual proxies pass on.
      */
     private static final int MOST_COLLECTED_BYTES = 256 << 10;
+
+    /** Holds a head whose repeating fields are in HPACK's table. */
+    private static final int USUAL_BYTES = 256;
+
+    /** The decoder reads byte by byte, and each byte of a socket's buffer lies behind three layers of checks. */
+    private final ByteBuf copy = Unpooled.wrappedBuffer(new byte[USUAL_BYTES]);
 
     private final Head head = new Head();
     private long lastReferences = NONE;
@@ -37,7 +44,8 @@ final class HeadDecoder extends DefaultHttp2HeadersDecoder {
 
     /** Returns its one {@link Head}. */
     @Override
-    public Http2Headers decodeHeaders(int streamId, ByteBuf block) throws Http2Exception {
+    public Http2Headers decodeHeaders(int streamId, ByteBuf encoded) throws Http2Exception {
+        ByteBuf block = encoded.readableBytes() <= copy.capacity() ? copy.clear().writeBytes(encoded) : encoded;
         long references = references(block);
         if (references != NONE && references == lastReferences) {
             block.skipBytes(block.readableBytes());

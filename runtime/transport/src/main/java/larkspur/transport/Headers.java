@@ -121,7 +121,7 @@ public final class Headers {
     public @Nullable String get(String name) {
         String found = null;
         for (int i = 0; i < size(); i++) {
-            if (name(i).equals(name)) {
+            if (namesAndValues[2 * i].length() == name.length() && name(i).equals(name)) {
                 found = found == null ? value(i) : found + (name.equals("cookie") ? "; " : ", ") + value(i);
             }
         }

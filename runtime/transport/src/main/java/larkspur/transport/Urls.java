@@ -7,6 +7,15 @@ import java.net.URLEncoder;
 
 /** The URLs that a client can call. */
 public final class Urls {
+    /** By ASCII code. One look-up a character has no branch to mispredict between letters and digits. */
+    private static final boolean[] UNRESERVED = new boolean['z' + 1];
+
+    static {
+        for (char c = 0; c < UNRESERVED.length; c++) {
+            UNRESERVED[c] = Character.isLetterOrDigit(c) || c == '.' || c == '_' || c == '-';
+        }
+    }
+
     private Urls() {}
 
     /** Whether it is {@code http} or {@code https}, with a host and a possible port. */
@@ -23,7 +32,18 @@ public final class Urls {
     /** Percent-encodes any text as one segment of a path. */
     public static String segment(String text) {
         // The encoder is for forms, in which a plus stands for a space.
-        return URLEncoder.encode(text, UTF_8).replace("+", "%20");
+        return isUnreserved(text) ? text : URLEncoder.encode(text, UTF_8).replace("+", "%20");
+    }
+
+    /** Whether it has only ASCII letters, digits, dots, hyphens and underscores. */
+    public static boolean isUnreserved(String text) {
+        for (int i = 0; i < text.length(); i++) {
+            char c = text.charAt(i);
+            if (c >= UNRESERVED.length || !UNRESERVED[c]) {
+                return false;
+            }
+        }
+        return true;
     }
 
     public static int port(URI url) {
