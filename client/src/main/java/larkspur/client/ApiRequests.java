@@ -35,6 +35,11 @@ public final class ApiRequests {
         return HttpRequest.get(order(customer, id), bearer);
     }
 
+    /** A read that is answered 304, with no body, if the order still has this version. */
+    public HttpRequest reread(String customer, String id, long version) {
+        return HttpRequest.get(order(customer, id), unlessAt(version));
+    }
+
     /** The cursor is empty for the first page. */
     public HttpRequest list(String customer, int limit, String cursor) {
         return HttpRequest.get(
@@ -46,11 +51,15 @@ public final class ApiRequests {
         return HttpRequest.get(
                 order(order.customer(), order.id()) + "?after_version=" + order.version() + "&wait=" + wait.toMillis()
                         + "ms",
-                bearer);
+                unlessAt(order.version()));
     }
 
     HttpRequest topology() {
         return HttpRequest.get("/v1/topology", bearer);
+    }
+
+    private Headers unlessAt(long version) {
+        return bearer.with("if-none-match", "\"" + version + '"');
     }
 
     private static String order(String customer, String id) {

@@ -101,8 +101,13 @@ public final class OrderClient implements AutoCloseable {
     /** Empty if the customer certainly has no such order. */
     public Optional<Order> read(String customer, String id) {
         Answer answer = call(customer, requests.read(customer, id));
-        Problem problem = answer.problem();
-        return problem != null && problem.code().equals("not_found") ? Optional.empty() : Optional.of(order(answer));
+        return isNotFound(answer) ? Optional.empty() : Optional.of(order(answer));
+    }
+
+    /** Like {@link #read}, but an order that has not changed is not sent again, and the given one is returned. */
+    public Optional<Order> refresh(Order order) {
+        Answer answer = call(order.customer(), requests.reread(order.customer(), order.id(), order.version()));
+        return isNotFound(answer) ? Optional.empty() : Optional.of(orderOr(order, answer));
     }
 
     /** The cursor is null for the first page, and then the {@link Page#nextCursor} of the one before. */
@@ -135,7 +140,7 @@ public final class OrderClient implements AutoCloseable {
             if (answer.problem() != null && wait.isOver()) {
                 break;
             }
-            now = order(answer);
+            now = orderOr(order, answer);
             wait.noteAnswer();
             if (now.version() > order.version()) {
                 break;
@@ -190,6 +195,15 @@ public final class OrderClient implements AutoCloseable {
         collections
                 .setIncludeAsProperty(JsonInclude.Value.empty().withValueInclusion(JsonInclude.Include.NON_EMPTY))
                 .setNullHandling(JsonSetter.Value.forValueNulls(Nulls.AS_EMPTY));
+    }
+
+    private static boolean isNotFound(Answer answer) {
+        Problem problem = answer.problem();
+        return problem != null && problem.code().equals("not_found");
+    }
+
+    private static Order orderOr(Order unchanged, Answer answer) {
+        return answer.success("Can't read the order").status() == HttpResponse.NOT_MODIFIED ? unchanged : order(answer);
     }
 
     private static Order order(Answer answer) {

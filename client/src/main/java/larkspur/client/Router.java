@@ -157,7 +157,8 @@ public final class Router implements AutoCloseable {
                         && detour(node)) {
                     return;
                 }
-                Problem problem = result instanceof HttpResponse response && response.status() / 100 == 2
+                Problem problem = result instanceof HttpResponse response
+                                && (response.status() / 100 == 2 || response.status() == HttpResponse.NOT_MODIFIED)
                         ? null
                         : Problem.of(result);
                 // Time that the node was asked to take was not spent failing.

@@ -22,6 +22,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadLocalRandom;
+import larkspur.transport.Headers;
 import larkspur.transport.HttpRequest;
 import larkspur.transport.HttpResponse;
 import larkspur.transport.HttpServer;
@@ -334,6 +335,25 @@ class OrderClientTest {
                         .isFinal())
                 .isTrue();
         assertThat(shared.hasEnded()).isFalse();
+    }
+
+    @Test
+    void aRefreshSendsTheVersionAndKeepsAnOrderThatHasNotChanged() {
+        answer(order(202, 1, "pending"), HttpResponse.notModified(Headers.NONE), order(200, 2, "confirmed"));
+        Order placed = ((Placement.Accepted) place(FIRST)).order();
+
+        assertThat(client.refresh(placed)).containsSame(placed);
+        assertThat(cluster.seen.getLast().request().headers().get("if-none-match"))
+                .isEqualTo("\"1\"");
+        assertThat(client.refresh(placed).orElseThrow().version()).isEqualTo(2);
+    }
+
+    @Test
+    void aWaitGoesOnAfterAPollThatFoundNoChange() {
+        answer(order(202, 1, "pending"), HttpResponse.notModified(Headers.NONE), order(200, 2, "confirmed"));
+        Order placed = ((Placement.Accepted) place(FIRST)).order();
+
+        assertThat(client.awaitChange(placed, Duration.ofMinutes(5)).version()).isEqualTo(2);
     }
 
     @Test

@@ -1,12 +1,12 @@
 package larkspur.api;
 
-import larkspur.transport.Urls;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.UUID;
 import java.util.regex.Pattern;
 import larkspur.transport.Headers;
+import larkspur.transport.Urls;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -17,6 +17,7 @@ import larkspur.intake.v1.Request;
 import larkspur.platform.Loop;
 import larkspur.platform.MemoryBudget;
 import larkspur.transport.Headers;
+import larkspur.transport.HttpResponse;
 import larkspur.transport.Urls;
 
 /** The requests about one customer's orders, each of which is one question to that customer's shard. */
@@ -164,6 +165,15 @@ final class OrderEndpoints {
             }
         }
 
+        private void show(Order order) {
+            Headers headers = EntityTags.headersOf(order.getVersion());
+            if (EntityTags.callerHas(call.headers(), order.getVersion())) {
+                call.respond(HttpResponse.notModified(headers));
+            } else {
+                call.respond(OK, headers, json.of(order));
+            }
+        }
+
         private void answer(Reply reply) {
             if (reply.getRefusal() == Refusal.STALE_TOKEN) {
                 call.fail(Problem.of(Refusal.STALE_TOKEN)
@@ -179,6 +189,8 @@ final class OrderEndpoints {
                 call.fail(Problem.of(reply.getRefusal()));
             } else if (request.hasList()) {
                 call.respond(status, Json.HEADERS, json.of(reply.getOrders()));
+            } else if (request.hasRead()) {
+                show(reply.getOrder());
             } else {
                 call.respond(status, status == ACCEPTED ? locating(reply) : Json.HEADERS, json.of(reply.getOrder()));
             }

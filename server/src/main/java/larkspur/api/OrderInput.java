@@ -57,10 +57,13 @@ final class OrderInput {
                 case "ship_to" -> address(in);
                 case "adjustments" -> {
                     AdjustmentsInput adjustments = new AdjustmentsInput(in);
-                    basket.bytes(Basket.ADJUSTMENTS_FIELD_NUMBER, adjustments.json().toByteArray());
+                    basket.bytes(
+                            Basket.ADJUSTMENTS_FIELD_NUMBER, adjustments.json().toByteArray());
                     order.setAdjustedBy(adjustments.sum());
                 }
-                case "metadata" -> basket.bytes(Basket.METADATA_FIELD_NUMBER, MetadataInput.read(in).toByteArray());
+                case "metadata" ->
+                    basket.bytes(
+                            Basket.METADATA_FIELD_NUMBER, MetadataInput.read(in).toByteArray());
                 default -> throw new IllegalStateException(field);
             }
         });
@@ -78,7 +81,9 @@ final class OrderInput {
                 case "sku" -> in.text(part, Line.SKU_FIELD_NUMBER);
                 case "quantity" -> quantity = in.integer(1, MAX_QUANTITY);
                 case "unit_price" -> unitPrice = in.integer(0, MAX_SAFE_INTEGER);
-                case "metadata" -> part.bytes(Line.METADATA_FIELD_NUMBER, MetadataInput.read(in).toByteArray());
+                case "metadata" ->
+                    part.bytes(
+                            Line.METADATA_FIELD_NUMBER, MetadataInput.read(in).toByteArray());
                 default -> throw new IllegalStateException(field);
             }
         });
@@ -99,7 +104,10 @@ final class OrderInput {
                 case "region" -> in.textOrEmpty(part, Address.REGION_FIELD_NUMBER);
                 case "postal_code" -> in.textOrEmpty(part, Address.POSTAL_CODE_FIELD_NUMBER);
                 case "country" ->
-                    part.bytes(Address.COUNTRY_FIELD_NUMBER, code(in, COUNTRIES, "must be an ISO 3166-1 alpha-2 code, such as US or GB").getBytes(UTF_8));
+                    part.bytes(
+                            Address.COUNTRY_FIELD_NUMBER,
+                            code(in, COUNTRIES, "must be an ISO 3166-1 alpha-2 code, such as US or GB")
+                                    .getBytes(UTF_8));
                 case "phone" -> in.textOrEmpty(part, Address.PHONE_FIELD_NUMBER);
                 case "email" -> in.textOrEmpty(part, Address.EMAIL_FIELD_NUMBER);
                 default -> throw new IllegalStateException(field);
@@ -118,7 +126,8 @@ final class OrderInput {
 
     private long total(long adjustedBy) {
         if (sumOfLines == TOO_HIGH) {
-            throw Problem.invalid("lines", "must have a total (quantity times unit_price) of at most " + MAX_SAFE_INTEGER);
+            throw Problem.invalid(
+                    "lines", "must have a total (quantity times unit_price) of at most " + MAX_SAFE_INTEGER);
         }
         long total = sumOfLines + adjustedBy;
         if (total < 0 || total > MAX_SAFE_INTEGER) {

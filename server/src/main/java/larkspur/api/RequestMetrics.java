@@ -1,14 +1,14 @@
 package larkspur.api;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
-import io.micrometer.core.instrument.Timer;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import io.prometheus.metrics.model.registry.Collector;
+import io.prometheus.metrics.model.snapshots.HistogramSnapshot;
+import io.prometheus.metrics.model.snapshots.Labels;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.stream.LongStream;
 import larkspur.api.v1.NodeReport;
 import larkspur.platform.Loop;
 import larkspur.transport.HttpResponse;
@@ -17,10 +17,6 @@ import org.jspecify.annotations.Nullable;
 /** Counts and times requests. The labels come from the table of routes, never from a caller, so their number is bounded. */
 final class RequestMetrics {
     static final String UNROUTED = "none none";
-
-    private static final Duration[] BUCKETS = LongStream.of(1, 5, 10, 25, 50, 100, 250, 1000, 5000)
-            .mapToObj(Duration::ofMillis)
-            .toArray(Duration[]::new);
 
     private static final Duration LONGEST_SHARING = Duration.ofMillis(250);
 
@@ -36,6 +32,7 @@ final class RequestMetrics {
     RequestMetrics(Loop loop, PrometheusMeterRegistry registry) {
         this.loop = loop;
         this.registry = registry;
+        registry.getPrometheusRegistry().register((Collector) this::snapshot);
     }
 
     long nowNanos() {
@@ -71,19 +68,29 @@ final class RequestMetrics {
         return lastScrape;
     }
 
+    private HistogramSnapshot snapshot() {
+        HistogramSnapshot.Builder all = HistogramSnapshot.builder()
+                .name("larkspur_http_requests_seconds")
+                .help("Time from a whole request to its answer");
+        routes.values().forEach(route -> route.addTo(all));
+        return all.build();
+    }
+
     private @Nullable RecentLatency recentLatency(String route, int status) {
         if (route.equals("POST /v1/customers/{customer}/orders")) {
             return status == 202 ? accepts : status == 503 ? turnedAway : null;
         }
-        return status == 200 && route.equals("GET /v1/customers/{customer}/orders/{id}") ? reads : null;
+        return (status == 200 || status == 304) && route.equals("GET /v1/customers/{customer}/orders/{id}")
+                ? reads
+                : null;
     }
 
-    /** One route's timer for each status. Nearly every answer has the status of the one before, whose timer is kept at hand. */
+    /** One route's histogram for each status. Nearly every answer has the status of the one before, whose histogram is kept at hand. */
     private final class RouteTimers {
         private final String route;
-        private final Map<Integer, Timer> byStatus = new HashMap<>();
+        private final Map<Integer, RequestHistogram> byStatus = new HashMap<>();
         private int lastStatus;
-        private @Nullable Timer last;
+        private @Nullable RequestHistogram last;
         private @Nullable RecentLatency recent;
 
         RouteTimers(String route) {
@@ -93,22 +100,19 @@ final class RequestMetrics {
         void record(int status, long startNanos, long nowNanos) {
             if (last == null || status != lastStatus) {
                 lastStatus = status;
-                last = byStatus.computeIfAbsent(status, this::register);
+                last = byStatus.computeIfAbsent(status, _ -> new RequestHistogram());
                 recent = recentLatency(route, status);
             }
-            last.record(nowNanos - startNanos, NANOSECONDS);
+            last.record(nowNanos - startNanos);
             if (recent != null) {
                 recent.record(startNanos, nowNanos);
             }
         }
 
-        private Timer register(int status) {
+        void addTo(HistogramSnapshot.Builder all) {
             String[] methodAndPath = route.split(" ", 2);
-            return Timer.builder("larkspur.http.requests")
-                    .description("Time from a whole request to its answer")
-                    .tags("method", methodAndPath[0], "route", methodAndPath[1], "status", Integer.toString(status))
-                    .serviceLevelObjectives(BUCKETS)
-                    .register(registry);
+            byStatus.forEach((status, times) -> all.dataPoint(times.snapshot(
+                    Labels.of("method", methodAndPath[0], "route", methodAndPath[1], "status", status.toString()))));
         }
     }
 }

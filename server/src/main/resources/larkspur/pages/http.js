@@ -1,6 +1,7 @@
 // Requests to the server that served the page.
 
 const TIMEOUT_MS = 30_000;
+const NOT_MODIFIED = 304;
 let skewMs = 0;
 
 /** A request that did not succeed. The status is 0 if nothing came back. */
@@ -12,12 +13,13 @@ export class Failure extends Error {
   }
 }
 
-/** Returns the answer's JSON, or throws a Failure. */
-export async function request(path, { method = "GET", bearer, body, key } = {}) {
+/** Returns the answer's JSON, or throws a Failure. An order that is `known` is returned itself if it has not changed. */
+export async function request(path, { method = "GET", bearer, body, key, known } = {}) {
   const headers = {
     ...(bearer && { authorization: `Bearer ${bearer}` }),
     ...(body && { "content-type": "application/json" }),
     ...(key && { "idempotency-key": key }),
+    ...(known && { "if-none-match": `"${known.version}"` }),
   };
   let response;
   let json;
@@ -30,14 +32,14 @@ export async function request(path, { method = "GET", bearer, body, key } = {}) 
       cache: "no-store",
       signal: AbortSignal.timeout(TIMEOUT_MS),
     });
-    json = await response.json();
+    json = response.status === NOT_MODIFIED ? known : await response.json();
   } catch {
     throw new Failure(0, "The server isn't answering.");
   }
   // The header is cut to whole seconds, so a small difference means nothing.
   const skew = Date.parse(response.headers.get("date")) - Date.now();
   skewMs = Math.abs(skew) > 5000 ? skew + 1000 : 0;
-  if (!response.ok) {
+  if (!response.ok && response.status !== NOT_MODIFIED) {
     throw new Failure(response.status, json.detail ?? `The server answered ${response.status}.`, json.code);
   }
   return json;

@@ -71,6 +71,7 @@ async function read(from, id, query = "") {
   try {
     const answer = await request(url`/v1/customers/${from.customer}/orders` + (id ? url`/${id}` : "") + query, {
       bearer,
+      known: from.orders.get(id),
     });
     from.trouble = from.trouble === "expired" ? from.trouble : null;
     return answer;

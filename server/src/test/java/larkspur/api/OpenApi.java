@@ -49,6 +49,10 @@ public final class OpenApi {
                         .isNotNull();
             }
         });
+        if (!described.has("content")) {
+            assertThat(response.body()).isEmpty();
+            return;
+        }
         String type = response.headers().get("content-type").split(";", 2)[0];
         JsonNode schema = described.required("content").required(type).required("schema");
         if (type.endsWith("json")) {

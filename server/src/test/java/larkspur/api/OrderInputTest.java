@@ -58,7 +58,8 @@ class OrderInputTest {
     private Map<String, Object> bodyOf(Basket basket) {
         Address to = basket.getShipTo();
         List<?> lines = basket.getLinesList().stream()
-                .map(line -> shuffled(Map.of("sku", line.getSku(), "quantity", line.getQuantity(), "unit_price", line.getUnitPrice())))
+                .map(line -> shuffled(Map.of(
+                        "sku", line.getSku(), "quantity", line.getQuantity(), "unit_price", line.getUnitPrice())))
                 .toList();
         Map<String, Object> address = shuffled(Map.of(
                 "name", to.getName(),

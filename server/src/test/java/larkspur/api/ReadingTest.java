@@ -17,6 +17,8 @@ import larkspur.intake.v1.Refusal;
 import larkspur.intake.v1.Reply;
 import larkspur.intake.v1.Request;
 import larkspur.intake.v1.Status;
+import larkspur.transport.HttpRequest;
+import larkspur.transport.HttpResponse;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -81,6 +83,28 @@ class ReadingTest {
     })
     void refusesBadParameters(String rest, String field, String cause) {
         assertInvalid(rig.get(ORDERS + rest), field, cause);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            7             | "7"             | 304
+            7             | W/"7"           | 304
+            7             | "5", "7"        | 304
+            7             | *               | 304
+            7             | "6"             | 200
+            7             | "17"            | 200
+            7             | 7               | 200
+            4398046511111 | "7"             | 200
+            4398046511111 | "4398046511111" | 304
+            """)
+    void leavesOutAnOrderWhoseVersionTheCallerHas(long version, String tags, int status) {
+        order.setVersion(version);
+
+        HttpResponse answer = rig.send(HttpRequest.get(ORDERS + "/o1", Rig.STOREFRONT.with("if-none-match", tags)));
+
+        assertThat(answer.status()).isEqualTo(status);
+        assertThat(answer.headers().get("etag")).isEqualTo("\"" + version + "\"");
+        assertThat(answer.body().length == 0).isEqualTo(status == 304);
     }
 
     @Test

@@ -3,6 +3,7 @@ package larkspur.load;
 import java.time.Duration;
 import larkspur.client.Problem;
 import larkspur.load.v1.Exchange;
+import larkspur.transport.HttpResponse;
 
 /** What an answer tells a shopper, from the most telling to the least. */
 enum Outcome {
@@ -15,7 +16,7 @@ enum Outcome {
     ERROR;
 
     static Outcome of(Exchange exchange) {
-        if (exchange.getHttpStatus() / 100 == 2) {
+        if (exchange.getHttpStatus() / 100 == 2 || exchange.getHttpStatus() == HttpResponse.NOT_MODIFIED) {
             return SUCCEEDED;
         }
         Problem problem = new Problem(exchange.getHttpStatus(), exchange.getProblem(), "", "", Duration.ZERO);

@@ -4,6 +4,7 @@ import larkspur.client.ApiRequests;
 import larkspur.load.history.OrderJson;
 import larkspur.load.v1.Exchange;
 import larkspur.load.v1.ExchangeOrBuilder;
+import larkspur.load.v1.Read;
 import larkspur.transport.Headers;
 import larkspur.transport.HttpClient;
 import larkspur.transport.HttpRequest;
@@ -23,7 +24,7 @@ public final class Requests {
         String customer = exchange.getCustomer();
         return switch (exchange.getRequestCase()) {
             case PLACE -> api.place(customer, exchange.getPlace().getKey(), PlaceJson.of(exchange.getPlace()));
-            case READ -> api.read(customer, exchange.getRead().getOrderId());
+            case READ -> read(customer, exchange.getRead(), api);
             case LIST ->
                 api.list(
                         customer,
@@ -50,8 +51,16 @@ public final class Requests {
         }
     }
 
+    private static HttpRequest read(String customer, Read read, ApiRequests api) {
+        return read.hasKnown()
+                ? api.reread(customer, read.getOrderId(), read.getKnown().getVersion())
+                : api.read(customer, read.getOrderId());
+    }
+
     private static void addBody(HttpResponse response, Exchange.Builder exchange) {
-        if (response.status() / 100 != 2) {
+        if (response.status() == HttpResponse.NOT_MODIFIED && exchange.getRead().hasKnown()) {
+            exchange.addOrders(exchange.getRead().getKnown());
+        } else if (response.status() / 100 != 2) {
             exchange.setProblem(
                     JsonMapper.shared().readTree(response.body()).path("code").asString(""));
         } else if (exchange.hasList()) {

@@ -28,6 +28,7 @@ final class Shopper {
     private int requestsLeft;
     private Outcome best = Outcome.ERROR;
     private String cause = "";
+    private SeenOrder known = SeenOrder.getDefaultInstance();
     /** From its acceptance until it is seen final. */
     private OpenOrder.@Nullable Builder open;
 
@@ -67,11 +68,19 @@ final class Shopper {
         String id = open.getId();
         for (int i = 0; i < looks.size(); i++) {
             Visit.Look look = looks.get(i);
+            if (look.kind() == Visit.Kind.ORDER_IF_CHANGED) {
+                remember(answer);
+            }
             long walk = number * LOOKS_BOUND + i + 1;
             at(answer.getAnsweredMicros() + look.after().toNanos() / 1_000, request -> {
                 switch (look.kind()) {
                     case ORDER ->
                         call(request.setRead(Read.newBuilder().setOrderId(id)), look.throughOtherNode(), _ -> {});
+                    case ORDER_IF_CHANGED ->
+                        call(
+                                request.setRead(Read.newBuilder().setOrderId(id).setKnown(known)),
+                                look.throughOtherNode(),
+                                this::remember);
                     case LIST ->
                         walk(request, ListPage.newBuilder().setLimit(PAGE).setWalk(walk), 1, look);
                     case WALK ->
@@ -79,6 +88,10 @@ final class Shopper {
                 }
             });
         }
+    }
+
+    private void remember(Exchange answer) {
+        known = answer.getOrdersCount() > 0 ? answer.getOrders(0) : known;
     }
 
     private void walk(Exchange.Builder request, ListPage.Builder page, int pages, Visit.Look look) {

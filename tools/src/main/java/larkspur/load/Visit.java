@@ -16,6 +16,8 @@ record Visit(String customer, Place place, Optional<Duration> duplicateAfter, Li
 
     enum Kind {
         ORDER,
+        /** The order, unless it is as the shopper last saw it. */
+        ORDER_IF_CHANGED,
         /** The first page of the list. */
         LIST,
         /** Several small pages, by their cursors. */

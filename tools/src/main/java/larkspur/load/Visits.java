@@ -160,8 +160,11 @@ final class Visits {
         List<Visit.Look> looks = new ArrayList<>(reads.perOrder());
         for (int i = 0; i < reads.perOrder(); i++) {
             Visit.Kind kind = Visit.Kind.ORDER;
-            if (random.nextDouble() < reads.listShare()) {
+            double draw = random.nextDouble();
+            if (draw < reads.listShare()) {
                 kind = random.nextDouble() < WALK_SHARE ? Visit.Kind.WALK : Visit.Kind.LIST;
+            } else if (draw < reads.listShare() + (1 - reads.listShare()) * reads.etagShare()) {
+                kind = Visit.Kind.ORDER_IF_CHANGED;
             }
             Duration after = i == 0 ? Duration.ZERO : i == reads.perOrder() - 1 ? LOOKING : sometime(random);
             looks.add(new Visit.Look(kind, after, random.nextDouble() < reads.otherNodeShare()));

@@ -34,7 +34,7 @@ record Workload(
 
     record Skus(int count, double zipf, int onSale, double saleShare, int sellingOut) {}
 
-    record Reads(int perOrder, double listShare, double otherNodeShare) {}
+    record Reads(int perOrder, double listShare, double otherNodeShare, double etagShare) {}
 
     /** Singles out a share of the orders, or the one with a number, counted from 1. What is empty or 0 is not used. */
     record Mark(double share, int order, String tokenPrefix, String skuPrefix, String customer, int basketBytes) {}

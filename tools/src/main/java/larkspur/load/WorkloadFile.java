@@ -28,6 +28,7 @@ final class WorkloadFile {
     static final List<String> BUILT_IN = List.of(
             "flash",
             "plain",
+            "flash-etag",
             "shop",
             "payment-refusing",
             "payment-hanging",
@@ -210,11 +211,12 @@ final class WorkloadFile {
     }
 
     private static Workload.Reads reads(Field field) {
-        field.only("per_order", "list_share", "other_node_share");
+        field.only("per_order", "list_share", "other_node_share", "etag_share");
         return new Workload.Reads(
                 field.get("per_order").whole(0, 100),
                 field.get("list_share").share(),
-                field.get("other_node_share").share());
+                field.get("other_node_share").share(),
+                field.get("etag_share").share());
     }
 
     private static Mark mark(Field field) {

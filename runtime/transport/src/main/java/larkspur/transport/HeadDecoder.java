@@ -1,7 +1,7 @@
 package larkspur.transport;
 
-import io.netty.buffer.Unpooled;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http2.DefaultHttp2HeadersDecoder;
 import io.netty.handler.codec.http2.Http2Exception;
 import io.netty.handler.codec.http2.Http2Headers;
@@ -45,7 +45,8 @@ final class HeadDecoder extends DefaultHttp2HeadersDecoder {
     /** Returns its one {@link Head}. */
     @Override
     public Http2Headers decodeHeaders(int streamId, ByteBuf encoded) throws Http2Exception {
-        ByteBuf block = encoded.readableBytes() <= copy.capacity() ? copy.clear().writeBytes(encoded) : encoded;
+        ByteBuf block =
+                encoded.readableBytes() <= copy.capacity() ? copy.clear().writeBytes(encoded) : encoded;
         long references = references(block);
         if (references != NONE && references == lastReferences) {
             block.skipBytes(block.readableBytes());

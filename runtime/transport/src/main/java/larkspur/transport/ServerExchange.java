@@ -142,7 +142,9 @@ abstract class ServerExchange implements Exchange {
         } else if (beginAnswer()) {
             complete = true;
             byte[] content = response.body();
-            writeWhole(response.status(), response.headers(), content.length, isHead() ? HttpRequest.NO_BODY : content);
+            // A length in a 304 would have to be that of the body which it leaves out.
+            int length = response.status() == HttpResponse.NOT_MODIFIED ? -1 : content.length;
+            writeWhole(response.status(), response.headers(), length, isHead() ? HttpRequest.NO_BODY : content);
         }
     }
 

@@ -26,7 +26,10 @@ final class Visibility {
         Map<String, OrderEvidence> byId = new HashMap<>();
         customer.orders().forEach(order -> byId.put(order.id(), order));
         for (Exchange exchange : customer.exchanges()) {
-            if (exchange.hasPlace() || (exchange.getHttpStatus() != 200 && exchange.getHttpStatus() != 404)) {
+            if (exchange.hasPlace()
+                    || (exchange.getHttpStatus() != 200
+                            && exchange.getHttpStatus() != 304
+                            && exchange.getHttpStatus() != 404)) {
                 continue;
             }
             findings.count(P7, 1);
