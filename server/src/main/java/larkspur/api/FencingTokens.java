@@ -12,8 +12,8 @@ import larkspur.intake.v1.PlaceOrder;
 import larkspur.intake.v1.Refusal;
 import larkspur.intake.v1.Reply;
 import larkspur.intake.v1.Request;
+import larkspur.platform.LoadMonitor;
 import larkspur.platform.Loop;
-import larkspur.platform.Pauses;
 import larkspur.transport.Headers;
 
 /**
@@ -94,7 +94,7 @@ final class FencingTokens {
         Placing(Call call, int shard, PlaceOrder.Builder order, Consumer<Cluster.Outcome> then) {
             this.arrivedNanos = loop.nanoTime()
                     - call.heldNanos()
-                    - cluster.recentPause().plus(Pauses.UNNOTICED).toNanos();
+                    - cluster.recentPause().plus(LoadMonitor.UNNOTICED_PAUSE).toNanos();
             this.sentAfterNanos = call.sentAfterNanos().orElse(arrivedNanos - LONGEST_TRANSIT.toNanos());
             this.call = call;
             this.shard = shard;

@@ -9,5 +9,4 @@ import java.util.function.BooleanSupplier;
  * @param shortOfDisk it has little more room than open orders and compaction need to finish
  * @param diskFilling it will be short unless orders leave
  */
-public record LoadSignals(
-        BooleanSupplier overloaded, int floorPerSecond, BooleanSupplier shortOfDisk, BooleanSupplier diskFilling) {}
+public record LoadSignals(int floorPerSecond, BooleanSupplier shortOfDisk, BooleanSupplier diskFilling) {}

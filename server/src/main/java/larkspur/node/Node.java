@@ -146,7 +146,7 @@ public record Node(
                 stores,
                 placement,
                 shard -> participants(intake, payment.of(shard), warehouse.of(shard), retryBudget));
-        Requests<Request, Reply> requests = saga.requestsTo(intake, strain.overloaded(), strain.floorPerSecond());
+        Requests<Request, Reply> requests = saga.requestsTo(intake, strain.floorPerSecond());
         borrower.askThrough(requests);
         DiskWatch filling = new DiskWatch(
                 world, Topic.DISK_FILLING, settings.shards(), placement::nodesOfShard, strain.diskFilling());

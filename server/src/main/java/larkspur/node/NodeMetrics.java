@@ -84,7 +84,8 @@ final class NodeMetrics {
     }
 
     private void sample() {
-        set("loop.lag.seconds", Tags.empty(), loop.lagNanos() / 1e9);
+        set("loop.lag.seconds", Tags.empty(), loop.load().usualDelay().toNanos() / 1e9);
+        set("loop.busy.ratio", Tags.empty(), loop.load().busyShare());
         cluster.report(cluster.self(), report -> report.ifPresent(this::show));
         for (int shard = 0; shard < cluster.shards(); shard++) {
             Tags tags = Tags.of("shard", Integer.toString(shard));

@@ -42,8 +42,6 @@ import org.slf4j.LoggerFactory;
 /** A node on real sockets, disks and clocks. */
 final class NodeProcess {
     private static final Logger LOG = LoggerFactory.getLogger(NodeProcess.class);
-    /** A loop that runs this late already has more work than it can do within the latency limits. */
-    private static final Duration OVERLOAD_LAG = Duration.ofMillis(50);
     /** Orders that a late loop takes all the same: about a tenth of what one core can. */
     private static final int FLOOR_PER_SECOND = 300;
 
@@ -224,11 +222,7 @@ final class NodeProcess {
                 folder.disk(),
                 providers.of(ProviderKind.PAYMENT),
                 providers.of(ProviderKind.WAREHOUSE),
-                new LoadSignals(
-                        () -> loop.lagNanos() > OVERLOAD_LAG.toNanos(),
-                        FLOOR_PER_SECOND,
-                        room::isShort,
-                        room::isFilling),
+                new LoadSignals(FLOOR_PER_SECOND, room::isShort, room::isFilling),
                 archive,
                 feed);
         ProviderSettings.addTo(node.settings().options(), regions);

@@ -141,7 +141,7 @@ final class Rehearsal {
                 stores.disk(),
                 List.of(client(providers)),
                 List.of(client(providers)),
-                new LoadSignals(() -> false, 0, () -> false, () -> false),
+                new LoadSignals(Integer.MAX_VALUE, () -> false, () -> false),
                 Optional.empty(),
                 Feed.Setup.NONE);
         PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import larkspur.platform.LoadMonitor;
 import larkspur.platform.Loop;
 import larkspur.transport.HttpRequest;
 import larkspur.transport.HttpResponse;
@@ -75,6 +76,11 @@ class BudgetTest {
     }
 
     private record ClockOnly(AtomicLong nanos) implements Loop {
+        @Override
+        public LoadMonitor load() {
+            throw new UnsupportedOperationException();
+        }
+
         @Override
         public long nanoTime() {
             return nanos.get();

@@ -175,7 +175,7 @@ final class KeyedCluster {
                 cluster.disk(number),
                 List.of(silent),
                 List.of(silent),
-                new LoadSignals(() -> false, 0, () -> false, () -> false),
+                new LoadSignals(Integer.MAX_VALUE, () -> false, () -> false),
                 Optional.empty(),
                 Feed.Setup.NONE);
         HttpApi api = new HttpApi(

@@ -90,7 +90,7 @@ final class LoneNode {
                                     foundedDisk(),
                                     List.of(client),
                                     List.of(client),
-                                    new LoadSignals(() -> false, 0, () -> false, () -> false),
+                                    new LoadSignals(Integer.MAX_VALUE, () -> false, () -> false),
                                     Optional.empty(),
                                     Feed.Setup.NONE)
                             .cluster();

@@ -11,6 +11,7 @@ import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import larkspur.platform.LoadMonitor;
 import larkspur.platform.Loop;
 import larkspur.testkit.Simulation;
 import larkspur.transport.Headers;
@@ -142,6 +143,11 @@ final class RegionsRig {
 
         private Duration transit() {
             return Duration.ofMillis(unreliable && random.nextInt(10) == 0 ? random.nextInt(50, 500) : 1);
+        }
+
+        @Override
+        public LoadMonitor load() {
+            throw new UnsupportedOperationException();
         }
 
         @Override

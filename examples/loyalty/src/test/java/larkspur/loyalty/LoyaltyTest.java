@@ -222,9 +222,7 @@ class LoyaltyTest {
             participants.add(Participant.of(loyalty));
         }
         var saga = new Saga(world, stores, new OneGroup(), participants);
-        doors.put(
-                process.node(),
-                new Doors(saga.requestsTo(intake, () -> false, 0), saga.requestsTo(loyalty, () -> false, 0)));
+        doors.put(process.node(), new Doors(saga.requestsTo(intake, 0), saga.requestsTo(loyalty, 0)));
         stores.place(GROUP, Assignment.founding(NODES), store -> saga.lead(GROUP, store));
     }
 

@@ -7,6 +7,9 @@ public interface Loop {
     /** Monotonic time. Only differences mean anything. */
     long nanoTime();
 
+    /** How busy it is. Call it on the loop. */
+    LoadMonitor load();
+
     /** How many connections it has ever accepted while more may have been waiting behind them. */
     default long acceptedFromBacklog() {
         return 0;

@@ -7,7 +7,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.BooleanSupplier;
 import java.util.function.IntFunction;
 import larkspur.engine.calls.InheritedVerdicts;
 import larkspur.engine.fence.GroupFence;
@@ -72,12 +71,11 @@ public final class Saga {
     /**
      * Opens the way for requests to one of the services, from this node and to it.
      *
-     * @param overloaded whether this node should turn new work away
-     * @param floorPerSecond how much it takes all the same
+     * @param floorPerSecond how much new work this node takes however overloaded it is
      */
     public <Q extends MessageLite, R extends MessageLite> Requests<Q, R> requestsTo(
-            RequestHandler<Q, R> service, BooleanSupplier overloaded, int floorPerSecond) {
-        Admission admission = new Admission(world.loop(), overloaded, floorPerSecond);
+            RequestHandler<Q, R> service, int floorPerSecond) {
+        Admission admission = new Admission(world.loop(), floorPerSecond);
         Requests<Q, R> requests = new Requests<>(
                 world, router, service, new RequestServer<>(world, service, this::storeOf, admission), admission);
         requestsByService.put(service.name(), requests);

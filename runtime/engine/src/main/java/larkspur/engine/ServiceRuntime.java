@@ -182,7 +182,6 @@ final class ServiceRuntime implements ServiceStore.Outputs {
         if (!store.isCurrent()) {
             return;
         }
-        store.noteAwake();
         store.fence().closeIfMarked();
         store.header().saveClockAfter(CLOCK_AGE_WHEN_IDLE);
         if (recovery != null) {

@@ -73,7 +73,6 @@ class SagaTest {
     private Requests<StringValue, UInt64Value> atFirstSource;
     private Simulation simulation;
     private SimulatedCluster cluster;
-    private boolean overloaded;
     private Function<SimulatedProcess, Tap.Filter> uplink = _ -> (_, _, message) -> message;
 
     @ParameterizedTest
@@ -543,7 +542,8 @@ class SagaTest {
     @Test
     void overloadTurnsAwayOnlyNewWork() {
         start(1);
-        overloaded = true;
+        SOURCE_NODES.forEach(node -> cluster.process(node).setSaturated(true));
+        simulation.runFor(Duration.ofSeconds(3));
         List<Object> answers = new ArrayList<>();
         client.get(source).ask(0, StringValue.of("emit"), Duration.ZERO, answers::add, answers::add);
         simulation.runUntil(() -> !answers.isEmpty(), Duration.ofSeconds(5));
@@ -595,7 +595,7 @@ class SagaTest {
                     stores.place(
                             group, Assignment.founding(placement.nodesOf(group)), store -> saga.lead(group, store));
                 }
-                var requests = saga.requestsTo(service, () -> overloaded, 0);
+                var requests = saga.requestsTo(service, 0);
                 if (process.node() == CLIENT) {
                     client.put(service, requests);
                 } else if (process.node() == 0 && service.equals(source)) {

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
+import larkspur.platform.LoadMonitor;
 import larkspur.platform.Loop;
 
 /** Short ways to write keys, effects and workers in tests. */
@@ -13,6 +14,11 @@ final class Fixtures {
     /** Does its work, and what follows it, at once. */
     static final Worker IMMEDIATE = new Worker(
             new Loop() {
+                @Override
+                public LoadMonitor load() {
+                    throw new UnsupportedOperationException();
+                }
+
                 @Override
                 public long nanoTime() {
                     throw new UnsupportedOperationException();

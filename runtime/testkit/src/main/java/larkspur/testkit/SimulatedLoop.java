@@ -4,7 +4,9 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.function.Consumer;
+import larkspur.platform.LoadMonitor;
 import larkspur.platform.Loop;
+import org.jspecify.annotations.Nullable;
 
 /** One process's tasks, in the order in which they fell due. */
 final class SimulatedLoop implements Loop {
@@ -14,17 +16,30 @@ final class SimulatedLoop implements Loop {
     private Consumer<IllegalStateException> onHalt = halt -> {
         throw halt;
     };
+    private @Nullable LoadMonitor load;
+    private long busyUntilNanos;
+    private boolean saturated;
     private boolean paused;
     private boolean dead;
 
     SimulatedLoop(Simulation simulation, long originNanos) {
         this.simulation = simulation;
         this.originNanos = originNanos;
+        this.busyUntilNanos = nanoTime();
     }
 
     @Override
     public long nanoTime() {
         return originNanos + simulation.nowNanos();
+    }
+
+    @Override
+    public LoadMonitor load() {
+        if (load == null) {
+            wake();
+            load = new LoadMonitor(this);
+        }
+        return load;
     }
 
     @Override
@@ -43,7 +58,10 @@ final class SimulatedLoop implements Loop {
     }
 
     private void runOne() {
-        if (!paused && !due.isEmpty()) {
+        if (busyUntilNanos > nanoTime()) {
+            simulation.after(busyUntilNanos - nanoTime(), this::runOne);
+        } else if (!paused && !due.isEmpty()) {
+            wake();
             try {
                 due.remove().run();
             } catch (SimulatedDisk.PowerCut _) {
@@ -59,11 +77,32 @@ final class SimulatedLoop implements Loop {
         onHalt = handler;
     }
 
+    private void wake() {
+        if (busyUntilNanos < nanoTime()) {
+            if (load != null && !paused && !saturated) {
+                load.slept(busyUntilNanos, nanoTime());
+            }
+            busyUntilNanos = nanoTime();
+        }
+    }
+
+    void spend(Duration time) {
+        wake();
+        busyUntilNanos += time.toNanos();
+    }
+
+    void setSaturated(boolean saturated) {
+        wake();
+        this.saturated = saturated;
+    }
+
     void pause() {
+        wake();
         paused = true;
     }
 
     void resume() {
+        wake();
         paused = false;
         due.forEach(_ -> simulation.after(0, this::runOne));
     }

@@ -54,6 +54,16 @@ public final class SimulatedProcess {
         loop.resume();
     }
 
+    /** The task that is running takes this long, so no other runs until then. Work takes no time otherwise. */
+    public void spend(Duration time) {
+        loop.spend(time);
+    }
+
+    /** Its loop seems never to sleep, as under overload, though its tasks run on time. */
+    public void setSaturated(boolean saturated) {
+        loop.setSaturated(saturated);
+    }
+
     /** Runs nothing more, and sends nothing that it had not flushed. Its peers soon find its port closed. */
     public void kill() {
         if (isAlive()) {

@@ -14,6 +14,7 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import larkspur.platform.LoadMonitor;
 import larkspur.platform.Loop;
 import larkspur.replication.Assignment;
 import larkspur.replication.DiskStores;
@@ -123,6 +124,11 @@ class RealDiskTest {
 
     private Loop threadSafe(Loop loop) {
         return new Loop() {
+            @Override
+            public LoadMonitor load() {
+                return loop.load();
+            }
+
             @Override
             public long nanoTime() {
                 return loop.nanoTime();

@@ -8,6 +8,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import larkspur.platform.Disk;
+import larkspur.platform.LoadMonitor;
 import larkspur.platform.Loop;
 import larkspur.replication.Machine;
 import org.junit.jupiter.api.Test;
@@ -84,6 +85,11 @@ class UnfitLeaderTest {
 
         SlowSyncs(Machine machine) {
             this.machine = machine;
+        }
+
+        @Override
+        public LoadMonitor load() {
+            return machine.loop().load();
         }
 
         @Override

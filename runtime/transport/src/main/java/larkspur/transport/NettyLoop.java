@@ -16,8 +16,10 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import larkspur.platform.LoadMonitor;
 import larkspur.platform.Loop;
 import larkspur.platform.Ticker;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -27,16 +29,10 @@ import org.slf4j.LoggerFactory;
  */
 public final class NettyLoop implements Loop, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(NettyLoop.class);
-    private static final Duration LAG_PROBE_PERIOD = Duration.ofMillis(20);
-    /** While timers are on time. Waking up is most of what an idle node does. */
-    private static final Duration CALM_PROBE_PERIOD = Duration.ofMillis(100);
-
-    private static final Duration CALM_LAG = Duration.ofMillis(2);
     private static final Duration TASK_SLICE = Duration.ofMillis(1);
     /** With shorter ticks the node has little to do, and a poll would mostly find nothing. */
     private static final Duration SHORTEST_POLLING_PERIOD = Duration.ofMillis(6);
 
-    private static final int LAG_SMOOTHING = 8;
     public static final int EXIT_INTERNAL_ERROR = 70;
 
     private final EventLoopGroup group;
@@ -46,7 +42,7 @@ public final class NettyLoop implements Loop, AutoCloseable {
     private final Consumer<Throwable> onBug;
     private final Queue<Runnable> ownTasks = new ArrayDeque<>();
     private boolean draining;
-    private long lagNanos;
+    private @Nullable LoadMonitor load;
     private long acceptedFromBacklog;
 
     /** Starts the thread, which keeps the process alive until the loop is closed. */
@@ -72,10 +68,12 @@ public final class NettyLoop implements Loop, AutoCloseable {
     private NettyLoop(String threadName, Supplier<Duration> tickPeriod, boolean polls, Consumer<Throwable> onBug) {
         this.onBug = onBug;
         this.polls = polls;
-        group = new MultiThreadIoEventLoopGroup(1, new DefaultThreadFactory(threadName), NioIoHandler.newFactory());
+        group = new MultiThreadIoEventLoopGroup(
+                1,
+                new DefaultThreadFactory(threadName),
+                executor -> new SleepTimer(NioIoHandler.newFactory().newHandler(executor), this::slept));
         thread = group.next();
         ticker = new Ticker(this, tickPeriod);
-        execute(this::probeLag);
     }
 
     public Ticker ticker() {
@@ -87,9 +85,13 @@ public final class NettyLoop implements Loop, AutoCloseable {
         return polls && ticker.periodNanos() >= SHORTEST_POLLING_PERIOD.toNanos() ? ticker.periodNanos() : 0;
     }
 
-    /** How late timers run, smoothed over the last few probes. Read it on the loop. */
-    public long lagNanos() {
-        return lagNanos;
+    /** Made on first use, since only a node's loop needs its timer. */
+    @Override
+    public LoadMonitor load() {
+        if (load == null) {
+            load = new LoadMonitor(this);
+        }
+        return load;
     }
 
     @Override
@@ -184,12 +186,9 @@ public final class NettyLoop implements Loop, AutoCloseable {
         draining = false;
     }
 
-    private void probeLag() {
-        Duration period = lagNanos < CALM_LAG.toNanos() ? CALM_PROBE_PERIOD : LAG_PROBE_PERIOD;
-        long due = nanoTime() + period.toNanos();
-        schedule(period, () -> {
-            lagNanos += (Math.max(0, nanoTime() - due) - lagNanos) / LAG_SMOOTHING;
-            probeLag();
-        });
+    private void slept(long fromNanos, long untilNanos) {
+        if (load != null) {
+            load.slept(fromNanos, untilNanos);
+        }
     }
 }

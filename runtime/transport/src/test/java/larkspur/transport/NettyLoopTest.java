@@ -33,14 +33,15 @@ class NettyLoopTest {
     }
 
     @Test
-    void aChainOfSlowTasksLetsTimersRunAndShowsAsLag() {
+    void aChainOfSlowTasksLetsTimersRunAndShowsAsSaturationWhileItLasts() {
         CompletableFuture<Void> noticed = new CompletableFuture<>();
         loop.execute(() -> stallUntilLagging(noticed));
         assertThat(noticed).succeedsWithin(Rig.PATIENCE);
+        await().atMost(Rig.PATIENCE).until(() -> loop.call(() -> loop.load().busyShare()) < 0.3);
     }
 
     private void stallUntilLagging(CompletableFuture<Void> noticed) {
-        if (loop.lagNanos() > Duration.ofMillis(10).toNanos()) {
+        if (loop.load().isSaturated()) {
             noticed.complete(null);
         } else {
             LockSupport.parkNanos(Duration.ofMillis(60).toNanos());

@@ -265,6 +265,7 @@ final class Fleet {
 
     void setOverloaded(int node, boolean overloaded) {
         host(node).overloaded = overloaded;
+        cluster.process(node).setSaturated(overloaded);
     }
 
     void setShortOfDisk(int node, boolean shortOfDisk) {
@@ -323,6 +324,7 @@ final class Fleet {
         int node = process.node();
         Host host = host(node);
         process.onHalt(halt -> haltIfGone(node, halt));
+        process.setSaturated(host.overloaded);
         Loop loop = plant.loop(node, process.loop());
         RandomGenerator random = simulation.newRandom();
         InstantSource clock = () -> story.now().plus(CLOCK_STEP.multipliedBy(host.clockSteps));
@@ -349,7 +351,7 @@ final class Fleet {
                 clients(process, Provider.PAYMENT),
                 clients(process, Provider.WAREHOUSE),
                 // A real node's floor is above the rates here, so with it no order would be turned away.
-                new LoadSignals(() -> host.overloaded, 1, () -> host.shortOfDisk, () -> host.shortOfDisk),
+                new LoadSignals(1, () -> host.shortOfDisk, () -> host.shortOfDisk),
                 vaults.setup(node, loop),
                 plant.feed(node, loop));
         host.node.directory().onAbandoned(reason -> simulation.loop().execute(() -> leaveOut(node, reason)));

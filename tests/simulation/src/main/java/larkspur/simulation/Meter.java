@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.IntSummaryStatistics;
 import java.util.Map;
 import java.util.function.IntPredicate;
+import larkspur.platform.LoadMonitor;
 import larkspur.platform.Loop;
 import larkspur.platform.Network;
 import larkspur.testkit.Tap;
@@ -73,6 +74,11 @@ final class Meter implements Plant {
     @Override
     public Loop loop(int node, Loop loop) {
         return new Loop() {
+            @Override
+            public LoadMonitor load() {
+                return loop.load();
+            }
+
             @Override
             public long nanoTime() {
                 return loop.nanoTime();

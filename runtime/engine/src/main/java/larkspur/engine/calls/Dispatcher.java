@@ -15,6 +15,7 @@ import larkspur.engine.routing.LeaderRouter;
 import larkspur.engine.transactions.ProviderTime;
 import larkspur.engine.transactions.ServiceStore;
 import larkspur.engine.transactions.Slot;
+import larkspur.platform.LoadMonitor;
 import larkspur.platform.Loop;
 import larkspur.spi.Call;
 import larkspur.spi.Caller;
@@ -393,8 +394,8 @@ public final class Dispatcher {
             polling = false;
             catchUp.polled(
                     setAt,
-                    setAt + delay.toNanos(),
                     loop.nanoTime(),
+                    loop.load().headroom(LoadMonitor.Priority.BACKLOG),
                     store.share().stores());
             if (store.isCurrent()) {
                 store.requestSeal();

@@ -1,70 +1,63 @@
 package larkspur.engine.flow;
 
 import java.time.Duration;
-import java.util.function.BooleanSupplier;
+import larkspur.platform.LoadMonitor;
 import larkspur.platform.Loop;
 
 /**
- * Decides whether a node takes new work. The news that it is overloaded comes late, so a node that then took all that was
- * offered would bury itself before it heard. Until it has been left in peace for a while, it therefore takes only somewhat
- * more than it has lately been able to.
+ * Decides whether a node takes new work. A saturated node first takes a reserve of a few seconds' work, since most stalls end by
+ * themselves, and a short queue costs a shopper far less than being sent away.
  *
- * <p>While it is overloaded it takes only from a reserve. That starts as a few seconds' work, since most spells of lag end by
- * themselves, and a short queue costs a shopper far less than being sent away. It then refills at a floor: a node that is late
- * with so little to do is slow for some other reason, which refusing would not cure.
+ * <p>Then a spell of shedding begins, and lasts until a second has passed without a refusal. In a spell the node takes its recent rate
+ * times its headroom, so it sheds in proportion to its overload. It always takes a floor: a node that is late with so little to do is
+ * slow for some other reason, which refusing would not cure.
  */
 public final class Admission {
-    private static final double HEADROOM = 1.3;
-    private static final double LEAST_PER_SECOND = 500;
-    private static final double MEMORY_SECONDS = 0.5;
-    private static final double BURST_SECONDS = 0.05;
-
-    /** As long as a refused shopper may be told to wait, so a shorter spell of lag is better waited out. */
+    /** As long as a refused shopper may be told to wait, so a shorter spell of saturation is better waited out. */
     private static final double RESERVE_SECONDS = 3;
+
     /** At the floor's rate. A node that has just been given its shards has no recent rate, and is at its slowest. */
     private static final double LEAST_RESERVE_SECONDS = 8;
+
+    /** Longer than the load's own memory, since most of an order's cost comes up to a second after it is taken. */
+    private static final double MEMORY_SECONDS = 1;
+
+    /** At a low rate the load is mostly not that of orders, and says little of how many more would fit. */
+    private static final double MOST_HEADROOM = 2;
+
+    /** Several ticks, whose orders arrive together. */
+    private static final double BURST_SECONDS = 0.05;
+
+    /** A node that stands still again and again gets its few orders in larger batches. */
+    private static final double FLOOR_BURST_SECONDS = 0.25;
 
     private static final long PEACE_NANOS = 1_000_000_000;
 
     private final Loop loop;
-    private final BooleanSupplier overloaded;
+    private final LoadMonitor load;
     private final int floorPerSecond;
     private double takenPerSecond;
     private double refusedPerSecond;
-    private double credit;
     private double reserve;
-    private boolean onReserve;
+    private double credit;
     private long countedAt;
     private boolean inSpell;
     private long spellBeganAt;
     private long refusedAt;
 
-    public Admission(Loop loop, BooleanSupplier overloaded, int floorPerSecond) {
+    public Admission(Loop loop, int floorPerSecond) {
         this.loop = loop;
-        this.overloaded = overloaded;
+        this.load = loop.load();
         this.floorPerSecond = floorPerSecond;
         this.reserve = floorPerSecond;
         this.countedAt = loop.nanoTime();
     }
 
-    /** Whoever is told no must turn the work away. */
+    /** After a no, the caller must turn the work away, since it has been counted as refused. */
     public boolean hasRoom() {
         long now = loop.nanoTime();
-        double seconds = (now - countedAt) / 1e9;
-        countedAt = now;
-        inSpell &= now - refusedAt < PEACE_NANOS;
-        boolean strained = overloaded.getAsBoolean();
-        // A pause says nothing of what the node can take, so the rate fades more slowly during one.
-        double fading = 1 + seconds / (strained ? 4 * MEMORY_SECONDS : MEMORY_SECONDS);
-        takenPerSecond /= fading;
-        refusedPerSecond /= fading;
-        double allowed = Math.max(LEAST_PER_SECOND, HEADROOM * takenPerSecond);
-        credit = inSpell ? Math.min(credit + allowed * seconds, allowed * BURST_SECONDS) : allowed * BURST_SECONDS;
-        onReserve = strained || credit < 1;
-        reserve = onReserve || inSpell
-                ? reserve + Math.clamp(floorPerSecond - reserve, 0, floorPerSecond * seconds)
-                : Math.max(LEAST_RESERVE_SECONDS * floorPerSecond, RESERVE_SECONDS * takenPerSecond);
-        if (!onReserve || reserve >= 1) {
+        accrue(now);
+        if (credit > 0) {
             return true;
         }
         refusedPerSecond += 1 / MEMORY_SECONDS;
@@ -78,16 +71,36 @@ public final class Admission {
 
     /** Follows a yes at once. */
     public void take() {
-        if (onReserve) {
-            reserve--;
-        } else {
-            credit--;
-        }
+        credit--;
+        reserve--;
         takenPerSecond += 1 / MEMORY_SECONDS;
     }
 
     /** For how long most work has been turned away. While most is taken, those who come back soon add little to the load. */
     public Duration spell() {
         return inSpell ? Duration.ofNanos(refusedAt - spellBeganAt) : Duration.ZERO;
+    }
+
+    private void accrue(long now) {
+        double seconds = (now - countedAt) / 1e9;
+        countedAt = now;
+        inSpell &= now - refusedAt < PEACE_NANOS;
+        double fading = 1 + seconds / MEMORY_SECONDS;
+        takenPerSecond /= fading;
+        refusedPerSecond /= fading;
+        if (!load.isSaturated()) {
+            // A surge drains it before the saturation shows.
+            double refilled =
+                    Math.min(reserve + MOST_HEADROOM * takenPerSecond * seconds, RESERVE_SECONDS * takenPerSecond);
+            reserve = Math.max(LEAST_RESERVE_SECONDS * floorPerSecond, refilled);
+        }
+        if (!inSpell && (reserve > 0 || !load.isSaturated())) {
+            credit = Double.POSITIVE_INFINITY;
+            return;
+        }
+        double headroom = Math.min(MOST_HEADROOM, load.headroom(LoadMonitor.Priority.NEW_ORDERS));
+        double allowed = Math.max(floorPerSecond, headroom * takenPerSecond);
+        double burst = Math.max(allowed * BURST_SECONDS, floorPerSecond * FLOOR_BURST_SECONDS);
+        credit = Math.min(credit + allowed * seconds, burst);
     }
 }

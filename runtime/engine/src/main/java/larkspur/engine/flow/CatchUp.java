@@ -4,22 +4,19 @@ package larkspur.engine.flow;
  * Holds the work on a store's backlog to what the node can spare. The gate protects the provider, but a provider may take
  * far more than the node, and then a backlog would crowd out the shoppers.
  *
- * <p>Each call that joins a queue pays for one to leave. On top of that comes an extra rate, which steers the loop's lateness to
- * a target. It moves slowly, because most of a call's cost comes a second later, with its answer and the steps that follow.
+ * <p>Each call that joins a queue pays for one to leave. On top of that comes an extra rate, which grows while the node has
+ * headroom for a backlog. It moves slowly, because most of a call's cost comes a second later, with its answer and the steps that follow.
  *
  * <p>An old order costs more than a new one, since its rows are on disk. So behind an outage the extra may be negative: the
  * queue grows, and no order is turned away. Any other queue must shrink, or a node could take more than it settles for ever.
  */
 public final class CatchUp {
-    /** About a third of the lateness at which new orders are turned away. A busy node's ticks alone can make it half of this. */
-    private static final double TARGET_LATENESS_NANOS = 15e6;
+    /** The greatest part by which the whole rate falls in a second. */
+    private static final double STEEPEST_FALL = 0.3;
 
-    private static final double LATENESS_MEMORY_SECONDS = 0.2;
+    /** The part by which the whole rate grows in a second on an idle node. Faster growth would outrun its effect on the load. */
+    private static final double GAIN = 0.25;
 
-    /** The whole rate rises by this part a second at half the target, and falls by it at twice the target. */
-    private static final double GAIN = 0.025;
-
-    private static final double STEEPEST_SLOPE = 0.3;
     /** An extra that is not used is halved in 7 s. */
     private static final double FADE = 0.1;
 
@@ -42,7 +39,6 @@ public final class CatchUp {
 
     private int joinsSincePoll;
 
-    private double latenessNanos = TARGET_LATENESS_NANOS;
     private double credit = BURST;
     /** Since the last poll. */
     private boolean ranOut;
@@ -83,7 +79,7 @@ public final class CatchUp {
     }
 
     /** A timer has run, as one does every few milliseconds while calls wait. */
-    public void polled(long setAt, long dueAt, long now, int stores) {
+    public void polled(long setAt, long now, double headroom, int stores) {
         extraPerSecond *= StrictMath.exp(-FADE * (setAt - polledAt) / 1e9);
         // Only up to when it was set, since the calls of a stall join after the timer that it delayed.
         joinsPerSecond = joinsPerSecond * StrictMath.exp(-(setAt - lastSetAt) / 1e9) + joinsSincePoll;
@@ -91,21 +87,16 @@ public final class CatchUp {
         joinsSincePoll = 0;
         polledAt = now;
         double seconds = (now - setAt) / 1e9;
-        latenessNanos += (latenessNanos - (now - dueAt)) * StrictMath.expm1(-seconds / LATENESS_MEMORY_SECONDS);
+        double slope = Math.clamp(GAIN * (1 - 1 / headroom), -STEEPEST_FALL, GAIN);
 
         double mostCredit = Math.max(BURST, joinsPerSecond);
         boolean holdsBack = ranOut || credit < mostCredit / 2;
         ranOut = false;
-        extraPerSecond += seconds * (holdsBack ? slope() * (joinsPerSecond + extraPerSecond) : -FADE * extraPerSecond);
+        extraPerSecond += seconds * (holdsBack ? slope * (joinsPerSecond + extraPerSecond) : -FADE * extraPerSecond);
         double least = Math.max(
                 LEAST_PER_SECOND / stores - joinsPerSecond,
                 joinsPerSecond * (afterOutage && holdsBack ? GROWING : SHRINKING));
         extraPerSecond = Math.max(least, Math.min(extraPerSecond, MOST_EXTRA_PER_SECOND));
         credit = Math.min(mostCredit, credit + extraPerSecond * seconds);
-    }
-
-    private double slope() {
-        double slope = GAIN * (TARGET_LATENESS_NANOS - latenessNanos) / Math.min(TARGET_LATENESS_NANOS, latenessNanos);
-        return Math.clamp(slope, -STEEPEST_SLOPE, STEEPEST_SLOPE);
     }
 }

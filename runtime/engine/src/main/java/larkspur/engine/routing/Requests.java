@@ -17,9 +17,9 @@ import larkspur.engine.v1.Question;
 import larkspur.engine.v1.Response;
 import larkspur.engine.v1.Response.Trouble;
 import larkspur.engine.v1.SagaMessage;
+import larkspur.platform.LoadMonitor;
 import larkspur.platform.Loop;
 import larkspur.platform.MemoryBudget;
-import larkspur.platform.Pauses;
 import larkspur.replication.Stores.Leadership;
 import larkspur.spi.Bytes;
 import larkspur.spi.RequestHandler;
@@ -66,7 +66,7 @@ public final class Requests<Q extends MessageLite, R extends MessageLite> {
     private final RequestHandler<Q, R> service;
     private final RequestServer<Q, R> server;
     private final Admission admission;
-    private final Pauses pauses;
+    private final LoadMonitor load;
     private final Map<Integer, Route> routes = new HashMap<>();
     /** Tells this life of the node from others. Ids count on from it, so a reply to an earlier life matches nothing. */
     private final long life;
@@ -90,7 +90,7 @@ public final class Requests<Q extends MessageLite, R extends MessageLite> {
         this.service = service;
         this.server = server;
         this.admission = admission;
-        this.pauses = new Pauses(loop);
+        this.load = loop.load();
         this.life = world.random().nextLong();
         this.lastId = life;
     }
@@ -129,9 +129,9 @@ public final class Requests<Q extends MessageLite, R extends MessageLite> {
         return admission.hasRoom() ? Optional.empty() : Optional.of(admission.spell());
     }
 
-    /** See {@link Pauses#recent}. */
+    /** See {@link LoadMonitor#recentPause}. */
     public Duration recentPause() {
-        return pauses.recent();
+        return load.recentPause();
     }
 
     public MemoryBudget budget() {
@@ -155,7 +155,7 @@ public final class Requests<Q extends MessageLite, R extends MessageLite> {
         if (question.hasTerm() && server.isRepeat(store, question)) {
             return;
         }
-        if (question.hasTerm() && pauses.recent().compareTo(PATIENCE) >= 0) {
+        if (question.hasTerm() && load.recentPause().compareTo(PATIENCE) >= 0) {
             // The node that asked has probably given it up.
             requester.trouble(Trouble.FAILED);
         } else {
@@ -184,12 +184,11 @@ public final class Requests<Q extends MessageLite, R extends MessageLite> {
     }
 
     private void sweepLater() {
-        long dueNanos = loop.nanoTime() + SWEEP_PERIOD.toNanos();
-        loop.schedule(SWEEP_PERIOD, () -> sweep(loop.nanoTime() - dueNanos));
+        long stalledBefore = load.stalledNanos();
+        loop.schedule(SWEEP_PERIOD, () -> sweep(load.stalledNanos() - stalledBefore));
     }
 
-    private void sweep(long lateNanos) {
-        long stalledNanos = lateNanos > SWEEP_PERIOD.toNanos() ? lateNanos : 0;
+    private void sweep(long stalledNanos) {
         List.copyOf(routes.values()).forEach(route -> route.sweep(stalledNanos));
         sweeping = hurriedCount + waitingCount > 0;
         if (sweeping) {

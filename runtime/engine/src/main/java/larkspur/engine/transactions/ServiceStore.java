@@ -23,9 +23,6 @@ import org.jspecify.annotations.Nullable;
  * again from the group, and dies with the term.
  */
 public final class ServiceStore {
-    /** Ten periods of upkeep, and far more than a busy loop runs late. */
-    private static final Duration STALL = Duration.ofSeconds(1);
-
     /** Where a transaction's events and calls go, once its rule has returned. */
     public interface Outputs {
         void publish(Message event);
@@ -55,8 +52,6 @@ public final class ServiceStore {
     private final RoomWait roomWait;
     private final Stopwatches stopwatches;
     private final Failures failures;
-    private long awakeMillis;
-    private long stalledMillis = -1;
 
     public ServiceStore(
             NodeContext world, StoreId id, GroupStore group, Service service, Share share, Outputs outputs) {
@@ -73,7 +68,6 @@ public final class ServiceStore {
         this.stopwatches = new Stopwatches(world.loop());
         this.watchers = new Watchers(world.ticker());
         this.roomWait = new RoomWait(world.loop(), group.store().isColdStart());
-        this.awakeMillis = elapsedMillis();
         service.layout().ifPresent(layout -> group.slots().admit(number, layout, rows));
     }
 
@@ -125,22 +119,9 @@ public final class ServiceStore {
         group.store().whenConfirmed(task);
     }
 
-    /** Called several times a second, unless the node stands still. */
-    public void noteAwake() {
-        noteStall();
-        awakeMillis = elapsedMillis();
-    }
-
     /** Whether this node has stood still, as a frozen one does, at some time after this reading of the store's clock. */
     public boolean hasStalledSince(long millis) {
-        noteStall();
-        return stalledMillis > millis;
-    }
-
-    private void noteStall() {
-        if (elapsedMillis() - awakeMillis > STALL.toMillis()) {
-            stalledMillis = awakeMillis + STALL.toMillis();
-        }
+        return world.loop().load().hasFrozenWithin(Duration.ofMillis(elapsedMillis() - millis));
     }
 
     /** See {@link larkspur.replication.Store#isShortOfDisk}. */

@@ -3,17 +3,18 @@ package larkspur.engine.flow;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import larkspur.testkit.SimulatedProcess;
 import larkspur.testkit.Simulation;
 import org.junit.jupiter.api.Test;
 
-/** A node that works off 5,000 orders a second, and hears 100 ms late that it is 50 ms behind. */
+/** A node that works off 5,000 orders a second, and sleeps when it has none. */
 class AdmissionTest {
     private static final int CAPACITY_A_MILLI = 5;
 
     private final Simulation simulation = new Simulation(1);
-    private double lagMillis;
+    private final SimulatedProcess process = simulation.start(0);
     private boolean slow;
-    private final Admission admission = new Admission(simulation.loop(), () -> slow || lagMillis > 50, 300);
+    private final Admission admission = new Admission(process.loop(), 300);
     private int queued;
     private int mostQueued;
 
@@ -41,11 +42,11 @@ class AdmissionTest {
     }
 
     @Test
-    void aHiccupCostsLittleMoreThanItsOwnLength() {
+    void aHiccupTurnsNobodyAway() {
         offer(4, 2000);
-        lagMillis = 130;
+        queued = 130 * CAPACITY_A_MILLI;
 
-        assertThat(offer(4, 2000)).isGreaterThan(1850 * 4);
+        assertThat(offer(4, 2000)).isEqualTo(8000);
     }
 
     @Test
@@ -58,7 +59,7 @@ class AdmissionTest {
     }
 
     @Test
-    void norDoesOneThatBeginsWithTheNodesFirstOrders() {
+    void lagThatBeginsWithTheNodesFirstOrdersTurnsNobodyAway() {
         offer(1, 1);
         slow = true;
         assertThat(offer(2, 1000)).isEqualTo(2000);
@@ -87,9 +88,11 @@ class AdmissionTest {
                 }
             }
             mostQueued = Math.max(mostQueued, queued);
-            queued = Math.max(0, queued - CAPACITY_A_MILLI);
-            lagMillis += ((double) queued / CAPACITY_A_MILLI - lagMillis) / 100;
-            simulation.runFor(Duration.ofMillis(1));
+            for (int turn = 0; turn < CAPACITY_A_MILLI; turn++) {
+                process.setSaturated(slow || queued > 0);
+                queued = Math.max(0, queued - 1);
+                simulation.runFor(Duration.ofMillis(1).dividedBy(CAPACITY_A_MILLI));
+            }
         }
         return taken;
     }

@@ -16,22 +16,22 @@ class CatchUpTest {
         Node node = new Node(arrivals, capacity);
         node.run(15);
 
-        assertThat(node.run(60)).as("calls a second").isGreaterThan(0.6 * capacity);
+        assertThat(node.run(60)).as("calls a second").isGreaterThan(0.75 * capacity);
         assertThat(node.worstLatenessMillis).isLessThan(50);
     }
 
     @Test
-    void aNodeThatIsAlwaysLateStillGainsOnItsBacklog() {
+    void aNodeThatIsNearlyFullStillGainsOnItsBacklog() {
         Node node = new Node(2000, 1_000_000);
-        node.idleLatenessMillis = 10;
+        node.otherLoad = 0.8;
 
         assertThat(node.run(30)).isGreaterThan(2200);
     }
 
     @Test
-    void oneThatIsLaterThanItsTargetGainsOnlyAQuarter() {
+    void aFullNodeGainsOnlyAQuarter() {
         Node node = new Node(2000, 1_000_000);
-        node.idleLatenessMillis = 20;
+        node.otherLoad = 1;
         node.catchUp.caughtUp();
         node.run(30);
 
@@ -44,7 +44,7 @@ class CatchUpTest {
         node.idleLatenessMillis = 7;
         node.run(30);
 
-        assertThat(node.run(30)).isGreaterThan(2300);
+        assertThat(node.run(30)).isGreaterThan(3500);
         assertThat(node.worstLatenessMillis).isLessThan(50);
     }
 
@@ -54,7 +54,7 @@ class CatchUpTest {
         catchUp.caughtUp();
         for (long now = 0; now < 1_000_000_000; now += 5_000_000) {
             IntStream.range(0, 25).forEach(_ -> catchUp.queued(1));
-            catchUp.polled(now, now + 5_000_000, now + 5_000_000, 8);
+            catchUp.polled(now, now + 5_000_000, 1, 8);
         }
         int started = 0;
         for (; catchUp.allows(); started++) {
@@ -64,9 +64,9 @@ class CatchUpTest {
     }
 
     @Test
-    void readsThatKeepTheLoopLateDoNotStarveTheBacklog() {
+    void readsThatKeepTheLoopFullDoNotStarveTheBacklog() {
         Node node = new Node(0, 1_000_000);
-        node.idleLatenessMillis = 20;
+        node.otherLoad = 1;
         node.run(10);
 
         assertThat(node.run(30)).isBetween(900.0, 1100.0);
@@ -116,6 +116,7 @@ class CatchUpTest {
         /** As measured on a lightly loaded node. Timers are then 5 ms late at 70% of the capacity. */
         double idleLatenessMillis = 1.5;
 
+        double otherLoad;
         double worstLatenessMillis;
         long now;
 
@@ -132,7 +133,7 @@ class CatchUpTest {
                 worstLatenessMillis = Math.max(worstLatenessMillis, latenessMillis);
                 long setAt = now;
                 now += POLL_NANOS + (long) (latenessMillis * 1e6);
-                catchUp.polled(setAt, setAt + POLL_NANOS, now, 1);
+                catchUp.polled(setAt, now, 0.85 / (otherLoad + busyShare + latenessMillis / 250), 1);
                 started += work((now - setAt) / 1e9);
             }
             return (double) started / seconds;

@@ -1,0 +1,197 @@
+package larkspur.platform;
+
+import java.time.Duration;
+
+/**
+ * The one measure of how a node is doing: how much of its time is spare, and how long work waits for it. It goes by the time that the
+ * loop sleeps, and not by the CPU that it uses. So a core that is stolen or shared counts as busy, as does a collection. Use it on the loop.
+ *
+ * <p>journal/load-monitor.md explains the numbers.
+ */
+public final class LoadMonitor {
+    /** The kinds of work that give way as the load rises. Answers come before them all, and are never held back. */
+    public enum Priority {
+        NEW_ORDERS(1),
+        BACKLOG(0.87),
+        UPKEEP(0.8);
+
+        private final double mostBusy;
+
+        Priority(double mostBusy) {
+            this.mostBusy = mostBusy;
+        }
+    }
+
+    private static final Duration BEAT = Duration.ofMillis(100);
+
+    /** A busy loop is late by less. */
+    private static final Duration SHORTEST_PAUSE = Duration.ofMillis(250);
+
+    /** The loop may have stood still for this much longer than {@link #recentPause} says. */
+    public static final Duration UNNOTICED_PAUSE = BEAT.plus(SHORTEST_PAUSE);
+
+    /** A pause that can make a call to a healthy provider fail. */
+    private static final Duration FREEZE = Duration.ofSeconds(1);
+
+    private static final Duration LONGEST_GOOD_WAIT = Duration.ofMillis(50);
+
+    /** Headroom leaves the loop enough to work off its waiting input in this time. */
+    private static final Duration DRAIN_TIME = Duration.ofMillis(750);
+
+    /** Half a second. After a pause, the input that gathered counts as read once the loop has run for this long. */
+    private static final int RECENT_BEATS = 5;
+
+    private static final int BEATS_A_SECOND = 10;
+
+    /** Twice what a listener queues. Connections beyond it came after the pause, and a flood of them must not prolong it. */
+    private static final int MOST_QUEUED_CONNECTIONS = 8192;
+
+    private final Loop loop;
+    private final Samples lateness = new Samples(RECENT_BEATS);
+    private final Samples lastSecondsDelays = new Samples(BEATS_A_SECOND);
+    private final Samples delays = new Samples(5 * BEATS_A_SECOND);
+    private final Samples syncs = new Samples(16);
+
+    private long beatAt;
+    private long wokeAt;
+    private long syncedAt;
+    private long frozeAt;
+    private boolean hasFrozen;
+
+    private long sleptInBeatNanos;
+    private long longestWaitInBeatNanos;
+
+    private double busyShare;
+    private long longestWaitNanos;
+    private long usualDelayNanos;
+    private long pauseNanos;
+    private long stalledNanos;
+    private long accepted;
+    private long acceptedBeforePause;
+
+    /** Call it on the loop. */
+    public LoadMonitor(Loop loop) {
+        this.loop = loop;
+        this.beatAt = loop.nanoTime();
+        this.wokeAt = beatAt;
+        this.syncedAt = beatAt;
+        loop.schedule(BEAT, this::beat);
+    }
+
+    /** The loop had nothing to do between these readings of its clock. */
+    public void slept(long fromNanos, long untilNanos) {
+        longestWaitInBeatNanos = Math.max(longestWaitInBeatNanos, fromNanos - wokeAt);
+        sleptInBeatNanos += untilNanos - fromNanos;
+        wokeAt = untilNanos;
+    }
+
+    /** A sync of the log took this long. */
+    public void synced(Duration time) {
+        syncs.add(time.toNanos());
+        syncedAt = beatAt;
+    }
+
+    /** The part of about the last half second in which the loop was awake. */
+    public double busyShare() {
+        return busyShare;
+    }
+
+    /** The loop's longest stretch without sleep in the last beat. No input has waited for longer than that. */
+    public Duration longestWait() {
+        return Duration.ofNanos(longestWaitNanos);
+    }
+
+    /** By what factor work of this kind may grow. Under 1, it should shrink by that factor. */
+    public double headroom(Priority priority) {
+        return Math.max(0, priority.mostBusy - (double) longestWaitNanos / DRAIN_TIME.toNanos())
+                / Math.max(busyShare, 0.01);
+    }
+
+    /** Whether input may just have waited for longer than the latency limits allow. */
+    public boolean isSaturated() {
+        return longestWaitNanos > LONGEST_GOOD_WAIT.toNanos();
+    }
+
+    /**
+     * How long the loop or the disk often holds a request up: in four fifths of the last second's beats, or in a third of the last five
+     * seconds'. So grave trouble shows within a second, and a single stall never does.
+     */
+    public Duration usualDelay() {
+        return Duration.ofNanos(usualDelayNanos);
+    }
+
+    /** The longest pause that the loop is still catching up on, or zero. What it reads now may have lain in a socket all that time. */
+    public Duration recentPause() {
+        long nanos = Math.max(pauseNanos, lateNanos());
+        return nanos < SHORTEST_PAUSE.toNanos() ? Duration.ZERO : Duration.ofNanos(nanos);
+    }
+
+    /** A running total of the time in which the loop stood still, and so could hear nobody. */
+    public long stalledNanos() {
+        return stalledNanos + lateNanos();
+    }
+
+    /** Whether the loop has stood still for a second, as in a frozen process, within this much of the past. */
+    public boolean hasFrozenWithin(Duration time) {
+        noteFreeze();
+        return hasFrozen && loop.nanoTime() - frozeAt < time.toNanos();
+    }
+
+    /** Sockets are read before timers run, so a pause must show before the next beat. */
+    private long lateNanos() {
+        return Math.max(0, loop.nanoTime() - beatAt - BEAT.toNanos());
+    }
+
+    private void noteFreeze() {
+        if (loop.nanoTime() - beatAt > FREEZE.toNanos()) {
+            hasFrozen = true;
+            frozeAt = beatAt + FREEZE.toNanos();
+        }
+    }
+
+    private void beat() {
+        noteFreeze();
+        notePause(lateNanos());
+        long now = loop.nanoTime();
+        noteSleep(now - beatAt);
+        noteDelay(now);
+        beatAt = now;
+        loop.schedule(BEAT, this::beat);
+    }
+
+    private void notePause(long lateNanos) {
+        if (lateNanos >= SHORTEST_PAUSE.toNanos() && lateNanos >= pauseNanos) {
+            acceptedBeforePause = accepted;
+        }
+        // A slow node may take many beats to accept the connections that gathered, and their requests are as old as the
+        // pause.
+        boolean readingBacklog = pauseNanos >= SHORTEST_PAUSE.toNanos()
+                && loop.acceptedFromBacklog() > accepted
+                && accepted - acceptedBeforePause < MOST_QUEUED_CONNECTIONS;
+        accepted = loop.acceptedFromBacklog();
+        lateness.add(readingBacklog ? Math.max(lateNanos, pauseNanos) : lateNanos);
+        pauseNanos = lateness.reachedBy(0);
+        stalledNanos += lateNanos;
+    }
+
+    private void noteSleep(long elapsedNanos) {
+        // A long pause says no more about the load than a short one.
+        long countedNanos = Math.min(elapsedNanos, UNNOTICED_PAUSE.toNanos());
+        double awake = Math.max(0, 1 - (double) sleptInBeatNanos / elapsedNanos);
+        busyShare += (awake - busyShare) * countedNanos / (RECENT_BEATS * BEAT.toNanos());
+        sleptInBeatNanos = 0;
+    }
+
+    private void noteDelay(long now) {
+        // Otherwise a node that has fallen idle would be known by its last syncs for ever.
+        if (now - syncedAt > BEATS_A_SECOND * BEAT.toNanos()) {
+            synced(Duration.ZERO);
+        }
+        longestWaitNanos = Math.max(longestWaitInBeatNanos, now - wokeAt);
+        longestWaitInBeatNanos = 0;
+        long delayNanos = Math.max(longestWaitNanos, syncs.reachedBy(0.25));
+        lastSecondsDelays.add(delayNanos);
+        delays.add(delayNanos);
+        usualDelayNanos = Math.max(lastSecondsDelays.reachedBy(0.8), delays.reachedBy(1 / 3.0));
+    }
+}
