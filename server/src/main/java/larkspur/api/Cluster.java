@@ -3,7 +3,6 @@ package larkspur.api;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import larkspur.api.v1.NodeReport;
 import larkspur.intake.v1.Reply;
@@ -25,12 +24,7 @@ public interface Cluster {
      *
      * @param wait how long a read may wait for a change
      */
-    default void ask(int shard, Request request, Duration wait, Consumer<Outcome> callback) {
-        ask(shard, request, wait, () -> false, callback);
-    }
-
-    /** Likewise, but once the caller has gone the request is not begun or sent on, and ends undecided. */
-    void ask(int shard, Request request, Duration wait, BooleanSupplier abandoned, Consumer<Outcome> callback);
+    void ask(int shard, Request request, Duration wait, Listener listener);
 
     /** How long a request that is read now may have lain in its socket because this node stood still. Mostly zero. */
     Duration recentPause();
@@ -54,6 +48,19 @@ public interface Cluster {
 
     /** Has the directory act on a node, which must be in the topology. */
     void act(int node, Topology.Action action, Consumer<Topology.Result> callback);
+
+    /** Hears how a request ends. */
+    interface Listener {
+        void accept(Outcome outcome);
+
+        /** Once the caller has gone, the request is not begun or sent on, and ends undecided. */
+        default boolean isGone() {
+            return false;
+        }
+
+        /** This reply is likely to be the outcome, but no majority has confirmed it yet. Nothing of it may be sent. */
+        default void expect(Reply reply) {}
+    }
 
     /** How a request ended. */
     sealed interface Outcome {}

@@ -6,7 +6,6 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.OptionalLong;
-import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import larkspur.intake.v1.PlaceOrder;
 import larkspur.intake.v1.Refusal;
@@ -68,7 +67,7 @@ final class FencingTokens {
     }
 
     /** Places an order for a caller that sent no token. The outcome is never a stale token. */
-    void placeFor(Call call, int shard, PlaceOrder.Builder order, Consumer<Cluster.Outcome> then) {
+    void placeFor(Call call, int shard, PlaceOrder.Builder order, Cluster.Listener then) {
         Placing placing = new Placing(call, shard, order, then);
         Known known = byShard.get(shard);
         // Token 0 overrides no refusal, so any request may carry it.
@@ -80,7 +79,7 @@ final class FencingTokens {
                 shard, (_, old) -> old != null && old.token == token ? old : new Known(token, loop.nanoTime()));
     }
 
-    private final class Placing implements Consumer<Cluster.Outcome> {
+    private final class Placing implements Cluster.Listener {
         /** At the earliest, since it may have lain in its socket. */
         private final long arrivedNanos;
 
@@ -88,10 +87,10 @@ final class FencingTokens {
         private final Call call;
         private final int shard;
         private final PlaceOrder.Builder order;
-        private final Consumer<Cluster.Outcome> then;
+        private final Cluster.Listener then;
         private int doubts;
 
-        Placing(Call call, int shard, PlaceOrder.Builder order, Consumer<Cluster.Outcome> then) {
+        Placing(Call call, int shard, PlaceOrder.Builder order, Cluster.Listener then) {
             this.arrivedNanos = loop.nanoTime()
                     - call.heldNanos()
                     - cluster.recentPause().plus(LoadMonitor.UNNOTICED_PAUSE).toNanos();
@@ -105,7 +104,17 @@ final class FencingTokens {
         void ask(long token) {
             Request request =
                     Request.newBuilder().setPlace(order.setFencingToken(token)).build();
-            cluster.ask(shard, request, Duration.ZERO, call::isAbandoned, this);
+            cluster.ask(shard, request, Duration.ZERO, this);
+        }
+
+        @Override
+        public boolean isGone() {
+            return then.isGone();
+        }
+
+        @Override
+        public void expect(Reply reply) {
+            then.expect(reply);
         }
 
         @Override

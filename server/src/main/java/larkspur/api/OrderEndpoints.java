@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.UUID;
-import java.util.function.Consumer;
 import larkspur.intake.v1.ListOrders;
 import larkspur.intake.v1.Order;
 import larkspur.intake.v1.OrderName;
@@ -127,7 +126,7 @@ final class OrderEndpoints {
     }
 
     /** One request on its way to a shard and back. It is a single object, since each one misses the cache when the answer comes. */
-    private final class Question implements Runnable, Consumer<Cluster.Outcome> {
+    private final class Question implements Runnable, Cluster.Listener {
         private final Call call;
         private final String customer;
         private final Request request;
@@ -151,8 +150,13 @@ final class OrderEndpoints {
             } else if (request.hasPlace() && !request.getPlace().hasFencingToken()) {
                 tokens.placeFor(call, shards.of(customer), request.getPlace().toBuilder(), this);
             } else {
-                shards.askShardOf(customer, call, request, wait, this);
+                shards.askShardOf(customer, request, wait, this);
             }
+        }
+
+        @Override
+        public boolean isGone() {
+            return call.isAbandoned();
         }
 
         @Override

@@ -35,8 +35,8 @@ final class Shards {
         return Buckets.shardOf(Buckets.of(customer), count());
     }
 
-    void askShardOf(String customer, Call call, Request request, Duration wait, Consumer<Cluster.Outcome> callback) {
-        cluster.ask(of(customer), request, wait, call::isAbandoned, callback);
+    void askShardOf(String customer, Request request, Duration wait, Cluster.Listener listener) {
+        cluster.ask(of(customer), request, wait, listener);
     }
 
     /** Whatever is not a proper reply goes to {@code failed}. */

@@ -3,7 +3,6 @@ package larkspur.node;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import larkspur.api.Cluster;
@@ -51,8 +50,8 @@ record ClusterView(
     }
 
     @Override
-    public void ask(int shard, Request request, Duration wait, BooleanSupplier abandoned, Consumer<Outcome> callback) {
-        new IntakeRequest(this, shard, request, wait, abandoned, callback).send();
+    public void ask(int shard, Request request, Duration wait, Listener listener) {
+        new IntakeRequest(this, shard, request, wait, listener).send();
     }
 
     @Override

@@ -1,11 +1,10 @@
 package larkspur.node;
 
 import java.time.Duration;
-import java.util.function.BooleanSupplier;
-import java.util.function.Consumer;
+import larkspur.api.Cluster;
 import larkspur.api.Cluster.Answered;
-import larkspur.api.Cluster.Outcome;
 import larkspur.api.Cluster.Undecided;
+import larkspur.engine.routing.Asker;
 import larkspur.engine.routing.Requests;
 import larkspur.intake.v1.Reply;
 import larkspur.intake.v1.Request;
@@ -14,36 +13,39 @@ import larkspur.intake.v1.Request;
  * One request to a shard's intake, whose reply is completed from the archive if it needs that. A read that waits for an archived
  * order to change goes back to the shard, and waits there for the order to return.
  */
-final class IntakeRequest {
+final class IntakeRequest implements Asker<Reply> {
     private final ClusterView cluster;
     private final int shard;
     private final Request request;
     private final Duration wait;
     private final long waitUntilNanos;
-    private final BooleanSupplier abandoned;
-    private final Consumer<Outcome> callback;
+    private final Cluster.Listener callback;
 
-    IntakeRequest(
-            ClusterView cluster,
-            int shard,
-            Request request,
-            Duration wait,
-            BooleanSupplier abandoned,
-            Consumer<Outcome> callback) {
+    IntakeRequest(ClusterView cluster, int shard, Request request, Duration wait, Cluster.Listener callback) {
         this.cluster = cluster;
         this.shard = shard;
         this.request = request;
         this.wait = wait;
         this.waitUntilNanos = wait.isZero() ? 0 : cluster.loop().nanoTime() + wait.toNanos();
-        this.abandoned = abandoned;
         this.callback = callback;
     }
 
     void send() {
-        cluster.intake().ask(shard, request, wait, abandoned, this::complete, this::fail);
+        cluster.intake().ask(shard, request, wait, this);
     }
 
-    private void complete(Reply reply) {
+    @Override
+    public boolean isGone() {
+        return callback.isGone();
+    }
+
+    @Override
+    public void expect(Reply reply) {
+        callback.expect(reply);
+    }
+
+    @Override
+    public void answered(Reply reply) {
         if (!reply.hasLookup()) {
             callback.accept(new Answered(reply));
             return;
@@ -76,7 +78,6 @@ final class IntakeRequest {
                         shard,
                         again.build(),
                         waitLeft(),
-                        abandoned,
                         reply -> {
                             cluster.budget().release(customer, bytes);
                             // The shard doesn't wait if it has archived more meanwhile, since that may be a later copy
@@ -84,11 +85,11 @@ final class IntakeRequest {
                             boolean waited = reply.hasLookup()
                                     && (reply.getLookup().getEdition() == edition
                                             || !waitLeft().isPositive());
-                            complete(waited ? archived : reply);
+                            answered(waited ? archived : reply);
                         },
                         failure -> {
                             cluster.budget().release(customer, bytes);
-                            fail(failure);
+                            failed(failure);
                         });
     }
 
@@ -98,7 +99,8 @@ final class IntakeRequest {
                 : Duration.ofNanos(Math.max(0, waitUntilNanos - cluster.loop().nanoTime()));
     }
 
-    private void fail(Requests.Failure failure) {
+    @Override
+    public void failed(Requests.Failure failure) {
         callback.accept(
                 switch (failure) {
                     case OVERLOADED -> Undecided.OVERLOADED;

@@ -10,7 +10,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiFunction;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import larkspur.api.v1.NodeReport;
 import larkspur.events.PackedBasket;
@@ -96,7 +95,7 @@ final class FakeCluster implements Cluster {
     }
 
     @Override
-    public void ask(int shard, Request request, Duration wait, BooleanSupplier abandoned, Consumer<Outcome> callback) {
+    public void ask(int shard, Request request, Duration wait, Listener callback) {
         asked.add(new Asked(shard, request, wait));
         if (down.contains(shard)) {
             loop.schedule(TIMEOUT, () -> callback.accept(Undecided.UNAVAILABLE));

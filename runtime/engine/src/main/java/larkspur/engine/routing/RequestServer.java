@@ -36,6 +36,9 @@ public final class RequestServer<Q extends MessageLite, R extends MessageLite> {
         /** Whether it is known that nobody waits for the reply. */
         boolean isGone();
 
+        /** See {@link Asker#expect}. */
+        default void expect(R reply) {}
+
         void reply(int term, R reply);
 
         void trouble(Trouble trouble);
@@ -219,6 +222,7 @@ public final class RequestServer<Q extends MessageLite, R extends MessageLite> {
                         Duration.ofNanos(Math.min(waitNanos, service.nanosUntilChange(reply))),
                         store.watchers().watch(tx.awaited(), this)::fire);
             } else {
+                requester.expect(reply);
                 // This waits for the whole of the tick's entry, which the transaction's effects are about to join.
                 store.whenConfirmed(() -> {
                     release();

@@ -7,7 +7,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import larkspur.engine.flow.Admission;
@@ -97,23 +96,16 @@ public final class Requests<Q extends MessageLite, R extends MessageLite> {
 
     /** Calls one of the two callbacks, once. {@code wait} is how long the request may wait for a change. */
     public void ask(int shard, Q request, Duration wait, Consumer<R> onReply, Consumer<Failure> onFailure) {
-        ask(shard, request, wait, () -> false, onReply, onFailure);
+        ask(shard, request, wait, Asker.of(onReply, onFailure));
     }
 
-    /** Likewise, but a request that has been abandoned is neither sent on nor begun here. */
-    public void ask(
-            int shard,
-            Q request,
-            Duration wait,
-            BooleanSupplier abandoned,
-            Consumer<R> onReply,
-            Consumer<Failure> onFailure) {
+    public void ask(int shard, Q request, Duration wait, Asker<R> asker) {
         if (wait.isZero() ? hurriedCount >= MOST_HURRIED : waitingCount >= MOST_WAITING) {
-            onFailure.accept(Failure.OVERLOADED);
+            asker.failed(Failure.OVERLOADED);
             return;
         }
         Route route = routes.computeIfAbsent(shard, Route::new);
-        route.add(new Pending(route, request, wait, abandoned, onReply, onFailure));
+        route.add(new Pending(route, request, wait, asker));
         if (!sweeping) {
             sweeping = true;
             sweepLater();
@@ -343,9 +335,7 @@ public final class Requests<Q extends MessageLite, R extends MessageLite> {
         private final Route route;
         private final Q request;
         private final long waitUntilNanos;
-        private final BooleanSupplier abandoned;
-        private final Consumer<R> onReply;
-        private final Consumer<Failure> onFailure;
+        private final Asker<R> asker;
         private final boolean writes;
         private Loop.@Nullable Timer deadline;
         /** A guess at the leader has term 0, which is not enough for a write. */
@@ -355,20 +345,12 @@ public final class Requests<Q extends MessageLite, R extends MessageLite> {
         private boolean wasForwarded;
         private boolean finished;
 
-        Pending(
-                Route route,
-                Q request,
-                Duration wait,
-                BooleanSupplier abandoned,
-                Consumer<R> onReply,
-                Consumer<Failure> onFailure) {
+        Pending(Route route, Q request, Duration wait, Asker<R> asker) {
             this.route = route;
-            this.abandoned = abandoned;
+            this.asker = asker;
             this.request = request;
             this.writes = service.isSheddable(request) || !service.isRepeatable(request);
             this.waitUntilNanos = wait.isZero() ? 0 : askedNanos + wait.toNanos();
-            this.onReply = onReply;
-            this.onFailure = onFailure;
             this.deadline = wait.isZero() ? null : failAfter(stopping ? PATIENCE : PATIENCE.plus(wait));
         }
 
@@ -407,7 +389,7 @@ public final class Requests<Q extends MessageLite, R extends MessageLite> {
 
         @Override
         public boolean isGone() {
-            return finished || abandoned.getAsBoolean();
+            return finished || asker.isGone();
         }
 
         void send() {
@@ -442,6 +424,11 @@ public final class Requests<Q extends MessageLite, R extends MessageLite> {
             }
         }
 
+        @Override
+        public void expect(R reply) {
+            asker.expect(reply);
+        }
+
         boolean heeds(int term) {
             return !writes || term == latestTerm;
         }
@@ -463,7 +450,7 @@ public final class Requests<Q extends MessageLite, R extends MessageLite> {
             route.inTouchNanos = route.heardNanos;
             route.leaderInTouchNanos = route.heardNanos;
             if (finish()) {
-                onReply.accept(reply);
+                asker.answered(reply);
             }
         }
 
@@ -484,7 +471,7 @@ public final class Requests<Q extends MessageLite, R extends MessageLite> {
 
         void fail(Failure failure) {
             if (finish()) {
-                onFailure.accept(failure);
+                asker.failed(failure);
             }
         }
 

@@ -1,0 +1,35 @@
+package larkspur.engine.routing;
+
+import java.util.function.Consumer;
+
+/** Hears how a request to a shard ends. Exactly one of {@link #answered} and {@link #failed} is called, once. */
+public interface Asker<R> {
+    static <R> Asker<R> of(Consumer<R> onReply, Consumer<Requests.Failure> onFailure) {
+        return new Asker<>() {
+            @Override
+            public void answered(R reply) {
+                onReply.accept(reply);
+            }
+
+            @Override
+            public void failed(Requests.Failure failure) {
+                onFailure.accept(failure);
+            }
+        };
+    }
+
+    /** Whether its caller has gone. The request is then neither sent on nor begun here. */
+    default boolean isGone() {
+        return false;
+    }
+
+    /**
+     * This node has made the reply, and will give it if a majority confirms it. The asker may prepare what it will send, while the
+     * reply is in the CPU's cache, but must not reveal it.
+     */
+    default void expect(R reply) {}
+
+    void answered(R reply);
+
+    void failed(Requests.Failure failure);
+}
