@@ -29,6 +29,13 @@ test("the words about money follow the charge and the hold, in every state", () 
   }
 });
 
+test("a free order has nothing to pay, and is followed only until it is final", () => {
+  const free = { ...ORDER, total: 0 };
+  assert.equal(aboutMoney({ ...free, status: "confirmed" }), "There is nothing to pay.");
+  assert.deepEqual([mayChange(free), mayChange({ ...free, status: "confirmed" })], [true, false]);
+  assert.equal(stepsDone({ ...free, status: "cancelled", history: [{ outcome: "reserved" }] }), 2);
+});
+
 test("the countdown stops at zero, and an order without a time waits for its turn", () => {
   const waiting = { ...ORDER, reason: "payment_unavailable", attempt: 3, next_attempt_at: "1970-01-01T00:00:08.000Z" };
   assert.equal(outlook(waiting, 500), "Attempt 3, next in 8\u00a0s.");

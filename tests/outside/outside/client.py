@@ -62,7 +62,7 @@ class Client:
         walk, cursor = next(self._walks), ""
         for _ in range(pages):
             node, start = await self._any_node(), time.time()
-            path = f"/v1/customers/{customer}/orders?limit={limit}&cursor={quote(cursor)}"
+            path = f"/v1/customers/{quote(customer, safe='')}/orders?limit={limit}&cursor={quote(cursor)}"
             reply = await self._nodes[node].send("GET", path, self._reader(customer))
             end = time.time()
             page = reply.json() if reply.status == 200 else {"orders": [], "next_cursor": cursor}
@@ -114,7 +114,7 @@ class Client:
         self, kind: str, method: str, customer: str, path: str, headers: dict[str, str], body: bytes = b"", **facts: Any
     ) -> Call:
         node, start = await self._any_node(), time.time()
-        path = f"/v1/customers/{customer}/orders{path}"
+        path = f"/v1/customers/{quote(customer, safe='')}/orders{path}"
         reply = await self._nodes[node].send(method, path, headers, body, 3 + facts.get("wait_s", 0))
         end = time.time()
         views = [View.of(reply.json())] if reply.status in (200, 202) else []

@@ -33,21 +33,26 @@ def _mistakes(operator_key: str) -> Iterator[Mistake]:
         yield _order("lines[0].quantity", lines=[LINE | {"quantity": quantity}])
     for price in (19.99, -1, "1999"):
         yield _order("lines[0].unit_price", lines=[LINE | {"unit_price": price}])
-    for lines in ([], [LINE] * 101, LINE, None):
+    for lines in ([], [LINE] * 1001, LINE, None):
         yield _order("lines", lines=lines)
-    for currency in ("$", "dollars", "ZZZ", ""):
+    for currency in ("$", "dollars", "ZZZ", "XXX", "DEM", ""):
         yield _order("currency", currency=currency)
     for name, value in (("country", "UK"), ("country", "USA"), ("postal_code", 12345), ("name", " "), ("zip", "1")):
         yield _order(f"ship_to.{name}", ship_to=ADDRESS | {name: value})
     for name in ("line\nbreak", "x" * 256):
         yield _order("ship_to.name", ship_to=ADDRESS | {"name": name})
+    for kind, amount in (("discount", 500), ("tax", -1), ("tax", 0.2), ("discount", -(10**9)), ("tip", 1)):
+        yield _order("adjustments", adjustments=[{"kind": kind, "amount": amount}])
+    for metadata in ({"id": 7}, {"k" * 41: ""}, {"note": "x" * 501}, dict.fromkeys(map(str, range(51)), ""), []):
+        yield _order("metadata", metadata=metadata)
+    yield _order("payment_token", payment_token=None)
     yield _order("paymentToken", paymentToken="tok_123")
     yield _order("total", lines=[LINE | {"quantity": 1_000_000, "unit_price": 2**52}])
     for body in (b"", b"[]", b"{'lines': []}", json.dumps(ORDER).encode()[:-1], json.dumps(ORDER).encode() * 2):
         yield Mistake(400, "invalid_request", body=body)
     yield Mistake(400, "currency", body=b'{"currency": "EUR", ' + json.dumps(ORDER).encode()[1:])
     yield Mistake(400, "UTF-8", body=json.dumps(ORDER).replace("Shopper", "Müller").encode("latin-1"))
-    yield Mistake(413, "too_large", body=json.dumps(ORDER).encode() + b" " * 65_536)
+    yield Mistake(413, "too_large", body=json.dumps(ORDER).encode() + b" " * 262_144)
     for key in (None, "", "k" * 256):
         yield Mistake(400, "Idempotency-Key", headers={"Idempotency-Key": key})
     for authorization in (None, "Bearer", "Bearer null"):
@@ -55,7 +60,7 @@ def _mistakes(operator_key: str) -> Iterator[Mistake]:
     yield Mistake(403, "forbidden", headers={"Authorization": f"Bearer {operator_key}"})
     yield Mistake(415, "application/json", headers={"Content-Type": "application/x-www-form-urlencoded"})
     yield Mistake(415, "unsupported_media_type", headers={"Content-Encoding": "gzip"})
-    for customer in ("ada@example.com", "a%20b", "c" * 65):
+    for customer in ("%2E%2E", "a%0Ab", "M%FCller", "c" * 256):
         yield Mistake(400, "customer", path=f"/v1/customers/{customer}/orders")
     yield Mistake(404, "not_found", path="/v1/orders")
     yield Mistake(405, "method_not_allowed", method="PUT")

@@ -15,6 +15,8 @@ from typing import Any, NamedTuple, Self
 
 FORMAT = 2
 CONTENTS = ("customer", "amount", "currency", "payment_token", "lines", "ship_to", "close", "of", "reason")
+DETAILS = ("adjustments", "metadata")
+NOT_RECORDED = ""  # the recorder of a fleet leaves these fields out
 NO_INTENT = -1  # of an order that shows no basket
 FINAL = ("confirmed", "rejected", "cancelled")
 
@@ -32,11 +34,21 @@ _canonical = json.JSONEncoder(ensure_ascii=False, sort_keys=True, separators=(",
 
 
 def total(body: dict[str, Any]) -> int:
-    return sum(line["quantity"] * line["unit_price"] for line in body["lines"])
+    goods = sum(line["quantity"] * line["unit_price"] for line in body["lines"])
+    return goods + sum(adjustment["amount"] for adjustment in body.get("adjustments", ()))
+
+
+def details(body: dict[str, Any]) -> dict[str, Any]:
+    return {name: body[name] for name in DETAILS if name in body}
+
+
+def mark(body: dict[str, Any]) -> str | None:
+    """What leads from a call's contents back to its order's body. A free order has a cart, but may have no card."""
+    return body.get("metadata", {}).get("cart") or body.get("payment_token")
 
 
 def digest(body: dict[str, Any]) -> int:
-    return zlib.crc32(_canonical([body["lines"], body["currency"], body["ship_to"]]).encode())
+    return zlib.crc32(_canonical([body["lines"], body["currency"], body["ship_to"], *details(body).values()]).encode())
 
 
 class View(NamedTuple):
@@ -58,11 +70,14 @@ class View(NamedTuple):
     accepted_at: str
     intent: int
     digest: int
+    payment_reference: str | None = NOT_RECORDED
+    decline_code: str | None = NOT_RECORDED
 
     @classmethod
     def of(cls, order: dict[str, Any]) -> Self:
         intent = int(order["ship_to"]["line1"].split()[0]) if order["ship_to"] else NO_INTENT
-        return cls(*(order[name] for name in cls._fields[:-2]), intent, digest(order))
+        order = order | {"intent": intent, "digest": digest(order)}
+        return cls(*(order[name] for name in cls._fields))
 
 
 class Call(NamedTuple):
@@ -161,16 +176,17 @@ class Entry(NamedTuple):
     fault: str | None = None
     expires: float = math.inf  # of a hold
     position: str | None = None  # of its caller, unless the call was turned away
+    payment_reference: str | None = None
+    decline_code: str | None = None
 
     @classmethod
     def of(cls, line: dict[str, Any]) -> Self:
         times = (datetime.fromisoformat(line[name]).timestamp() for name in ("received_at", "executed_at"))
         extras = line.get("undone", []), line.get("tracking_number"), line.get("fault")
         expires = datetime.fromisoformat(line["expires_at"]).timestamp() if "expires_at" in line else math.inf
-        contents = {name: line["contents"][name] for name in CONTENTS if name in line["contents"]}
-        return cls(
-            *_shared(line[name] for name in cls._fields[:6]), *times, contents, *extras, expires, line.get("position")
-        )
+        contents = {name: line["contents"][name] for name in CONTENTS + DETAILS if name in line["contents"]}
+        words = map(line.get, ("position", "payment_reference", "decline_code"))
+        return cls(*_shared(line[name] for name in cls._fields[:6]), *times, contents, *extras, expires, *words)
 
 
 class Setup(NamedTuple):

@@ -5,9 +5,10 @@ import itertools
 import random
 import time
 from collections import deque
+from typing import Any
 
 from .client import Client
-from .record import FINAL, Intent, Recorder, View
+from .record import FINAL, Intent, Recorder, View, total
 
 SCARCE_STOCK = {"SCARCE-0": 0, "SCARCE-1": 50, "SCARCE-2": 400, "SCARCE-3": 1500}
 RAMP_S = 10  # the nodes start cold
@@ -47,7 +48,8 @@ class Shoppers:
 
     async def _shop(self, number: int, tasks: asyncio.TaskGroup) -> None:
         dice = random.Random(f"{self._seed}/{number}")
-        customer = f"c{dice.choices(range(len(self._popularity)), cum_weights=self._popularity)[0]}"
+        rank = dice.choices(range(len(self._popularity)), cum_weights=self._popularity)[0]
+        customer = f"auth0|c{rank}+é/~ %" if rank % 3 == 1 else f"c{rank}"
         # Many customers share each "basket" key, and none may be given another's order.
         key = f"key-{dice.getrandbits(64):x}" if customer in self.customers else f"basket-{number % 7}"
         self.customers.add(customer)
@@ -129,6 +131,22 @@ class Shoppers:
                 "country": "US",
             },
         }
+        if number % 3 == 0:
+            _add_details(body, number)
         intent = Intent(number, customer, key, body)
         self._recorder.add(intent)
         return intent
+
+
+def _add_details(body: dict[str, Any], number: int) -> None:
+    """What a marketplace sends besides. One such order in seven is free, and most of those have no token."""
+    body["metadata"] = {"note": f"{NAMES[number % len(NAMES)]}\n", "cart": f"cart {number}"}
+    body["lines"][0]["metadata"] = {"seller": f"seller {number % 50}"}
+    body["ship_to"] |= {"phone": "+1 555 0100", "email": "ada@example.com"}
+    if body["ship_to"]["postal_code"] != "00000":
+        del body["ship_to"]["postal_code"]
+    body["adjustments"] = [{"kind": "shipping", "amount": 499}, {"kind": "tax", "amount": 80, "label": "VAT"}]
+    if number % 7 == 0:
+        body["adjustments"].append({"kind": "discount", "amount": -total(body)})
+        if number % 5:
+            del body["payment_token"]

@@ -189,6 +189,21 @@ class JudgeTest(unittest.TestCase):
         record.letters.append(Letter(8.5, 8.6, "payment", "ada", "good", "payment_unavailable"))
         self.assert_caught(record, "P13", "a letter was left")
 
+    def test_a_payment_for_a_free_order_is_caught(self) -> None:
+        record = honest_record()
+        record.intents[0].body["adjustments"] = [{"kind": "discount", "amount": -5}]
+        self.assert_caught(record, "P19", "a free order called payment")
+
+    def test_metadata_that_no_provider_got_is_caught(self) -> None:
+        record = honest_record()
+        record.intents[0].body["metadata"] = {"cart": "7"}
+        self.assert_caught(record, "P19", "a call differs")
+
+    def test_a_payment_reference_that_no_provider_gave_is_caught(self) -> None:
+        record = honest_record()
+        record.calls.append(read(1.7, "good", payment_reference="pay_other", decline_code=None))
+        self.assert_caught(record, "P15", "claims what no ledger shows")
+
     def test_leaked_stock_is_caught(self) -> None:
         record = honest_record()
         record.stock = [Stock("TEAPOT", 10, 7)]

@@ -5,13 +5,14 @@ from collections.abc import Iterator
 from itertools import pairwise
 from typing import Any
 
-from ..record import FINAL, Intent, Record, total
+from ..record import FINAL, NOT_RECORDED, Intent, Record, View, details, total
 from .evidence import UNDO, Evidence, Order, Sighting, group
 from .restores import forgotten
 from .verdicts import Verdicts
 
 REJECTIONS = {"payment_declined": "declined", "out_of_stock": "out_of_stock", "undeliverable": "undeliverable"}
 ENDINGS = ("captured", "voided", "released", "unbooked", "cancel", "replay", *REJECTIONS.values())
+PAYMENT_CALLS = ("authorize", "capture", "void")
 WITHOUT_EFFECT = ("refused", "throttled", "collapsed", "fenced")
 
 
@@ -59,7 +60,7 @@ def _unfounded_claims(evidence: Evidence, order: Order, seen: Sighting) -> Itera
     view, by = seen.view, seen.end + evidence.slack_s
     confirmed = view.status == "confirmed"
     claims = {
-        "authorize": view.hold == "held" or view.step in ("stock", "shipping") or confirmed,
+        "authorize": view.hold == "held" or (not order.is_free() and (view.step in ("stock", "shipping") or confirmed)),
         "reserve": view.step == "shipping" or confirmed,
         "book": confirmed,
         "capture": view.charge == "charged",
@@ -69,16 +70,31 @@ def _unfounded_claims(evidence: Evidence, order: Order, seen: Sighting) -> Itera
             yield operation
     if view.tracking_number not in (None, *(effect.entry.tracking_number for effect in order.effects["book"])):
         yield "tracking_number"
+    if view.payment_reference != NOT_RECORDED and (view.payment_reference, view.decline_code) not in _words(
+        order, view
+    ):
+        yield "payment_reference or decline_code"
     if view.status == "rejected" and order.first(REJECTIONS.get(view.reason, "")) > by:
         yield "rejected"
     if view.status == "cancelled" and not any(note.received <= by for note in order.notes()):
         yield "a cancellation's note"
-    if view.charge not in (("charging", "charged", "failed") if confirmed else ("uncharged",)):
+    if view.charge not in (("charging", "charged", "failed") if confirmed and not order.is_free() else ("uncharged",)):
         yield "charge"
     for restore in evidence.record.restores:
         stood = any(hold.until > restore.restored_at for hold in order.effects["authorize"])
         if view.hold == "held" and restore.restored_at < seen.start and not stood:
             yield "a hold that was voided before the restore"
+
+
+def _words(order: Order, view: View) -> set[tuple[str | None, str | None]]:
+    """The references and decline codes that it may show. Only at the end must a charged order have caught up."""
+    calls = [entry for entry in order.entries if entry.payment_reference]
+    if view.reason == "payment_declined":
+        return {(entry.payment_reference, entry.decline_code) for entry in calls if entry.result == "declined"}
+    if view.charge == "charged" and view == order.audited:
+        captured = {effect.entry.contents["of"] for effect in order.effects["capture"]}
+        return {(entry.payment_reference, None) for entry in calls if entry.key in captured}
+    return {(entry.payment_reference, None) for entry in calls} | {(None, None)}
 
 
 def _false_denials(evidence: Evidence, order: Order, seen: Sighting) -> Iterator[str]:
@@ -102,9 +118,12 @@ def all_or_nothing(evidence: Evidence, verdicts: Verdicts) -> None:
     for order in evidence.orders.values():
         if order.audited and order.audited.status in FINAL:
             confirmed = order.audited.status == "confirmed"
-            live = [len(order.live(operation)) for operation in order.effects]
-            verdicts.expect("P16", set(live) == {int(confirmed)}, "partly done", order.audited, *order.entries)
-            rest = ("held", "charged") if confirmed else ("none", "uncharged")
+            paid = confirmed and not order.is_free()
+            whole = all(
+                len(order.live(each)) == (paid if each in PAYMENT_CALLS else confirmed) for each in order.effects
+            )
+            verdicts.expect("P16", whole, "partly done", order.audited, *order.entries)
+            rest = ("held", "charged") if paid else ("none", "uncharged")
             at_rest = (order.audited.hold, order.audited.charge) == rest
             verdicts.expect("P14", at_rest, "hold or charge unsettled at the end", order.audited, *order.entries)
 
@@ -113,9 +132,12 @@ def calls_are_as_ordered(evidence: Evidence, verdicts: Verdicts) -> None:
     for order in evidence.orders.values():
         if not order.intent:
             continue
+        if order.is_free():
+            unpaid = not any(entry.operation in PAYMENT_CALLS for entry in order.entries)
+            verdicts.expect("P19", unpaid, "a free order called payment", *order.entries)
         for operation, wanted in _contents(order.intent).items():
             for entry, _ in order.effects[operation]:
-                same = all(entry.contents[name] == value for name, value in wanted.items())
+                same = all(entry.contents.get(name) == value for name, value in wanted.items())
                 verdicts.expect("P19", same, "a call differs from the order", order.intent, entry)
         for step, needs in (("reserve", ["authorize"]), ("book", ["authorize", "reserve"]), ("capture", list(UNDO))):
             for entry, _ in order.effects[step]:
@@ -127,6 +149,7 @@ def calls_are_as_ordered(evidence: Evidence, verdicts: Verdicts) -> None:
                         for done in order.effects[need]
                     )
                     for need in needs
+                    if not (need in PAYMENT_CALLS and order.is_free())
                 )
                 verdicts.expect("P19", covered, f"{step} without a live {' and '.join(needs)}", *order.entries)
 
@@ -134,10 +157,12 @@ def calls_are_as_ordered(evidence: Evidence, verdicts: Verdicts) -> None:
 def _contents(intent: Intent) -> dict[str, dict[str, Any]]:
     body = intent.body
     money = {"amount": total(body), "currency": body["currency"]}
-    lines = [{"sku": line["sku"], "quantity": line["quantity"]} for line in body["lines"]]
-    goods = {"customer": intent.customer, "lines": lines}
+    lines = [{name: value for name, value in line.items() if name != "unit_price"} for line in body["lines"]]
+    goods = {"customer": intent.customer, "lines": lines, "metadata": body.get("metadata")}
+    sellers = {"lines": body["lines"]} if any("metadata" in line for line in lines) else {}
+    card = {"customer": intent.customer, "payment_token": body.get("payment_token")}
     return {
-        "authorize": money | {"customer": intent.customer, "payment_token": body["payment_token"]},
+        "authorize": money | card | details(body) | sellers,
         "capture": money,
         "reserve": goods,
         "book": goods | {"ship_to": body["ship_to"]},

@@ -6,7 +6,7 @@ from collections.abc import Callable, Hashable, Iterable
 from dataclasses import dataclass, field
 from typing import NamedTuple, TypeVar
 
-from ..record import Call, Entry, Fault, Intent, Record, View
+from ..record import Call, Entry, Fault, Intent, Record, View, mark, total
 from .restores import forgotten
 
 T = TypeVar("T")
@@ -55,6 +55,9 @@ class Order:
         """When a provider first gave one of these results."""
         return min((entry.at for entry in self.entries if entry.result in results), default=math.inf)
 
+    def is_free(self) -> bool:
+        return self.intent is not None and total(self.intent.body) == 0
+
     def notes(self) -> list[Entry]:
         """Those of its cancellation that a provider stored."""
         return [entry for entry in self.entries if entry.position and entry.contents.get("reason") == "cancelled"]
@@ -89,9 +92,9 @@ class Evidence:
 
     def trace_the_unseen(self) -> None:
         """With no audit, an order whose 202 was lost is known only by its calls. Each body has its own card."""
-        by_card = {(intent.customer, intent.body["payment_token"]): intent for intent in self.record.intents}
+        by_card = {(intent.customer, mark(intent.body)): intent for intent in self.record.intents}
         for order in self.orders.values():
-            cards = ((entry.contents.get("customer"), entry.contents.get("payment_token")) for entry in order.entries)
+            cards = ((entry.contents.get("customer"), mark(entry.contents)) for entry in order.entries)
             if not order.sightings and (intent := next(filter(None, map(by_card.get, cards)), None)):
                 order.intent, order.sent = intent, self._first_sent(intent.number)
 

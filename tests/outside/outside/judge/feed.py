@@ -4,7 +4,7 @@ import json
 import math
 from typing import Any
 
-from ..record import Event, View, total
+from ..record import Event, View, details, total
 from .evidence import Evidence, Order, group
 from .verdicts import Verdicts
 
@@ -48,7 +48,9 @@ def _flaws_of_delivery(order: str, events: list[Event]) -> list[str]:
         one_partition=len({event.partition for event in events}) == 1,
         in_order=[event["ordersequence"] for event in firsts] == [*numbers] and versions == sorted(versions),
         named=[(event["id"], event["subject"]) for event in firsts] == [(_id(order, event), order) for event in firsts],
-        private=not any(secret in event.value for event in events for secret in ("tok_", "High Street", "key-")),
+        private=not any(
+            secret in event.value for event in events for secret in ("tok_", "High Street", "+1 555", "key-")
+        ),
     )
 
 
@@ -57,12 +59,16 @@ def _flaws_of_content(order: Order, final: View, events: list[Event]) -> list[st
     types = [_type(event) for event in firsts]
     data = dict(zip(types, (event["data"] for event in firsts), strict=True))
     placed = {"customer": final.customer, "lines": body["lines"], "total": total(body), "currency": body["currency"]}
+    courses = _courses(order, final)
+    if order.is_free():
+        courses = [[kind for kind in course if not kind.startswith("payment.")] for course in courses]
     return _failed(
-        course=[kind for kind in types if kind not in PAUSES] in _courses(order, final),
+        course=[kind for kind in types if kind not in PAUSES] in courses,
         replays=0 <= final.replays - types.count("order.replayed") <= types.count("payment.capture_failed"),
         refused="payment.capture_failed" not in types or order.first("no_hold") < math.inf,
         stuck="order.stuck" in types or all(seen.view.status not in ("stuck", "cancelled") for seen in order.sightings),
-        placed=placed.items() <= data.get("order.placed", {}).items(),
+        placed=(placed | details(body)).items() <= data.get("order.placed", {}).items(),
+        declined=data.get("order.rejected", {}).get("decline_code") == (final.decline_code or None),
         tracking=data.get("order.confirmed", {}).get("tracking_number") == final.tracking_number,
         reason=final.status != "rejected" or data.get("order.rejected", {}).get("reason") == final.reason,
         effects=all(order.effects[operation] for kind, operation in EFFECTS.items() if kind in types),

@@ -95,7 +95,7 @@ def waiting_is_shown(evidence: Evidence, verdicts: Verdicts) -> None:
     for outage in evidence.record.periods("payment down"):
         for order in evidence.orders.values():
             for seen in order.sightings:
-                if order.sent < outage.start or seen.end > outage.end:
+                if order.is_free() or order.sent < outage.start or seen.end > outage.end:
                     continue
                 least_s, most_s = seen.start - order.known - STATUS_LAG_S, seen.end - order.sent
                 if seen.view.status == "stuck":

@@ -10,7 +10,7 @@ from collections import defaultdict
 from collections.abc import Iterator
 from dataclasses import replace
 
-from ..record import FINAL, NO_INTENT, Call, Intent, Probe, Record, Restore, View, digest
+from ..record import FINAL, NO_INTENT, Call, Intent, Probe, Record, Restore, View, digest, mark
 
 
 def forgotten(restores: list[Restore], start: float, end: float) -> bool:
@@ -110,8 +110,8 @@ def _returned(record: Record, newer: set[str]) -> dict[str, Intent]:
     views = [view for call in record.calls for view in call.views]
     bare = newer & {view.id for view in views if view.intent == NO_INTENT}
     by_number = {intent.number: intent for intent in record.intents}
-    by_card = {intent.body["payment_token"]: intent for intent in record.intents}
-    traces = [(entry.order, by_card.get(entry.contents.get("payment_token"))) for entry in record.ledger]
+    by_card = {mark(intent.body): intent for intent in record.intents}
+    traces = [(entry.order, by_card.get(mark(entry.contents))) for entry in record.ledger]
     traces += [(view.id, by_number.get(view.intent)) for view in views]
     return {order: intent for order, intent in traces if intent and order in bare}
 

@@ -19,7 +19,7 @@ import org.openapitools.client.api.DefaultApi;
 
 /** The generated client with one kind of key. It keeps the last exchange as it was on the wire. */
 final class Caller {
-    static final String CUSTOMER = "alice";
+    static final String CUSTOMER = "auth0|zoë+1/a b";
     static final String NOBODY = "nobody";
 
     /** As the description names it. */

@@ -15,6 +15,7 @@ import java.util.UUID;
 import org.openapitools.client.ApiException;
 import org.openapitools.client.api.DefaultApi;
 import org.openapitools.client.model.Address;
+import org.openapitools.client.model.Adjustment;
 import org.openapitools.client.model.JobRequest;
 import org.openapitools.client.model.Line;
 import org.openapitools.client.model.NewOrder;
@@ -28,14 +29,21 @@ final class Calls {
     private static final Duration PATIENCE = Duration.ofMinutes(2);
     private static final long PAST_32_BITS = 1L << 42;
     private static final NewOrder ORDER = new NewOrder()
-            .addLinesItem(new Line().sku("YACHT-1").quantity(2).unitPrice(3_000_000_000L))
+            .addLinesItem(new Line()
+                    .sku("YACHT-1")
+                    .quantity(2)
+                    .unitPrice(3_000_000_000L)
+                    .putMetadataItem("seller", "s_17"))
+            .addAdjustmentsItem(
+                    new Adjustment().kind(Adjustment.KindEnum.DISCOUNT).amount(-3_000_000_000L))
+            .putMetadataItem("cart", "7")
             .currency("USD")
             .paymentToken("tok_123")
             .shipTo(new Address()
                     .name("Zoë")
                     .line1("1 High Street")
                     .city("Springfield")
-                    .postalCode("12345")
+                    .phone("+1 555 0100")
                     .country("US"));
     /** It matches no dead letter, so the jobs leave the stuck orders alone. */
     private static final JobRequest FILTER = new JobRequest().service(JobRequest.ServiceEnum.STOCK);
