@@ -3,6 +3,7 @@ package larkspur.client;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.time.Duration;
+import java.util.OptionalLong;
 import larkspur.transport.Headers;
 import larkspur.transport.HttpRequest;
 import larkspur.transport.Urls;
@@ -38,6 +39,19 @@ public final class ApiRequests {
     /** A read that is answered 304, with no body, if the order still has this version. */
     public HttpRequest reread(String customer, String id, long version) {
         return HttpRequest.get(order(customer, id), unlessAt(version));
+    }
+
+    public HttpRequest cancel(String customer, String id) {
+        return HttpRequest.post(order(customer, id) + "/cancel", bearer, new byte[0]);
+    }
+
+    /** With no amount, it asks for all that is left. */
+    public HttpRequest refund(String customer, String id, String key, OptionalLong amount) {
+        String json = amount.isPresent() ? "{\"amount\":" + amount.getAsLong() + "}" : "{}";
+        return HttpRequest.post(
+                order(customer, id) + "/refunds",
+                posting.with("idempotency-key", keyHeader(key)),
+                json.getBytes(UTF_8));
     }
 
     /** The cursor is empty for the first page. */

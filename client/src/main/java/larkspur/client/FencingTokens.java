@@ -15,7 +15,7 @@ public final class FencingTokens {
 
     private final Map<Integer, String> byShard = new HashMap<>();
 
-    /** Leaves any request but an order as it is. The shard is any number that tells it from the others. */
+    /** Leaves a request with no idempotency key as it is. The shard is any number that tells it from the others. */
     public HttpRequest addTo(HttpRequest request, int shard) {
         if (request.headers().get("idempotency-key") == null) {
             return request;

@@ -9,6 +9,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
@@ -85,17 +86,28 @@ public final class OrderClient implements AutoCloseable {
         if (problem != null && problem.refused() && alone && !answer.earlierTryInDoubt) {
             return new Placement.Refused(problem.code(), problem.retryAfter());
         }
-        // An error does not say what became of an earlier try, unless that try's content would have met it too.
-        if (problem != null
-                && (problem.undecided()
-                        || problem.refused()
-                        || (answer.earlierTryInDoubt && !CONTENT_FAULTS.contains(problem.code())))) {
+        if (problem != null && (problem.refused() || leavesDoubt(problem, answer))) {
             return new Placement.Undecided(problem);
         }
         HttpResponse accepted = answer.success("Can't place the order");
         return new Placement.Accepted(
                 JSON.readValue(accepted.body(), Order.class),
                 "true".equals(accepted.headers().get("idempotent-replayed")));
+    }
+
+    /** Cancels an order that is not confirmed or rejected yet. Once that is accepted, the card is never charged. It is safe to repeat. */
+    public Change<Order> cancel(String customer, String id) {
+        return change(call(customer, requests.cancel(customer, id)), Order.class, "Can't cancel the order");
+    }
+
+    /** Refunds this much of a charged order. The key names this one refund, and every call with it gets the same. */
+    public Change<Refund> refund(String customer, String id, String key, long amount) {
+        return refund(customer, id, key, OptionalLong.of(amount));
+    }
+
+    /** Likewise, for all that has not been refunded yet. */
+    public Change<Refund> refundRest(String customer, String id, String key) {
+        return refund(customer, id, key, OptionalLong.empty());
     }
 
     /** Empty if the customer certainly has no such order. */
@@ -204,6 +216,27 @@ public final class OrderClient implements AutoCloseable {
 
     private static Order orderOr(Order unchanged, Answer answer) {
         return answer.success("Can't read the order").status() == HttpResponse.NOT_MODIFIED ? unchanged : order(answer);
+    }
+
+    private Change<Refund> refund(String customer, String id, String key, OptionalLong amount) {
+        return change(
+                call(customer, requests.refund(customer, id, key, amount)), Refund.class, "Can't refund the order");
+    }
+
+    private static <T> Change<T> change(Answer answer, Class<T> type, String failure) {
+        Problem problem = answer.problem();
+        if (problem != null && !problem.undecided() && problem.status() == 409) {
+            return new Change.Refused<>(problem);
+        }
+        if (problem != null && leavesDoubt(problem, answer)) {
+            return new Change.Undecided<>(problem);
+        }
+        return new Change.Accepted<>(JSON.readValue(answer.success(failure).body(), type));
+    }
+
+    /** An error does not say what became of an earlier try, unless that try's content would have met it too. */
+    private static boolean leavesDoubt(Problem problem, Answer answer) {
+        return problem.undecided() || (answer.earlierTryInDoubt && !CONTENT_FAULTS.contains(problem.code()));
     }
 
     private static Order order(Answer answer) {

@@ -76,7 +76,7 @@ public record CallRequest(
     public boolean isWhole(Operation operation, Subject order) {
         return switch (operation) {
             case AUTHORIZE -> !paymentToken.isEmpty();
-            case CAPTURE -> !currency.isEmpty();
+            case CAPTURE, REFUND -> !currency.isEmpty();
             case CHECK, RESERVE, BOOK -> !order.body().isEmpty();
             case VOID, RELEASE, UNBOOK -> of != null && !of.given().equals(LOST.given());
         };

@@ -12,7 +12,9 @@ import larkspur.spi.CallKey;
 public enum Decision {
     CANCELLED,
     /** An operator has given up a capture or an undo that was refused. */
-    DISMISSED;
+    DISMISSED,
+    /** Money is to go back to the card. The note's key says which refund and how much. */
+    REFUND;
 
     private final String word = name().toLowerCase(Locale.ROOT);
 

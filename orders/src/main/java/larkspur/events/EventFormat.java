@@ -20,6 +20,8 @@ import larkspur.events.OrderEvent.PaymentCaptured;
 import larkspur.events.OrderEvent.PaymentDeclined;
 import larkspur.events.OrderEvent.PaymentStopped;
 import larkspur.events.OrderEvent.PaymentWaived;
+import larkspur.events.OrderEvent.RefundAnswered;
+import larkspur.events.OrderEvent.RefundWanted;
 import larkspur.events.OrderEvent.Replayed;
 import larkspur.events.OrderEvent.Replayed.Scope;
 import larkspur.events.OrderEvent.ShipmentBooked;
@@ -34,6 +36,7 @@ import larkspur.events.v1.Event;
 import larkspur.events.v1.Parked;
 import larkspur.events.v1.Reason;
 import larkspur.events.v1.RecoveryOutcome;
+import larkspur.events.v1.Refund;
 import larkspur.events.v1.Step;
 import larkspur.spi.Bytes;
 import larkspur.spi.Subject;
@@ -67,6 +70,10 @@ final class EventFormat {
             case OrderCancelled(boolean moving) ->
                 out.getOrderCancelledBuilder().setMoving(moving);
             case PaymentStopped _ -> out.getPaymentStoppedBuilder();
+            case RefundWanted(Refund refund, String currency) ->
+                out.getRefundWantedBuilder().setRefund(refund).setCurrency(currency);
+            case RefundAnswered(Refund refund, String error) ->
+                out.getRefundAnsweredBuilder().setRefund(refund).setError(error);
             case StockStopped _ -> out.getStockStoppedBuilder();
             case NoteWanted(
                     Decision decision,
@@ -179,6 +186,13 @@ final class EventFormat {
             case ORDER_RECOVERED -> new OrderRecovered(in.getOrderRecovered());
             case ORDER_CANCELLED -> new OrderCancelled(in.getOrderCancelled().getMoving());
             case PAYMENT_STOPPED -> new PaymentStopped();
+            case REFUND_WANTED ->
+                new RefundWanted(
+                        in.getRefundWanted().getRefund(), in.getRefundWanted().getCurrency());
+            case REFUND_ANSWERED ->
+                new RefundAnswered(
+                        in.getRefundAnswered().getRefund(),
+                        in.getRefundAnswered().getError());
             case STOCK_STOPPED -> new StockStopped();
             case NOTE_WANTED ->
                 new NoteWanted(

@@ -1,6 +1,7 @@
 package larkspur.events;
 
 import java.util.Collection;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -22,6 +23,8 @@ import larkspur.events.OrderEvent.PaymentCaptured;
 import larkspur.events.OrderEvent.PaymentDeclined;
 import larkspur.events.OrderEvent.PaymentStopped;
 import larkspur.events.OrderEvent.PaymentWaived;
+import larkspur.events.OrderEvent.RefundAnswered;
+import larkspur.events.OrderEvent.RefundWanted;
 import larkspur.events.OrderEvent.ShipmentBooked;
 import larkspur.events.OrderEvent.ShipmentCancelled;
 import larkspur.events.OrderEvent.StepDelayed;
@@ -30,7 +33,6 @@ import larkspur.events.OrderEvent.StockChecked;
 import larkspur.events.OrderEvent.StockReserved;
 import larkspur.events.OrderEvent.StockStopped;
 import larkspur.events.OrderEvent.Undeliverable;
-import larkspur.events.v1.Event;
 import larkspur.events.v1.Event.KindCase;
 import larkspur.spi.Message;
 import larkspur.spi.UnreadableException;
@@ -50,6 +52,8 @@ public final class Events {
             Map.entry(HoldRenewed.class, KindCase.HOLD_RENEWED),
             Map.entry(PaymentStopped.class, KindCase.PAYMENT_STOPPED),
             Map.entry(StockStopped.class, KindCase.STOCK_STOPPED),
+            Map.entry(RefundWanted.class, KindCase.REFUND_WANTED),
+            Map.entry(RefundAnswered.class, KindCase.REFUND_ANSWERED),
             Map.entry(StockReserved.class, KindCase.STOCK_RESERVED),
             Map.entry(OutOfStock.class, KindCase.OUT_OF_STOCK),
             Map.entry(ShipmentBooked.class, KindCase.SHIPMENT_BOOKED),
@@ -64,6 +68,9 @@ public final class Events {
             Map.entry(Noted.class, KindCase.NOTED),
             Map.entry(OutageTicked.class, KindCase.OUTAGE_TICKED));
 
+    private static final Set<Integer> NEVER_PARKED =
+            typesOf(List.of(NoteWanted.class, Noted.class, RefundWanted.class, RefundAnswered.class));
+
     private Events() {}
 
     /** Not for a replay, whose type depends on its step. */
@@ -77,10 +84,10 @@ public final class Events {
 
     /**
      * For {@link larkspur.spi.Service#onParked}. A wish is never withdrawn, and no replay is taken while it waits. So the events of its
-     * note are never parked, and are tried until they succeed.
+     * note are never parked, and are tried until they succeed. A refund's events ask for its note too.
      */
     public static void refuseToParkNote(Message event) {
-        if (event.type() == Event.NOTE_WANTED_FIELD_NUMBER || event.type() == Event.NOTED_FIELD_NUMBER) {
+        if (NEVER_PARKED.contains(event.type())) {
             throw new IllegalStateException("an event about a note is tried again, and never parked");
         }
     }

@@ -15,7 +15,8 @@ public enum Operation implements Call.Operation {
     RELEASE(Result.RELEASED, Result.NOTHING),
     BOOK(Result.BOOKED, Result.UNDELIVERABLE),
     UNBOOK(Result.UNBOOKED, Result.NOTHING),
-    CHECK(Result.IN_STOCK, Result.OUT_OF_STOCK);
+    CHECK(Result.IN_STOCK, Result.OUT_OF_STOCK),
+    REFUND(Result.REFUNDED, Result.NOT_REFUNDED);
 
     /** A provider's yes or no. */
     public enum Result {
@@ -25,6 +26,8 @@ public enum Operation implements Call.Operation {
         NO_HOLD,
         VOIDED,
         ALREADY_CAPTURED,
+        REFUNDED,
+        NOT_REFUNDED,
         RESERVED,
         IN_STOCK,
         OUT_OF_STOCK,
@@ -68,7 +71,7 @@ public enum Operation implements Call.Operation {
     /** The operation that made what this one captures or undoes, or itself. */
     public Operation forward() {
         return switch (this) {
-            case AUTHORIZE, CAPTURE, VOID -> AUTHORIZE;
+            case AUTHORIZE, CAPTURE, VOID, REFUND -> AUTHORIZE;
             case RESERVE, RELEASE -> RESERVE;
             case BOOK, UNBOOK -> BOOK;
             case CHECK -> CHECK;

@@ -5,6 +5,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import larkspur.events.v1.Reason;
 import larkspur.events.v1.RecoveryOutcome;
+import larkspur.events.v1.Refund;
 import larkspur.events.v1.Step;
 import larkspur.spi.Message;
 import larkspur.spi.Subject;
@@ -87,6 +88,9 @@ public sealed interface OrderEvent extends Message.Payload {
     /** Recovery has decided the order. Each step passes this on to the others. */
     record OrderRecovered(RecoveryOutcome outcome) implements OrderEvent {}
 
+    /** Asks for a refund's next call: its note while it is only wished, and then the refund itself. */
+    record RefundWanted(Refund refund, String currency) implements OrderEvent {}
+
     // From payment. A reference is the provider's name for the payment, or "" if it gave none.
     record PaymentAuthorized(long holdExpiresAt, String reference) implements OrderEvent {}
 
@@ -105,6 +109,13 @@ public sealed interface OrderEvent extends Message.Payload {
 
     /** Payment has heard of a cancellation, and will start no later step. */
     record PaymentStopped() implements OrderEvent {}
+
+    /**
+     * The refund as that call has left it.
+     *
+     * @param error why it is parked, if it is
+     */
+    record RefundAnswered(Refund refund, String error) implements OrderEvent {}
 
     // From stock.
     record StockChecked(boolean inStock) implements OrderEvent {}

@@ -29,6 +29,7 @@ import larkspur.intake.orders.DeadLetters;
 import larkspur.intake.orders.KeyEpochs;
 import larkspur.intake.orders.OrderRecovery;
 import larkspur.intake.orders.Progress;
+import larkspur.intake.orders.Refunds;
 import larkspur.intake.orders.StockChecks;
 import larkspur.intake.orders.StoredOrder;
 import larkspur.intake.orders.Storefront;
@@ -124,6 +125,7 @@ public final class Intake implements RequestHandler<Request, Reply> {
                         KindCase.ORDER_CONFIRMED,
                         KindCase.ORDER_CANCELLED,
                         KindCase.NOTE_WANTED,
+                        KindCase.REFUND_WANTED,
                         KindCase.ORDER_RECOVERED,
                         KindCase.PAYMENT_REPLAYED,
                         KindCase.STOCK_REPLAYED,
@@ -190,6 +192,9 @@ public final class Intake implements RequestHandler<Request, Reply> {
 
     @Override
     public Reply answer(Transaction tx, Request request) {
+        if (request.hasRecalled()) {
+            ArchivedOrderEvents.recall(tx, request.getRecalled());
+        }
         Reply.Builder reply = switch (request.getKindCase()) {
             case PLACE -> storefront.place(tx, request.getPlace());
             case READ -> Storefront.read(tx, request.getRead());
@@ -197,6 +202,7 @@ public final class Intake implements RequestHandler<Request, Reply> {
             case REPLAY -> OrderActions.answer(tx, Verb.REPLAY, request.getReplay(), request);
             case CANCEL -> OrderActions.answer(tx, Verb.CANCEL, request.getCancel(), request);
             case DISMISS -> OrderActions.answer(tx, Verb.DISMISS, request.getDismiss(), request);
+            case REFUND -> Refunds.answer(tx, request.getRefund(), request.getWished());
             case READ_DEAD_LETTERS ->
                 Reply.newBuilder().setDeadLetters(DeadLetters.page(tx, request.getReadDeadLetters()));
             case COUNT_DEAD_LETTERS ->

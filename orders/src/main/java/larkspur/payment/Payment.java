@@ -20,10 +20,12 @@ import larkspur.events.OrderEvent.PaymentCaptured;
 import larkspur.events.OrderEvent.PaymentDeclined;
 import larkspur.events.OrderEvent.PaymentStopped;
 import larkspur.events.OrderEvent.PaymentWaived;
+import larkspur.events.OrderEvent.RefundAnswered;
 import larkspur.events.OrderEvent.ShipmentCancelled;
 import larkspur.events.OrderEvent.Undeliverable;
 import larkspur.events.v1.Step;
 import larkspur.spi.v1.Verdict;
+import larkspur.step.SideCalls;
 import larkspur.step.StepRules;
 
 /** Puts a hold on the card, and captures it only once intake has confirmed the order. So a stuck order is never charged. */
@@ -95,12 +97,13 @@ public final class Payment implements StepRules {
                 HoldReleased.class,
                 HoldRenewed.class,
                 PaymentStopped.class,
+                RefundAnswered.class,
                 Noted.class);
     }
 
     @Override
     public List<Operation> followUps() {
-        return List.of(Operation.VOID, Operation.CAPTURE);
+        return List.of(Operation.VOID, Operation.CAPTURE, Operation.REFUND);
     }
 
     @Override
@@ -117,5 +120,10 @@ public final class Payment implements StepRules {
     @Override
     public Optional<OrderEvent> stopped() {
         return Optional.of(new PaymentStopped());
+    }
+
+    @Override
+    public Optional<SideCalls> sideCalls() {
+        return Optional.of(new RefundCalls());
     }
 }

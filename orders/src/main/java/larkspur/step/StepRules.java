@@ -26,6 +26,10 @@ public interface StepRules {
 
     void subscribe(Subscriptions subscriptions);
 
+    default Optional<SideCalls> sideCalls() {
+        return Optional.empty();
+    }
+
     /** What it announces in place of its forward call, if this request needs none. */
     default Optional<OrderEvent> waived(CallRequest request) {
         return Optional.empty();

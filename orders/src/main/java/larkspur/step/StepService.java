@@ -44,6 +44,7 @@ import larkspur.spi.v1.Envelope;
 import larkspur.spi.v1.OutageClock;
 import larkspur.spi.v1.Verdict;
 import larkspur.step.v1.StepRow.Cancellation;
+import org.jspecify.annotations.Nullable;
 
 /** Makes a service of a step's rules, by adding what every step does when it is delayed, parked or replayed. */
 public final class StepService implements Caller {
@@ -54,6 +55,7 @@ public final class StepService implements Caller {
     private final Reactions reactions = new Reactions();
     private final Optional<Recoverable> recovery;
     private final int replayType;
+    private final @Nullable SideCalls sideCalls;
     private final Set<Integer> startTypes = new HashSet<>();
 
     public StepService(StepRules rules) {
@@ -62,6 +64,10 @@ public final class StepService implements Caller {
         this.recovery = Optional.of(new StepRecovery(rules, layout));
         this.replayType = Steps.replayedKind(rules.step()).getNumber();
         reactions.onReplayOf(rules.step(), this::replay);
+        this.sideCalls = rules.sideCalls().orElse(null);
+        if (sideCalls != null) {
+            sideCalls.subscribe(reactions);
+        }
         rules.subscribe(new StepRules.Subscriptions() {
             @Override
             public <E extends OrderEvent> void startOn(Class<E> event, Function<E, CallRequest> request) {
@@ -156,7 +162,9 @@ public final class StepService implements Caller {
             return;
         }
         Decision noted = CallRequest.in(call).reason();
-        if (noted == null) {
+        if (sideCalls != null && sideCalls.owns(call)) {
+            sideCalls.onVerdict(new OrderWork(tx, subject, call.replay()), call, verdict);
+        } else if (noted == null) {
             ended(tx, subject, call, step -> step.decide(call, verdict));
         } else {
             // Any verdict that an undo can have shows that the provider has stored the call.
@@ -193,7 +201,9 @@ public final class StepService implements Caller {
 
     @Override
     public void onExpired(Transaction tx, Subject subject, Call call) {
-        if (call.operation() != Operation.CHECK) {
+        if (sideCalls != null && sideCalls.owns(call)) {
+            parkForOperator(tx, subject, call, "its stored call could not be read");
+        } else if (call.operation() != Operation.CHECK) {
             ended(tx, subject, call, step -> step.expire(call));
         }
     }
@@ -271,7 +281,9 @@ public final class StepService implements Caller {
     }
 
     private void parkForOperator(Transaction tx, Subject subject, Call call, String error) {
-        if (call.operation() == forwardOperation()) {
+        if (sideCalls != null && sideCalls.owns(call)) {
+            sideCalls.onUndecided(new OrderWork(tx, subject, call.replay()), call, error);
+        } else if (call.operation() == forwardOperation()) {
             ended(tx, subject, call, step -> step.park(call, Reason.PROCESSING_ERROR, error));
         } else if (call.operation() != Operation.CHECK) {
             stepOf(tx, subject, call).replaying().refuse(call, error);

@@ -61,6 +61,7 @@ record StepState(
                 case VOID, RELEASE, UNBOOK -> undo;
                 case CAPTURE -> capture;
                 case CHECK -> 0;
+                case REFUND -> throw new IllegalArgumentException("each refund counts its own keys");
             };
         }
 
@@ -71,6 +72,7 @@ record StepState(
                 case VOID, RELEASE, UNBOOK -> new Tries(forward, count, capture);
                 case CAPTURE -> new Tries(forward, undo, count);
                 case CHECK -> this;
+                case REFUND -> this;
             };
         }
     }

@@ -84,6 +84,7 @@ public final class HttpApi implements HttpHandler {
                 get("/v1/customers/{customer}/orders", KEY_OR_TOKEN, orders::list, "limit", "cursor"),
                 post("/v1/customers/{customer}/orders/{id}/replay", OPERATOR, orders::replay),
                 post("/v1/customers/{customer}/orders/{id}/cancel", EITHER_KEY, orders::cancel),
+                post("/v1/customers/{customer}/orders/{id}/refunds", EITHER_KEY, orders::refund),
                 post("/v1/customers/{customer}/orders/{id}/dismiss", OPERATOR, orders::dismiss),
                 get("/v1/dead-letters", OPERATOR, letters::list, "service", "reason", "limit", "cursor"),
                 get("/v1/dead-letters/causes", OPERATOR, letters::causes, "service", "reason"),

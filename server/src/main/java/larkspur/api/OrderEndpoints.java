@@ -10,6 +10,7 @@ import larkspur.intake.v1.Order;
 import larkspur.intake.v1.OrderName;
 import larkspur.intake.v1.PlaceOrder;
 import larkspur.intake.v1.ReadOrder;
+import larkspur.intake.v1.RefundOrder;
 import larkspur.intake.v1.Refusal;
 import larkspur.intake.v1.Reply;
 import larkspur.intake.v1.Request;
@@ -22,6 +23,10 @@ import larkspur.transport.Urls;
 /** The requests about one customer's orders, each of which is one question to that customer's shard. */
 final class OrderEndpoints {
     private static final JsonInput.Shape REPLAY = JsonInput.Shape.requiring().allowing("payment_token");
+    /** An amount of null, as from a caller's unset variable, must not refund the whole order. */
+    private static final JsonInput.Shape PARTIAL_REFUND = JsonInput.Shape.requiring("amount");
+
+    private static final JsonInput.Shape WHOLE_REFUND = JsonInput.Shape.requiring();
     private static final Duration MAX_WAIT = Duration.ofSeconds(60);
     private static final int OK = 200;
     private static final int ACCEPTED = 202;
@@ -95,6 +100,21 @@ final class OrderEndpoints {
                 : new Question(call, call.customer(), request.setByStorefront(true), Duration.ZERO, ACCEPTED);
     }
 
+    Runnable refund(Call call) {
+        UUID key = IdempotencyKey.readDigest(call.headers());
+        if (key == null) {
+            throw Problem.invalid(
+                    IdempotencyKey.NAME, "is missing: send a new one with each refund, and the same with each retry");
+        }
+        RefundOrder.Builder refund =
+                RefundOrder.newBuilder().setOrder(name(call)).setKey(key.toString());
+        JsonInput in = call.json();
+        in.document(
+                call.hasFields() ? PARTIAL_REFUND : WHOLE_REFUND,
+                _ -> refund.setAmount(in.integer(1, JsonInput.MAX_SAFE_INTEGER)));
+        return new Question(call, call.customer(), Request.newBuilder().setRefund(refund), Duration.ZERO, ACCEPTED);
+    }
+
     Runnable dismiss(Call call) {
         return act(call, Request.newBuilder().setDismiss(name(call)));
     }
@@ -122,6 +142,10 @@ final class OrderEndpoints {
         Order order = reply.getOrder();
         Headers headers = Json.HEADERS.with(
                 "location", "/v1/customers/" + Urls.segment(order.getCustomer()) + "/orders/" + order.getId());
+        return markingRepeat(reply, headers);
+    }
+
+    private static Headers markingRepeat(Reply reply, Headers headers) {
         return reply.getRepeated() ? headers.with("idempotent-replayed", "true") : headers;
     }
 
@@ -191,6 +215,8 @@ final class OrderEndpoints {
                                 : Problem.invalid(IdempotencyKey.NAME, flaw));
             } else if (reply.hasRefusal()) {
                 call.fail(Problem.of(reply.getRefusal()));
+            } else if (request.hasRefund()) {
+                call.respond(status, markingRepeat(reply, Json.HEADERS), json.of(reply.getRefund()));
             } else if (request.hasList()) {
                 call.respond(status, Json.HEADERS, json.of(reply.getOrders()));
             } else if (request.hasRead()) {

@@ -2,11 +2,14 @@ package larkspur.api;
 
 import static larkspur.events.JsonBuffer.fragment;
 
+import java.util.List;
 import java.util.stream.Stream;
 import larkspur.events.BasketJson;
 import larkspur.events.JsonBuffer;
 import larkspur.events.v1.Reason;
+import larkspur.events.v1.Refund;
 import larkspur.events.v1.Step;
+import larkspur.intake.orders.Refunds;
 import larkspur.intake.v1.Charge;
 import larkspur.intake.v1.HistoryEntry;
 import larkspur.intake.v1.HistoryEntry.Outcome;
@@ -37,6 +40,11 @@ final class OrderJson {
     private static final byte[] ACCEPTED_AT = fragment(",'accepted_at':");
     private static final byte[] LINES = fragment(",'lines':");
     private static final byte[] SHIP_TO = fragment(",'ship_to':");
+    private static final byte[] NO_REFUNDS = fragment(",'amount_refunded':0,'refunds':[]");
+    private static final byte[] AMOUNT_REFUNDED = fragment(",'amount_refunded':");
+    private static final byte[] REFUNDS = fragment(",'refunds':[");
+    private static final byte[] AMOUNT = fragment(",'amount':");
+    private static final Words<Refund.Status> REFUND_STATUS = new Words<>(Refund.Status.class, ",'status':");
     private static final byte[] HISTORY = fragment(",'history':[");
     private static final Words<Step> ENTRY_STEP = new Words<>(Step.class, "{'step':");
     private static final Words<Outcome> OUTCOME = new Words<>(Outcome.class, ",'outcome':");
@@ -56,6 +64,13 @@ final class OrderJson {
     BodyBytes of(Order order) {
         json.clear();
         order(order);
+        json.raw('\n').writeTo(body);
+        return body;
+    }
+
+    BodyBytes of(Refund refund) {
+        json.clear();
+        refund(refund);
         json.raw('\n').writeTo(body);
         return body;
     }
@@ -96,7 +111,26 @@ final class OrderJson {
         basket.metadataField();
         json.raw(SHIP_TO);
         basket.address();
+        refunds(order.getRefundsList());
         history(order);
+    }
+
+    private void refunds(List<Refund> refunds) {
+        if (refunds.isEmpty()) {
+            json.raw(NO_REFUNDS);
+            return;
+        }
+        json.raw(AMOUNT_REFUNDED).number(Refunds.paid(refunds)).raw(REFUNDS);
+        for (int i = 0; i < refunds.size(); i++) {
+            json.beforeEntry(i);
+            refund(refunds.get(i));
+        }
+        json.raw(']');
+    }
+
+    private void refund(Refund refund) {
+        json.raw(ID).string(refund.getId()).raw(AMOUNT).number(refund.getAmount());
+        json.raw(REFUND_STATUS.of(refund.getStatus())).raw('}');
     }
 
     private void history(Order order) {

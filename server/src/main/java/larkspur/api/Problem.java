@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.random.RandomGenerator;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import larkspur.intake.orders.Refunds;
 import larkspur.intake.v1.Refusal;
 import larkspur.transport.Headers;
 import larkspur.transport.HttpResponse;
@@ -98,7 +99,7 @@ final class Problem extends RuntimeException {
     static Problem of(Refusal refusal) {
         return switch (refusal) {
             case NOT_FOUND -> notFound("This customer has no such order.");
-            case KEY_REUSED -> keyReused("an order");
+            case KEY_REUSED -> keyReused("an order or a refund");
             case NOT_A_REPEAT -> invalid(IdempotencyKey.NAME, "can't be used for a new order");
             case KEY_EXPIRED ->
                 new Problem(
@@ -110,6 +111,15 @@ final class Problem extends RuntimeException {
             case STORAGE_FULL -> refused("storage_full", "There is no room to store the order.");
             case STALE_TOKEN ->
                 new Problem(409, "stale_token", "Send the order again with the Fencing-Token of this answer.");
+            case NOT_CHARGED -> new Problem(409, "not_charged", "Only an order that has been charged can be refunded.");
+            case REFUND_TOO_LARGE ->
+                new Problem(
+                        409,
+                        "refund_too_large",
+                        "The order's refunds, pending ones included, would come to more than its total.");
+            case TOO_MANY_REFUNDS ->
+                new Problem(
+                        409, "too_many_refunds", "An order can have at most " + Refunds.MOST_PER_ORDER + " refunds.");
             case NOT_CANCELLABLE ->
                 new Problem(
                         409,
@@ -117,7 +127,7 @@ final class Problem extends RuntimeException {
                         "The order is confirmed or rejected already, so it can't be cancelled.");
             case NOT_NOTED ->
                 unavailable(
-                        "The order has been cancelled or dismissed, but no provider has taken a note of that yet. It takes effect once one has. Ask again later.");
+                        "No provider has taken a note of the cancellation, dismissal or refund yet. It takes effect once one has. Ask again later.");
             case CAPTURE_NOT_FAILED ->
                 new Problem(
                         409,

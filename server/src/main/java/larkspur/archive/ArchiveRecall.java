@@ -3,6 +3,7 @@ package larkspur.archive;
 import com.google.protobuf.ByteString;
 import java.time.Duration;
 import larkspur.intake.v1.ArchiveRequest;
+import larkspur.intake.v1.Copy;
 import larkspur.intake.v1.Lookup;
 import larkspur.intake.v1.Reply;
 import larkspur.intake.v1.Restore;
@@ -43,13 +44,15 @@ final class ArchiveRecall {
     /** One that can't be read now is passed over until the next round. */
     private void restore(int shard, Lookup wanted) {
         reader.find(shard, wanted, true, found -> {
-            if (found.copies().isEmpty()) {
+            if (!found.whole()) {
                 visit(shard, wanted.getTo());
                 return;
             }
             Restore.Builder restore = Restore.newBuilder()
                     .setEdition(wanted.getEdition())
-                    .setCopy(found.copies().getFirst());
+                    .setCopy(found.copies().stream()
+                            .findFirst()
+                            .orElse(Copy.newBuilder().setKey(wanted.getFrom()).build()));
             intakes.ask(shard, ArchiveRequest.newBuilder().setRestore(restore), _ -> visit(shard, wanted.getTo()));
         });
     }

@@ -83,10 +83,17 @@ final class CloudEvents {
 
     /** Recovery may tell an event again under a higher number. One that happens only once for an order keeps its id all the same. */
     private static String idWithinOrder(FeedEvent event) {
+        if (event.hasRefund()) {
+            return name(event.getKind()) + "." + event.getRefund().getId();
+        }
         return REPEATABLE.contains(event.getKind()) ? Integer.toString(event.getSequence()) : name(event.getKind());
     }
 
     private static void writeDetails(JsonGenerator json, FeedEvent event) {
+        if (event.hasRefund()) {
+            json.writeStringProperty("refund", event.getRefund().getId())
+                    .writeNumberProperty("amount", event.getRefund().getAmount());
+        }
         if (event.hasStep()) {
             json.writeStringProperty("step", name(event.getStep()));
         }

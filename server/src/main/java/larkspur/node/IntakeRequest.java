@@ -51,7 +51,11 @@ final class IntakeRequest implements Asker<Reply> {
             return;
         }
         cluster.archive().complete(shard, request, reply, whole -> {
-            if (whole.hasOrder()
+            if (whole.hasRecalled()) {
+                Request withOrder =
+                        request.toBuilder().setRecalled(whole.getRecalled()).build();
+                cluster.intake().ask(shard, withOrder, wait, this);
+            } else if (whole.hasOrder()
                     && Long.compareUnsigned(
                                     whole.getOrder().getVersion(),
                                     request.getRead().getAfterVersion())

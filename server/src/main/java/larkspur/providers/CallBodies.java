@@ -9,6 +9,7 @@ import larkspur.events.Decision;
 import larkspur.events.JsonBuffer;
 import larkspur.events.Operation;
 import larkspur.events.OrderRef;
+import larkspur.events.RefundKeys;
 import larkspur.spi.Call;
 import larkspur.spi.CallKey;
 import larkspur.spi.Subject;
@@ -24,6 +25,7 @@ final class CallBodies {
     private static final byte[] PAYMENT_TOKEN = fragment(",'payment_token':");
     private static final byte[] KEY_DIGEST = fragment(",'client_key_digest':");
     private static final byte[] REASON = fragment(",'reason':");
+    private static final byte[] REFUND = fragment(",'refund':");
     private static final byte[] SKUS = fragment(",'skus':");
     private static final byte[] LINES = fragment(",'lines':");
     private static final byte[] SHIP_TO = fragment(",'ship_to':");
@@ -64,6 +66,7 @@ final class CallBodies {
                 basket.adjustmentsField();
                 basket.metadataField();
             }
+            case REFUND -> json.raw(REFUND).string(RefundKeys.refundOf(call).getId());
             case CHECK, RESERVE -> lines();
             case BOOK -> {
                 lines();

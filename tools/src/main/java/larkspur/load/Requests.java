@@ -1,5 +1,6 @@
 package larkspur.load;
 
+import java.util.OptionalLong;
 import larkspur.client.ApiRequests;
 import larkspur.load.history.OrderJson;
 import larkspur.load.v1.Exchange;
@@ -24,7 +25,21 @@ public final class Requests {
         String customer = exchange.getCustomer();
         return switch (exchange.getRequestCase()) {
             case PLACE -> api.place(customer, exchange.getPlace().getKey(), PlaceJson.of(exchange.getPlace()));
-            case READ -> read(customer, exchange.getRead(), api);
+            case READ -> {
+                Read read = exchange.getRead();
+                yield switch (read.getChangeCase()) {
+                    case CANCEL -> api.cancel(customer, read.getOrderId());
+                    case REFUND ->
+                        api.refund(
+                                customer,
+                                read.getOrderId(),
+                                read.getRefund().getKey(),
+                                read.getRefund().getAmount() == 0
+                                        ? OptionalLong.empty()
+                                        : OptionalLong.of(read.getRefund().getAmount()));
+                    case CHANGE_NOT_SET -> read(customer, read, api);
+                };
+            }
             case LIST ->
                 api.list(
                         customer,
@@ -63,6 +78,8 @@ public final class Requests {
         } else if (response.status() / 100 != 2) {
             exchange.setProblem(
                     JsonMapper.shared().readTree(response.body()).path("code").asString(""));
+        } else if (exchange.getRead().hasRefund()) {
+            exchange.setRefund(OrderJson.refund(response.body()));
         } else if (exchange.hasList()) {
             OrderJson.page(response.body(), exchange);
         } else {

@@ -49,6 +49,7 @@ final class Calls {
                 .setCurrency(text(contents.currency()))
                 .setPaymentToken(text(contents.paymentToken()))
                 .setClose(text(contents.close()))
+                .setRefund(text(contents.refund()))
                 .setReason(text(contents.reason()))
                 .setClientKeyDigest(text(contents.clientKeyDigest()));
         if (contents.amount() != null) {
@@ -110,6 +111,7 @@ final class Calls {
                 CallBaskets.metadata(call.getMetadataMap()),
                 CallBaskets.address(call),
                 given(call.getClose()),
+                given(call.getRefund()),
                 given(call.getReason()),
                 given(call.getClientKeyDigest()));
     }

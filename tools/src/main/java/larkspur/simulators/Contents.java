@@ -22,6 +22,7 @@ record Contents(
         @Nullable SortedMap<String, String> metadata,
         @Nullable Map<String, String> shipTo,
         @Nullable String close,
+        @Nullable String refund,
         @Nullable String reason,
         @Nullable String clientKeyDigest) {
 
@@ -55,6 +56,7 @@ record Contents(
                 yield lacksMoney();
             }
             case CAPTURE -> given(of) ? lacksMoney() : "of";
+            case REFUND -> given(refund) ? lacksMoney() : "refund";
             case VOID, RELEASE, UNBOOK -> given(of) ? null : "of";
             case CHECK, RESERVE -> lacksBasket();
             case BOOK -> shipTo == null ? "ship_to" : lacksBasket();

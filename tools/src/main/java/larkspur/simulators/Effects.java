@@ -12,7 +12,7 @@ import larkspur.simulators.v1.Effect;
 import larkspur.simulators.v1.KeyRecord;
 
 /**
- * What the operations do to money and goods. Nothing here looks at the order: a provider that noticed a second charge for
+ * What the operations do to money and goods. Nothing here looks for a repeat within an order: a provider that noticed a second charge for
  * one would hide the pipeline's mistakes.
  */
 final class Effects {
@@ -21,6 +21,7 @@ final class Effects {
     private static final List<String> DECLINE_CODES =
             List.of("insufficient_funds", "authentication_required", "expired_card");
 
+    private static final String UNREFUNDABLE_TOKENS = "tok_norefund";
     private static final String UNDELIVERABLE_POSTAL_CODE = "00000";
 
     private final Books books;
@@ -41,6 +42,7 @@ final class Effects {
             case AUTHORIZE -> authorize(request, now);
             case CAPTURE -> capture(requireNonNull(request.contents().of()), now);
             case VOID -> undo(request, Operation.AUTHORIZE, Result.VOIDED, now);
+            case REFUND -> refund(request);
             case RESERVE -> inStock ? reserve(request) : Outcome.of(Result.OUT_OF_STOCK);
             case CHECK -> Outcome.of(inStock ? Result.IN_STOCK : Result.OUT_OF_STOCK);
             case RELEASE -> undo(request, Operation.RESERVE, Result.RELEASED, now);
@@ -81,6 +83,16 @@ final class Effects {
             }
         }
         return Outcome.of(Result.NO_HOLD);
+    }
+
+    /** It pays any amount, any number of times, as long as the order was charged. */
+    private Outcome refund(Request request) {
+        List<LedgerLine> lines = books.linesOf(request.contents().order());
+        boolean charged = lines.stream().anyMatch(line -> line.operation() == Operation.CAPTURE && line.executed());
+        boolean cardClosed = lines.stream()
+                .map(line -> line.contents().paymentToken())
+                .anyMatch(token -> token != null && token.startsWith(UNREFUNDABLE_TOKENS));
+        return Outcome.of(charged && !cardClosed ? Result.REFUNDED : Result.NOT_REFUNDED);
     }
 
     private Outcome reserve(Request request) {

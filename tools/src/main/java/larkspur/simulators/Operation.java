@@ -7,6 +7,7 @@ enum Operation {
     AUTHORIZE,
     CAPTURE,
     VOID,
+    REFUND,
     RESERVE,
     RELEASE,
     BOOK,

@@ -9,7 +9,8 @@ public enum Provider {
 
     List<Operation> operations() {
         return switch (this) {
-            case PAYMENT -> List.of(Operation.AUTHORIZE, Operation.CAPTURE, Operation.VOID, Operation.LOOKUP);
+            case PAYMENT ->
+                List.of(Operation.AUTHORIZE, Operation.CAPTURE, Operation.VOID, Operation.REFUND, Operation.LOOKUP);
             case WAREHOUSE ->
                 List.of(
                         Operation.RESERVE,

@@ -10,6 +10,8 @@ enum Result {
     NO_HOLD(200),
     VOIDED(200),
     ALREADY_CAPTURED(200),
+    REFUNDED(200),
+    NOT_REFUNDED(200),
     RESERVED(200),
     IN_STOCK(200),
     OUT_OF_STOCK(200),
@@ -57,6 +59,7 @@ enum Result {
         return this == AUTHORIZED
                 || this == CAPTURED
                 || this == VOIDED
+                || this == REFUNDED
                 || this == RESERVED
                 || this == RELEASED
                 || this == BOOKED

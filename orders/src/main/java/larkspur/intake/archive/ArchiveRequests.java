@@ -107,8 +107,11 @@ public final class ArchiveRequests {
         for (Copy copy : shelved.getCopiesList()) {
             OrderRow row = Tables.ORDERS.get(tx, copy.getKey());
             boolean inSlot = tx.getIfInSlot(StoredOrder.layout(), tx.subject(copy.getKey())) != null;
-            // A dead letter doesn't change the version.
-            if (row != null && row.getVersion() == copy.getVersion() && row.getLettersCount() == 0 && !inSlot) {
+            // Neither a dead letter nor the wish for a refund changes the version.
+            if (row != null
+                    && row.getVersion() == copy.getVersion()
+                    && StoredOrder.isDueForArchive(copy.getKey(), row, Long.MAX_VALUE)
+                    && !inSlot) {
                 Tables.ORDERS.delete(tx, copy.getKey());
                 ClientKeys.retire(tx, new OrderRef(copy.getKey()), row.getKeyDigest(), shelved.getUsualAgeMillis());
             }

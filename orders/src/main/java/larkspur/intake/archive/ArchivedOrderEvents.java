@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Optional;
 import larkspur.events.OrderRef;
 import larkspur.intake.orders.ArchiveLookups;
+import larkspur.intake.orders.ArchivedRefunds;
 import larkspur.intake.orders.ClientKeys;
 import larkspur.intake.tables.Tables;
 import larkspur.intake.v1.Copy;
@@ -55,12 +56,36 @@ public final class ArchivedOrderEvents {
         if (late == null || restore.getEdition() != ArchiveCatalog.edition(tx)) {
             return false;
         }
+        if (copy.getRow().isEmpty()) {
+            // No copy can be shown in error, so the customer's lists need not wait.
+            if (late.getMayLackRefunds()) {
+                Tables.LATE_EVENTS.put(
+                        tx,
+                        copy.getKey(),
+                        late.toBuilder().clearMayLackRefunds().build());
+            }
+            return false;
+        }
         Tables.LATE_EVENTS.delete(tx, copy.getKey());
+        putBack(tx, copy);
+        ArchivedRefunds.giveTo(tx, new OrderRef(copy.getKey()), late);
+        late.getEventsList().forEach(event -> tx.redeliver(Bytes.decode(Envelope.parser(), event)));
+        return true;
+    }
+
+    /** Takes back an order that a request is about to change. It does nothing if the order is here, or the copy may be out of date. */
+    public static void recall(Transaction tx, Restore restore) {
+        if (!restore(tx, restore)
+                && restore.getEdition() == ArchiveCatalog.edition(tx)
+                && Tables.ORDERS.get(tx, restore.getCopy().getKey()) == null) {
+            putBack(tx, restore.getCopy());
+        }
+    }
+
+    private static void putBack(Transaction tx, Copy copy) {
         OrderRow row = Bytes.decode(OrderRow.parser(), copy.getRow());
         ByteString digest = ClientKeys.recall(tx, new OrderRef(copy.getKey()), row.getKeyDigest());
         Tables.ORDERS.put(
                 tx, copy.getKey(), row.toBuilder().setKeyDigest(digest).build());
-        late.getEventsList().forEach(event -> tx.redeliver(Bytes.decode(Envelope.parser(), event)));
-        return true;
     }
 }

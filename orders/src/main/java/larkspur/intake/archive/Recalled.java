@@ -9,15 +9,17 @@ import java.util.TreeMap;
 import larkspur.events.OrderRef;
 import larkspur.intake.orders.StoredOrder;
 import larkspur.intake.orders.Storefront;
+import larkspur.intake.v1.Charge;
 import larkspur.intake.v1.Copy;
 import larkspur.intake.v1.Order;
 import larkspur.intake.v1.Refusal;
 import larkspur.intake.v1.Reply;
 import larkspur.intake.v1.Request;
+import larkspur.intake.v1.Restore;
 import larkspur.intake.v1.Status;
 import larkspur.spi.Bytes;
 
-/** Completes a reply that came with a lookup. An archived order is final and has no dead letter, so no answer changes it. */
+/** Completes a reply that came with a lookup. An archived order is final and has no dead letter, so only a refund changes it. */
 public final class Recalled {
     private Recalled() {}
 
@@ -66,6 +68,13 @@ public final class Recalled {
         Reply.Builder whole;
         if (request.hasPlace()) {
             whole = Storefront.repeat(request.getPlace(), order);
+        } else if (request.hasRefund()) {
+            whole = order.getCharge() == Charge.CHARGED
+                    ? Reply.newBuilder()
+                            .setRecalled(Restore.newBuilder()
+                                    .setEdition(reply.getLookup().getEdition())
+                                    .setCopy(found.getFirst()))
+                    : Storefront.refuse(Refusal.NOT_CHARGED);
         } else if (reply.getRepeated()) {
             whole = Reply.newBuilder().setOrder(order).setRepeated(true);
         } else if (request.hasCancel() && order.getStatus() != Status.CANCELLED) {

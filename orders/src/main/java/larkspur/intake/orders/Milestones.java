@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import larkspur.events.PackedBasket;
 import larkspur.events.v1.Reason;
+import larkspur.events.v1.Refund;
 import larkspur.events.v1.Step;
 import larkspur.intake.v1.Charge;
 import larkspur.intake.v1.FeedEvent;
@@ -48,7 +49,30 @@ final class Milestones {
         if (isReleased(after) && !isReleased(before)) {
             events.add(event(Kind.PAYMENT_RELEASED));
         }
+        for (int index = 0; index < after.refunds.size(); index++) {
+            addNews(before, after.refunds.get(index), events);
+        }
         return events;
+    }
+
+    private static void addNews(OrderState before, Refund refund, List<FeedEvent.Builder> events) {
+        Refund.Status was = Refunds.find(before.refunds, refund.getId())
+                .map(Refund::getStatus)
+                .orElse(Refund.Status.WISHED);
+        if (refund.getStatus() == was) {
+            return;
+        }
+        Refund told = Refund.newBuilder()
+                .setId(refund.getId())
+                .setAmount(refund.getAmount())
+                .build();
+        if (was == Refund.Status.WISHED) {
+            events.add(event(Kind.REFUND_ACCEPTED).setRefund(told));
+        }
+        if (!Refunds.isOpen(refund)) {
+            events.add(event(refund.getStatus() == Refund.Status.REFUNDED ? Kind.REFUND_PAID : Kind.REFUND_FAILED)
+                    .setRefund(told));
+        }
     }
 
     /** A final row no longer says at which step its order ended. */

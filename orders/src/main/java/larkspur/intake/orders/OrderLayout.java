@@ -10,6 +10,7 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import larkspur.events.Decision;
 import larkspur.events.v1.Reason;
+import larkspur.events.v1.Refund;
 import larkspur.events.v1.Step;
 import larkspur.intake.tables.Tables;
 import larkspur.intake.v1.Charge;
@@ -74,6 +75,7 @@ enum OrderLayout implements Layout<OrderState> {
         record.bytes(order.wish == null ? ByteString.EMPTY : stored(order.wish).toByteString())
                 .bytes(order.laterFields);
         record.flag(order.free).text(order.paymentReference).text(order.declineCode);
+        writeAll(order.refunds, Refund::toByteString, record);
     }
 
     @Override
@@ -112,6 +114,7 @@ enum OrderLayout implements Layout<OrderState> {
         order.free = record.flag();
         order.paymentReference = record.text();
         order.declineCode = record.text();
+        order.refunds = readAll(record, bytes -> Bytes.decode(Refund.parser(), bytes));
         return order;
     }
 
@@ -163,6 +166,7 @@ enum OrderLayout implements Layout<OrderState> {
         order.history = new long[row.getHistoryCount()];
         Arrays.setAll(order.history, row::getHistory);
         order.letters = row.getLettersList();
+        order.refunds = row.getRefundsList();
         order.keyDigest = row.hasOpen() ? ClientKeys.digestOf(open.getKey()) : row.getKeyDigest();
         order.holdExpiresAt = row.hasOpen() ? open.getHoldExpiresAt() : row.getOwedHoldExpiresAt();
         order.failingMillis = open.getFailingMillis();
@@ -210,6 +214,7 @@ enum OrderLayout implements Layout<OrderState> {
             row.addHistory(entry);
         }
         order.letters.forEach(row::addLetters);
+        order.refunds.forEach(row::addRefunds);
         if (order.wish != null) {
             row.setWish(stored(order.wish));
         }

@@ -9,6 +9,7 @@ import java.util.stream.Stream;
 import larkspur.events.Decision;
 import larkspur.events.Effect;
 import larkspur.events.Events;
+import larkspur.events.Operation;
 import larkspur.events.OrderEvent.OrderRecovered;
 import larkspur.events.OrderRef;
 import larkspur.events.OrderWork;
@@ -83,6 +84,13 @@ public final class OrderRecovery implements RecoveryRules {
         boolean forward = Stream.of(Effect.values())
                 .anyMatch(effect -> effect.operation.word().equals(call.operation()));
         UndecidedOrders.take(tx, order, note -> note.setWentOn(note.getWentOn() || forward));
+        if (Stream.of(Operation.REFUND, Operation.VOID)
+                .anyMatch(operation -> operation.word().equals(call.operation()))) {
+            UndecidedOrders.take(tx, order, note -> note.setMayLackRefunds(true));
+            if (!isStored(tx, order) && mayBeArchived(tx, order)) {
+                ArchivedRefunds.keep(tx, order, List.of());
+            }
+        }
         String digest = call.clientKeyDigest();
         if (digest.length() == KEY_DIGEST_DIGITS && digest.chars().allMatch(HexFormat::isHexDigit)) {
             ByteString key = ByteString.fromHex(digest);
@@ -237,6 +245,10 @@ public final class OrderRecovery implements RecoveryRules {
     /** An archived order owes nothing at payment, but the warehouse may not have undone its part yet. */
     private static void finishSteps(Transaction tx, Subject subject, Ledger ledger) {
         Ruling ruling = Ruling.of(new Ruling.Stored(Status.PENDING, Reason.NO_REASON, false, false, false), ledger);
+        OrderRef ref = new OrderRef(subject.key());
+        if (!ledger.refunds().isEmpty() && mayBeArchived(tx, ref)) {
+            ArchivedRefunds.keep(tx, ref, ledger.refunds());
+        }
         StepPlans plans = new StepPlans(ledger);
         if (!(ruling instanceof Ruling.Confirmed)) {
             plans.undoAtWarehouse();

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import java.util.List;
 import larkspur.events.Decision;
 import larkspur.events.v1.Reason;
+import larkspur.events.v1.Refund;
 import larkspur.events.v1.Step;
 import larkspur.intake.backlog.Backlogs.Tally;
 import larkspur.intake.v1.Charge;
@@ -57,6 +58,9 @@ final class OrderState implements Cloneable {
     int resumedIn;
 
     List<Letter> letters = List.of();
+
+    /** See {@link Refunds}. */
+    List<Refund> refunds = List.of();
 
     /** An operator has given up what was still owed on it. */
     boolean dismissed;
@@ -132,7 +136,11 @@ final class OrderState implements Cloneable {
 
     /** It is final, nothing is owed on it, and no operator is needed. */
     boolean isFinished() {
-        return tally() == Tally.FINISHED && letters.isEmpty() && holdExpiresAt == 0 && wish == null;
+        return tally() == Tally.FINISHED
+                && letters.isEmpty()
+                && holdExpiresAt == 0
+                && wish == null
+                && refunds.stream().noneMatch(Refunds::isOpen);
     }
 
     Tally tally() {

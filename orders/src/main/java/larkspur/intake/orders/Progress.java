@@ -18,6 +18,7 @@ import larkspur.events.OrderEvent.PaymentAuthorized;
 import larkspur.events.OrderEvent.PaymentCaptured;
 import larkspur.events.OrderEvent.PaymentDeclined;
 import larkspur.events.OrderEvent.PaymentWaived;
+import larkspur.events.OrderEvent.RefundAnswered;
 import larkspur.events.OrderEvent.ShipmentBooked;
 import larkspur.events.OrderEvent.StepDelayed;
 import larkspur.events.OrderEvent.StepParked;
@@ -73,6 +74,7 @@ public final class Progress {
         reactions.on(ShipmentBooked.class, Bookings::booked);
         on(PaymentCaptured.class, (order, _) -> captured(order));
         on(HoldRenewed.class, Replays::renewed);
+        on(RefundAnswered.class, Refunds::answered);
         on(Noted.class, (order, noted) -> Wishes.noted(order, noted.decision()));
         on(PaymentDeclined.class, Rejections::declined);
         on(OutOfStock.class, (order, _) -> {

@@ -67,7 +67,7 @@ final class RecoveredOrder {
         }
     }
 
-    private static void raiseNumbers(OrderState state, int timeline) {
+    static void raiseNumbers(OrderState state, int timeline) {
         state.version = Versions.raised(state.version, timeline);
         state.feedEvents = state.feedEvents == 0 ? 0 : Sequences.jump(state.feedEvents, timeline);
     }
@@ -87,6 +87,7 @@ final class RecoveredOrder {
             case Ruling.GoesOn _ -> goOn();
         }
         announce(ruling);
+        Refunds.recover(order, ledger.refunds());
     }
 
     private void announce(Ruling ruling) {

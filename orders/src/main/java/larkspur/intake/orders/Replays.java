@@ -80,6 +80,7 @@ final class Replays {
             return;
         }
         own.forEach(order.tx()::redeliver);
+        Refunds.replay(order);
         if (dismissAgain) {
             announce(order, Step.PAYMENT, Scope.DISMISS, false);
         }

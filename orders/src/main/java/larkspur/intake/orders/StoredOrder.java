@@ -279,6 +279,9 @@ public final class StoredOrder {
                 .setDeclineCode(state.declineCode)
                 .setTrackingNumber(state.trackingNumber);
         History.show(state, acceptedAt, view);
+        if (!state.refunds.isEmpty()) {
+            view.addAllRefunds(Refunds.shown(state.refunds));
+        }
         return view.build();
     }
 

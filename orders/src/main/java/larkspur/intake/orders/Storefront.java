@@ -147,7 +147,9 @@ public final class Storefront {
     /** Measuring an ordinary order exactly would cost a third of what finding it does. */
     public static int sizeOf(Reply reply) {
         int mostBytes = reply.getOrder().getBasket().size() + MOST_BYTES_BESIDE_BASKET;
-        return reply.hasOrder() && mostBytes <= ReadRate.SMALL_BYTES ? mostBytes : reply.getSerializedSize();
+        return reply.hasOrder() && reply.getOrder().getRefundsCount() == 0 && mostBytes <= ReadRate.SMALL_BYTES
+                ? mostBytes
+                : reply.getSerializedSize();
     }
 
     public static String readerOf(Request request) {

@@ -61,6 +61,7 @@ final class Wishes {
         switch (wish.decision()) {
             case CANCELLED -> cancel(order);
             case DISMISSED -> dismiss(order, wish.steps());
+            case REFUND -> throw new IllegalStateException("a wished refund is kept among the order's refunds");
         }
     }
 

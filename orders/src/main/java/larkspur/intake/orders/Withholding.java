@@ -8,6 +8,7 @@ import larkspur.intake.recovery.Versions;
 import larkspur.intake.v1.Charge;
 import larkspur.intake.v1.Hold;
 import larkspur.intake.v1.Order;
+import larkspur.intake.v1.RecoveryNote;
 import larkspur.intake.v1.Refusal;
 import larkspur.intake.v1.Reply;
 import larkspur.intake.v1.Status;
@@ -24,15 +25,15 @@ public final class Withholding {
                 && !ordersIn(reply).stream().allMatch(order -> PackedBasket.hasLines(order.getBasket()))) {
             return Storefront.refuse(Refusal.ARCHIVE_UNAVAILABLE);
         }
+        if (reply.hasLookup() && !reply.hasChore() && ArchivedRefunds.mayBeLacking(tx, reply.getLookup())) {
+            return Storefront.refuse(Refusal.NOT_RECONCILED);
+        }
         if (!UndecidedOrders.any(tx)) {
             return reply;
         }
         boolean withheld = false;
         for (Order order : ordersIn(reply)) {
-            withheld |= !isBeyondDoubt(tx, order)
-                    && holdsUp(
-                            tx,
-                            OrderRef.parse(order.getCustomer(), order.getId()).orElseThrow());
+            withheld |= !isBeyondDoubt(tx, order) && holdsUp(tx, refOf(order));
         }
         return withheld ? Storefront.refuse(Refusal.NOT_RECONCILED) : reply;
     }
@@ -52,7 +53,17 @@ public final class Withholding {
     /** A capture stands in every history. Any other ending in a restored copy may be a write that the cluster had dropped. */
     private static boolean isBeyondDoubt(Transaction tx, Order order) {
         boolean calledOff = order.getStatus() == Status.REJECTED || order.getStatus() == Status.CANCELLED;
-        return order.getCharge() == Charge.CHARGED
+        return (order.getCharge() == Charge.CHARGED && !mayHaveOtherRefunds(tx, order))
                 || (calledOff && order.getHold() == Hold.NONE && Versions.range(tx) == 0);
+    }
+
+    private static boolean mayHaveOtherRefunds(Transaction tx, Order order) {
+        RecoveryNote note = UndecidedOrders.find(tx, refOf(order));
+        return (note != null && note.getMayLackRefunds())
+                || order.getRefundsList().stream().anyMatch(Refunds::isOpen);
+    }
+
+    private static OrderRef refOf(Order order) {
+        return OrderRef.parse(order.getCustomer(), order.getId()).orElseThrow();
     }
 }

@@ -1,6 +1,8 @@
 package larkspur.intake.recovery;
 
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -8,6 +10,8 @@ import larkspur.events.Decision;
 import larkspur.events.Effect;
 import larkspur.events.Operation;
 import larkspur.events.Operation.Result;
+import larkspur.events.RefundKeys;
+import larkspur.events.v1.Refund;
 import larkspur.spi.CallKey;
 import larkspur.spi.UnreadableException;
 import larkspur.spi.v1.Verdict;
@@ -108,6 +112,21 @@ public record Ledger(String order, List<Verdict> calls) {
 
     public boolean hasNote(Decision decision) {
         return calls.stream().anyMatch(call -> call.getReason().equals(decision.word()) || bearsMark(call, decision));
+    }
+
+    /** Each refund that any call names. It is pending unless a call of it has a verdict. */
+    public List<Refund> refunds() {
+        Map<String, Refund> byId = new LinkedHashMap<>();
+        for (Verdict call : calls) {
+            RefundKeys.refundIn(call.getKey())
+                    .ifPresent(named -> byId.merge(
+                            named.getId(),
+                            named.toBuilder()
+                                    .setStatus(RefundKeys.statusAfter(call))
+                                    .build(),
+                            (earlier, later) -> earlier.getStatus() == Refund.Status.PENDING ? later : earlier));
+        }
+        return List.copyOf(byId.values());
     }
 
     /** The warehouse is asked to undo only for an order that has ended. */

@@ -67,7 +67,7 @@ final class Providers {
 
     static List<String> operationsOf(Provider provider) {
         return switch (provider) {
-            case PAYMENT -> List.of("authorize", "capture", "void", "lookup", "fence", "fences", "calls");
+            case PAYMENT -> List.of("authorize", "capture", "void", "refund", "lookup", "fence", "fences", "calls");
             case WAREHOUSE ->
                 List.of("reserve", "release", "book", "unbook", "check", "lookup", "fence", "fences", "calls");
         };

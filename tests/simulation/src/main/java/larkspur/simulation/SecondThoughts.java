@@ -1,12 +1,17 @@
 package larkspur.simulation;
 
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
+import larkspur.load.v1.AskedRefund;
+import larkspur.load.v1.Exchange;
 import larkspur.load.v1.SeenOrder;
 import larkspur.platform.Loop;
 
-/** Shoppers who cancel their orders, at any moment from the first call to long after the last. */
+/** Shoppers who cancel their orders or want their money back, at any moment from the first call to long after the last. */
 final class SecondThoughts {
     private static final int MOST_RESENDS = 3;
 
@@ -15,6 +20,8 @@ final class SecondThoughts {
     private final BooleanSupplier shopping;
     private final Dice dice;
     private final double cancellingShare;
+    private final double refundingShare;
+    private final List<Exchange.Builder> refunds = new ArrayList<>();
 
     SecondThoughts(Plan plan, Loop loop, Clients clients, BooleanSupplier shopping) {
         this.loop = loop;
@@ -23,17 +30,52 @@ final class SecondThoughts {
         this.dice = new Dice(new SplittableRandom(
                 Objects.hash(plan.orders(), plan.customers(), plan.storm(), plan.callTimeout(), plan.backlogLimit())));
         this.cancellingShare = plan.orders() == 0 ? 0 : dice.oneOf(0.0, 0.1, 0.4);
+        this.refundingShare = plan.orders() == 0 ? 0 : dice.oneOf(0.0, 0.2, 0.7);
     }
 
     void about(SeenOrder order) {
         if (dice.chance(cancellingShare)) {
             cancel(order, 0);
         }
+        if (dice.chance(refundingShare)) {
+            for (int key = dice.between(1, 3); key > 0; key--) {
+                AskedRefund.Builder asked = AskedRefund.newBuilder()
+                        .setKey("refund-" + key)
+                        .setAmount(dice.chance(0.3) ? 0 : 1 + order.getTotal() * dice.below(70) / 100);
+                Exchange.Builder request = Clients.reading(order);
+                request.getReadBuilder().setRefund(asked);
+                refunds.add(request);
+                refund(request, 0);
+            }
+        }
+    }
+
+    /** Within this time they ask for half of their refunds again. */
+    void comeBack(Duration time) {
+        for (Exchange.Builder request : refunds) {
+            if (dice.chance(0.5)) {
+                loop.schedule(dice.upTo(time), () -> refund(request, 0));
+            }
+        }
+    }
+
+    private void refund(Exchange.Builder request, int resends) {
+        loop.schedule(
+                dice.upTo(Duration.ofSeconds(3)),
+                () -> later(() -> clients.shop(request, answered -> {
+                    if (asksAgain(answered, resends)) {
+                        refund(request, resends + 1);
+                    }
+                })));
+    }
+
+    private boolean asksAgain(Exchange answered, int resends) {
+        return resends < MOST_RESENDS && (answered.getHttpStatus() != 202 || dice.chance(0.2));
     }
 
     private void cancel(SeenOrder order, int resends) {
         later(() -> clients.cancel(order, answered -> {
-            if ((answered.getHttpStatus() != 202 || dice.chance(0.2)) && resends < MOST_RESENDS) {
+            if (asksAgain(answered, resends)) {
                 cancel(order, resends + 1);
             }
         }));

@@ -68,6 +68,7 @@ final class Shoppers {
 
     /** Within this time, shoppers send half of all their orders again, and place a few new ones. */
     void comeBack(Duration time) {
+        secondThoughts.comeBack(time);
         for (Exchange.Builder order : orders) {
             if (dice.chance(0.5)) {
                 loop.schedule(dice.upTo(time), () -> place(order, 0));
@@ -186,7 +187,7 @@ final class Shoppers {
     private Place.Builder newBasket() {
         baskets++;
         return Place.newBuilder()
-                .setPaymentToken("tok_" + baskets)
+                .setPaymentToken((baskets % 8 == 0 ? "tok_norefund_" : "tok_") + baskets)
                 .setContents(Contents.newBuilder()
                         .addLines(line("TEAPOT"))
                         .setCurrency("USD")

@@ -9,6 +9,7 @@ import java.util.zip.CRC32C;
 import larkspur.load.v1.Contents;
 import larkspur.load.v1.Exchange;
 import larkspur.load.v1.SeenOrder;
+import larkspur.load.v1.SeenRefund;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
 import tools.jackson.core.exc.StreamReadException;
@@ -42,6 +43,25 @@ public final class OrderJson {
         try (JsonParser in = open(json)) {
             return order(in);
         }
+    }
+
+    public static SeenRefund refund(byte[] json) {
+        try (JsonParser in = open(json)) {
+            return refund(in);
+        }
+    }
+
+    private static SeenRefund refund(JsonParser in) {
+        SeenRefund.Builder refund = SeenRefund.newBuilder();
+        while (nextField(in)) {
+            switch (in.currentName()) {
+                case "id" -> refund.setId(text(in));
+                case "amount" -> refund.setAmount(in.getLongValue());
+                case "status" -> refund.setStatus(text(in));
+                default -> in.skipChildren();
+            }
+        }
+        return refund.build();
     }
 
     /** Adds a page's orders and its cursor to the exchange. */
@@ -89,6 +109,12 @@ public final class OrderJson {
                 case "payment_reference" -> order.setPaymentReference(text(in));
                 case "decline_code" -> order.setDeclineCode(text(in));
                 case "total" -> order.setTotal(in.getLongValue());
+                case "amount_refunded" -> order.setAmountRefunded(in.getLongValue());
+                case "refunds" -> {
+                    while (in.nextToken() == JsonToken.START_OBJECT) {
+                        order.addRefunds(refund(in));
+                    }
+                }
                 case "accepted_at" -> order.setAcceptedMicros(micros(in, text(in)));
                 case "history" -> order.setFinalMicros(finalMicros(in));
                 case "currency" -> contents.setCurrency(text(in));

@@ -49,6 +49,8 @@ public final class Judge {
             AtMostOnce.check(order, own, findings);
             Replays.check(order, own, tally.unreached, findings);
             Settling.check(order, own, findings);
+            Cancellations.check(order, findings);
+            Refunds.check(order, own, findings);
             RightThings.check(order, own, findings);
             stock.check(order, own, findings);
         }

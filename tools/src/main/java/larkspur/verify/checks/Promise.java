@@ -29,6 +29,8 @@ public enum Promise {
     P25("It carries the stated load", ""),
     P26("It scales with nodes", ""),
     P27("It is built as a saga with outbox and inbox", ""),
+    P28("A cancellation's answer stands", "cancellations"),
+    P29("Each refund is paid once, within the total", "refunds"),
     CONTRACT("Answers keep the API's rules", "sightings");
 
     public final String title;

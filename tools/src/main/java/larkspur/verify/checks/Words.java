@@ -23,7 +23,11 @@ final class Words {
     }
 
     static String of(Exchange exchange) {
-        String kind = exchange.hasPlace() ? "a POST" : exchange.hasList() ? "a list" : "a read";
+        String kind = exchange.hasPlace()
+                        || exchange.getRead().hasCancel()
+                        || exchange.getRead().hasRefund()
+                ? "a POST"
+                : exchange.hasList() ? "a list" : "a read";
         return "%s sent to %s at %s".formatted(kind, exchange.getNode(), time(exchange.getSentMicros()));
     }
 

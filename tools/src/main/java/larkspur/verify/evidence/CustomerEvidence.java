@@ -83,7 +83,11 @@ public record CustomerEvidence(
                 callsByOrder.getOrDefault(id, List.of()),
                 ledgerErrorMicros.getOrDefault(id, 0L))));
         Map<String, Origin> origins = Origins.trace(intents.values(), orders);
-        orders.replaceAll(order -> order.from(origins.get(order.id())));
+        Map<String, List<Exchange>> changes = history.stream()
+                .filter(exchange ->
+                        exchange.getRead().hasCancel() || exchange.getRead().hasRefund())
+                .collect(Collectors.groupingBy(exchange -> exchange.getRead().getOrderId()));
+        orders.replaceAll(order -> order.from(origins.get(order.id()), changes.getOrDefault(order.id(), List.of())));
         return new CustomerEvidence(customer, exchanges, history.size(), List.copyOf(intents.values()), orders);
     }
 

@@ -3,6 +3,7 @@ package larkspur.verify.evidence;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import larkspur.load.v1.Exchange;
 import larkspur.simulators.v1.Call;
 import org.jspecify.annotations.Nullable;
 
@@ -11,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param origin null if it resembles no request in the history, as when someone placed it by hand
  * @param end how the audit last saw it; null if the audit couldn't find it
+ * @param changes the requests to cancel or refund it
  * @param calls its lines in both ledgers, each provider's in the order of execution
  * @param ledgerErrorMicros how far off the times of those lines may be
  */
@@ -23,6 +25,7 @@ public record OrderEvidence(
         @Nullable Sighting end,
         List<Call> calls,
         List<Effect> effects,
+        List<Exchange> changes,
         long ledgerErrorMicros) {
 
     public static OrderEvidence of(
@@ -43,11 +46,13 @@ public record OrderEvidence(
                 end,
                 ordered,
                 Effect.in(ordered),
+                List.of(),
                 ledgerErrorMicros);
     }
 
-    OrderEvidence from(@Nullable Origin traced) {
-        return new OrderEvidence(customer, id, traced, sightings, states, end, calls, effects, ledgerErrorMicros);
+    OrderEvidence from(@Nullable Origin traced, List<Exchange> asked) {
+        return new OrderEvidence(
+                customer, id, traced, sightings, states, end, calls, effects, asked, ledgerErrorMicros);
     }
 
     public List<Call> calls(String operation) {

@@ -38,6 +38,10 @@ public record Sighting(SeenOrder order, Exchange via) {
 
     /** Whether it shows nothing that the pipeline still has to do by itself. */
     public boolean isAtRest() {
+        if (order.getRefundsList().stream()
+                .anyMatch(refund -> refund.getStatus().equals("pending"))) {
+            return false;
+        }
         return (is("confirmed") && !showsFree())
                 ? order.getCharge().equals("charged") || order.getCharge().equals("failed")
                 : isFinal() && order.getHold().equals("none");

@@ -1,0 +1,69 @@
+package larkspur.events;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.Optional;
+import java.util.UUID;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import larkspur.events.v1.Refund;
+import larkspur.spi.Call;
+import larkspur.spi.CallKey;
+import larkspur.spi.UnreadableException;
+import larkspur.spi.v1.Verdict;
+
+/**
+ * Names refunds and their calls. A call's key spells out its refund's id and amount, and the id is a digest of the storefront's key. So
+ * a look-up is enough to bring back a refund that a restore has lost, and that refund's key can't make another.
+ */
+public final class RefundKeys {
+    private static final String ID_PREFIX = "ref_";
+    private static final Pattern NAME = Pattern.compile("-ref([0-9a-f]{32})-(rest)?([0-9]{1,16})(?:-try|$)");
+
+    private RefundKeys() {}
+
+    public static String idOf(OrderRef order, String clientKey) {
+        return ID_PREFIX
+                + UUID.nameUUIDFromBytes((order.id() + clientKey).getBytes(UTF_8))
+                        .toString()
+                        .replace("-", "");
+    }
+
+    public static CallKey ofNote(long timeline, Refund refund) {
+        return CallKey.firstOf(timeline, Decision.REFUND.word() + '-' + nameOf(refund));
+    }
+
+    public static CallKey ofCall(long timeline, Refund refund) {
+        return CallKey.firstOf(timeline, nameOf(refund));
+    }
+
+    /** The refund that a key's text names, if any, without its status. */
+    public static Optional<Refund> refundIn(String key) {
+        Matcher name = NAME.matcher(key);
+        return name.find()
+                ? Optional.of(Refund.newBuilder()
+                        .setId(ID_PREFIX + name.group(1))
+                        .setRest(name.group(2) != null)
+                        .setAmount(Long.parseLong(name.group(3)))
+                        .build())
+                : Optional.empty();
+    }
+
+    /** For a refund's call or its note. */
+    public static Refund refundOf(Call call) {
+        return refundIn(call.key().series())
+                .orElseThrow(() -> new UnreadableException("a refund's call has a key that names no refund"));
+    }
+
+    /** Any other verdict is that of the refund's note, and shows that the provider has stored it. */
+    public static Refund.Status statusAfter(Verdict verdict) {
+        if (Operation.Result.REFUNDED.isIn(verdict)) {
+            return Refund.Status.REFUNDED;
+        }
+        return Operation.Result.NOT_REFUNDED.isIn(verdict) ? Refund.Status.FAILED : Refund.Status.PENDING;
+    }
+
+    private static String nameOf(Refund refund) {
+        return refund.getId().replace("_", "") + (refund.getRest() ? "-rest" : "-") + refund.getAmount();
+    }
+}

@@ -1,0 +1,50 @@
+package larkspur.intake.orders;
+
+import java.util.List;
+import larkspur.events.OrderRef;
+import larkspur.events.v1.Refund;
+import larkspur.intake.recovery.UndecidedOrders;
+import larkspur.intake.tables.Tables;
+import larkspur.intake.v1.LateEvents;
+import larkspur.intake.v1.Lookup;
+import larkspur.spi.Transaction;
+
+/**
+ * Keeps the refunds that recovery finds of an order which the backup had archived. They wait in the row that has the order brought back,
+ * and until then its archived copy is not shown.
+ */
+public final class ArchivedRefunds {
+    private ArchivedRefunds() {}
+
+    /** @param found all that the provider has, or none if it has yet to be asked */
+    static void keep(Transaction tx, OrderRef order, List<Refund> found) {
+        Tables.LATE_EVENTS.put(
+                tx,
+                order.key(),
+                Tables.LATE_EVENTS.getOrEmpty(tx, order.key()).toBuilder()
+                        .setMayLackRefunds(true)
+                        .clearFoundRefunds()
+                        .addAllFoundRefunds(found)
+                        .build());
+    }
+
+    /** An order that is undecided is about to be looked up again, and what waits here may be from before the backup. */
+    public static void giveTo(Transaction tx, OrderRef returned, LateEvents waiting) {
+        if (waiting.getMayLackRefunds() && UndecidedOrders.find(tx, returned) == null) {
+            StoredOrder order = StoredOrder.get(tx, returned);
+            order.changeUnseen(state -> RecoveredOrder.raiseNumbers(state, tx.timeline()));
+            Refunds.recover(order, waiting.getFoundRefundsList());
+        }
+    }
+
+    static boolean mayBeLacking(Transaction tx, Lookup lookup) {
+        boolean[] lacking = {false};
+        if (tx.timeline() > 0) {
+            tx.scan(Tables.LATE_EVENTS, lookup.getFrom(), lookup.getTo(), (_, waiting) -> {
+                lacking[0] = waiting.getMayLackRefunds();
+                return !lacking[0];
+            });
+        }
+        return lacking[0];
+    }
+}

@@ -1,0 +1,165 @@
+package larkspur.intake.orders;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
+import larkspur.events.OrderEvent.RefundAnswered;
+import larkspur.events.OrderEvent.RefundWanted;
+import larkspur.events.PackedBasket;
+import larkspur.events.RefundKeys;
+import larkspur.events.v1.Reason;
+import larkspur.events.v1.Refund;
+import larkspur.events.v1.Step;
+import larkspur.intake.v1.Charge;
+import larkspur.intake.v1.RefundOrder;
+import larkspur.intake.v1.Refusal;
+import larkspur.intake.v1.Reply;
+import larkspur.spi.Transaction;
+
+/**
+ * A charged order's refunds. Each is first committed as a wish, which sets its amount aside. It is shown and paid only once the provider
+ * has a note of it, so that no restore can forget one that anybody was told of.
+ *
+ * <pre>
+ * wished ──▶ pending ──▶ refunded | failed
+ * </pre>
+ *
+ * An open refund has exactly one event or call under way, unless it is parked.
+ */
+public final class Refunds {
+    /** All their calls must fit into the answer to one look-up. */
+    public static final int MOST_PER_ORDER = 100;
+
+    private Refunds() {}
+
+    public static Reply.Builder answer(Transaction tx, RefundOrder request, boolean wished) {
+        Optional<StoredOrder> found = StoredOrder.find(tx, request.getOrder());
+        if (found.isEmpty()) {
+            return Storefront.notHere(tx, request.getOrder());
+        }
+        StoredOrder order = found.get();
+        if (Withholding.holdsUp(tx, order.ref())) {
+            return Storefront.refuse(Refusal.NOT_RECONCILED);
+        }
+        String id = RefundKeys.idOf(order.ref(), request.getKey());
+        return find(order.state().refunds, id)
+                .map(earlier -> repeat(order, earlier, request.getAmount()).setRepeated(!wished))
+                .orElseGet(() -> wish(order, id, request.getAmount()));
+    }
+
+    /** The sum that has gone back to the card. */
+    public static long paid(List<Refund> refunds) {
+        return sum(refunds, status -> status == Refund.Status.REFUNDED);
+    }
+
+    static void answered(StoredOrder order, RefundAnswered news) {
+        Refund refund = news.refund();
+        put(order, refund);
+        if (!refund.getParkedKey().isEmpty()) {
+            order.change(state ->
+                    DeadLetters.file(order, state, Step.PAYMENT, Reason.PROCESSING_ERROR, news.error(), false));
+        } else if (isOpen(refund)) {
+            ask(order, refund);
+        }
+    }
+
+    /** Has payment close each parked refund's key, and go on from what that shows. */
+    static void replay(StoredOrder order) {
+        for (Refund refund : order.state().refunds) {
+            if (!refund.getParkedKey().isEmpty()) {
+                put(order, refund.toBuilder().clearParkedKey().build());
+                ask(order, refund);
+            }
+        }
+    }
+
+    /**
+     * Takes the provider's word for the order's refunds, and starts the open ones anew. Recovery has dropped their calls and closed
+     * their keys. A wish that has no note was never answered, and is dropped, since it may have been made in ignorance of the others.
+     */
+    public static void recover(StoredOrder order, List<Refund> atProvider) {
+        order.changeUnseen(state -> state.refunds = shown(state.refunds));
+        for (Refund found : atProvider) {
+            if (find(order.state().refunds, found.getId()).map(Refunds::isOpen).orElse(true)) {
+                put(order, found);
+            }
+        }
+        order.state().refunds.stream().filter(Refunds::isOpen).forEach(open -> ask(order, open));
+    }
+
+    static List<Refund> shown(List<Refund> refunds) {
+        return refunds.stream()
+                .filter(refund -> refund.getStatus() != Refund.Status.WISHED)
+                .map(refund -> refund.toBuilder().clearParkedKey().build())
+                .toList();
+    }
+
+    static boolean isOpen(Refund refund) {
+        return refund.getStatus() == Refund.Status.WISHED || refund.getStatus() == Refund.Status.PENDING;
+    }
+
+    static Optional<Refund> find(List<Refund> refunds, String id) {
+        return refunds.stream().filter(refund -> refund.getId().equals(id)).findFirst();
+    }
+
+    private static Reply.Builder wish(StoredOrder order, String id, long asked) {
+        OrderState state = order.state();
+        if (state.charge != Charge.CHARGED) {
+            return Storefront.refuse(Refusal.NOT_CHARGED);
+        }
+        long left = state.total - sum(state.refunds, status -> status != Refund.Status.FAILED);
+        if (left <= 0 || asked > left) {
+            return Storefront.refuse(Refusal.REFUND_TOO_LARGE);
+        }
+        if (state.refunds.size() >= MOST_PER_ORDER) {
+            return Storefront.refuse(Refusal.TOO_MANY_REFUNDS);
+        }
+        Refund refund = Refund.newBuilder()
+                .setId(id)
+                .setAmount(asked == 0 ? left : asked)
+                .setRest(asked == 0)
+                .build();
+        put(order, refund);
+        ask(order, refund);
+        return awaitNote(order);
+    }
+
+    private static Reply.Builder repeat(StoredOrder order, Refund earlier, long asked) {
+        if (asked == 0 ? !earlier.getRest() : asked != earlier.getAmount()) {
+            return Storefront.refuse(Refusal.KEY_REUSED);
+        }
+        return earlier.getStatus() == Refund.Status.WISHED
+                ? awaitNote(order)
+                : Reply.newBuilder().setRefund(earlier);
+    }
+
+    private static Reply.Builder awaitNote(StoredOrder order) {
+        order.awaitChange();
+        return Storefront.refuse(Refusal.NOT_NOTED);
+    }
+
+    private static void put(StoredOrder order, Refund refund) {
+        List<Refund> before = order.state().refunds;
+        List<Refund> after = new ArrayList<>(before);
+        find(before, refund.getId())
+                .ifPresentOrElse(old -> after.set(before.indexOf(old), refund), () -> after.add(refund));
+        order.change(state -> {
+            state.refunds = after;
+            // Nothing else raises a settled order's version.
+            state.version += shown(after).equals(shown(before)) ? 0 : 1;
+        });
+    }
+
+    private static void ask(StoredOrder order, Refund refund) {
+        order.publish(
+                new RefundWanted(refund, PackedBasket.currency(order.subject().body())));
+    }
+
+    private static long sum(List<Refund> refunds, Predicate<Refund.Status> counted) {
+        return refunds.stream()
+                .filter(refund -> counted.test(refund.getStatus()))
+                .mapToLong(Refund::getAmount)
+                .sum();
+    }
+}

@@ -1,0 +1,119 @@
+package larkspur.orders;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import larkspur.events.v1.Refund;
+import larkspur.intake.v1.Order;
+import larkspur.intake.v1.RefundOrder;
+import larkspur.intake.v1.Refusal;
+import larkspur.intake.v1.Reply;
+import larkspur.intake.v1.Request;
+import larkspur.orders.RulesBench.Sent;
+import org.junit.jupiter.api.Test;
+
+/** One key makes one refund, and an order's refunds never pass its total. */
+class RefundsTest {
+    private static final long TOTAL = 3998;
+    private static final long REST = 0;
+
+    private final RulesBench bench = new RulesBench(1, 1000);
+    private final Order order = bench.place("key");
+
+    @Test
+    void anOrderThatIsNotChargedHasNothingToRefund() {
+        assertThat(bench.decide(refund("a", REST)).getRefusal()).isEqualTo(Refusal.NOT_CHARGED);
+    }
+
+    @Test
+    void aRefundIsShownAndPaidOnlyOnceTheProviderHasItsNote() {
+        charge();
+        Order charged = bench.read(order);
+
+        assertThat(bench.ask(refund("a", 500)).getRefusal()).isEqualTo(Refusal.NOT_NOTED);
+        bench.deliverAll();
+        assertThat(bench.read(order)).isEqualTo(charged);
+        assertThat(bench.payment.calls).map(Sent::operation).containsExactly("void");
+        assertThat(bench.ask(refund("b", TOTAL)).getRefusal()).isEqualTo(Refusal.REFUND_TOO_LARGE);
+
+        bench.payment.takeNotes();
+        assertThat(statuses()).containsExactly(Refund.Status.PENDING);
+        bench.payment.answer("refunded");
+        assertThat(statuses()).containsExactly(Refund.Status.REFUNDED);
+        assertThat(bench.read(order).getVersion()).isEqualTo(charged.getVersion() + 2);
+    }
+
+    @Test
+    void aKeyReturnsItsRefundAndRefusesAnotherAmount() {
+        charge();
+        Reply first = bench.decide(refund("a", 500));
+
+        assertThat(first.getRepeated()).isFalse();
+        assertThat(bench.decide(refund("a", 500)))
+                .isEqualTo(first.toBuilder().setRepeated(true).build());
+        assertThat(bench.decide(refund("a", 501)).getRefusal()).isEqualTo(Refusal.KEY_REUSED);
+        assertThat(bench.decide(refund("a", REST)).getRefusal()).isEqualTo(Refusal.KEY_REUSED);
+        assertThat(bench.payment.calls).hasSize(1);
+    }
+
+    @Test
+    void aPendingRefundCountsTowardTheTotalAndAFailedOneDoesNot() {
+        charge();
+        bench.decide(refund("a", 500));
+
+        assertThat(bench.decide(refund("b", REST)).getRefund().getAmount()).isEqualTo(TOTAL - 500);
+        assertThat(bench.decide(refund("c", REST)).getRefusal()).isEqualTo(Refusal.REFUND_TOO_LARGE);
+        bench.payment.answer("not_refunded");
+        assertThat(bench.decide(refund("c", REST)).getRefund().getAmount()).isEqualTo(500);
+    }
+
+    @Test
+    void aParkedRefundReadsPendingAndItsReplayClosesTheOldKeyOnce() {
+        charge();
+        bench.decide(refund("a", REST));
+        Sent unknown = bench.payment.calls.removeFirst();
+        bench.payment.caller().onUnusable(bench.payment, unknown.subject(), unknown.call(), "409");
+        bench.deliverAll();
+        assertThat(statuses()).containsExactly(Refund.Status.PENDING);
+        assertThat(bench.decide(refund("b", 1)).getRefusal()).isEqualTo(Refusal.REFUND_TOO_LARGE);
+
+        bench.decide(Request.newBuilder().setReplay(RulesBench.nameOf(order)));
+        bench.decide(Request.newBuilder().setReplay(RulesBench.nameOf(order)));
+
+        assertThat(bench.payment.calls).map(Sent::key).containsExactly(unknown.key());
+        assertThat(bench.payment.calls.getFirst().call().inDoubt()).isTrue();
+        bench.payment.answer("refunded");
+        assertThat(statuses()).containsExactly(Refund.Status.REFUNDED);
+    }
+
+    @Test
+    void anOrderHasAtMostAHundredRefunds() {
+        charge();
+        for (int key = 0; key < 100; key++) {
+            assertThat(bench.decide(refund("k" + key, 1)).hasRefund()).isTrue();
+        }
+
+        assertThat(bench.decide(refund("more", 1)).getRefusal()).isEqualTo(Refusal.TOO_MANY_REFUNDS);
+    }
+
+    private void charge() {
+        bench.payment.answer("authorized");
+        bench.stock.answer("reserved");
+        bench.shipping.answer("booked");
+        bench.payment.answer("captured");
+    }
+
+    private List<Refund.Status> statuses() {
+        return bench.read(order).getRefundsList().stream()
+                .map(Refund::getStatus)
+                .toList();
+    }
+
+    private Request.Builder refund(String key, long amount) {
+        return Request.newBuilder()
+                .setRefund(RefundOrder.newBuilder()
+                        .setOrder(RulesBench.nameOf(order))
+                        .setKey(key)
+                        .setAmount(amount));
+    }
+}
