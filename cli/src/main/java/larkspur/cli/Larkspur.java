@@ -161,7 +161,8 @@ public final class Larkspur {
         if (!(parsed.asCommandLineList().getLast().getCommand() instanceof CertsCommand)) {
             Umask.makeNewFilesPrivate();
         }
-        requirePlainArchive(parsed.asCommandLineList().getLast());
+        List.of("--archive", "--backup", "--from")
+                .forEach(flag -> requirePlainStore(parsed.asCommandLineList().getLast(), flag));
         try {
             if (pidFile != null) {
                 PidFile.holdUntilExit(pidFile);
@@ -172,14 +173,14 @@ public final class Larkspur {
         }
     }
 
-    /** A node's {@code --archive} is text, since it may name a bucket, and so no converter has seen it. */
-    private static void requirePlainArchive(CommandLine command) {
-        OptionSpec archive = command.getCommandSpec().findOption("--archive");
-        if (archive != null && archive.<Object>getValue() instanceof String place && !place.matches("\\s*|.*://.*")) {
+    /** A store's place is text, since it may name a bucket, and so no converter has seen it. */
+    private static void requirePlainStore(CommandLine command, String flag) {
+        OptionSpec store = command.getCommandSpec().findOption(flag);
+        if (store != null && store.<Object>getValue() instanceof String place && !place.matches("\\s*|.*://.*")) {
             try {
                 Typed.path(place);
             } catch (TypeConversionException e) {
-                throw new ParameterException(command, "--archive: " + e.getMessage(), e);
+                throw new ParameterException(command, flag + ": " + e.getMessage(), e);
             }
         }
     }

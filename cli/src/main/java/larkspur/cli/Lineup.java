@@ -36,7 +36,11 @@ record Lineup(Path dir, ClusterPlan plan) {
             // While other nodes serve it is not missed, and its first callers would wait for its classes to load.
             options.addAll(List.of("--warm-up=6s", "--quick-cold-start"));
         }
-        plan.nodeOptions().forEach((flag, value) -> options.add(flag + "=" + value));
+        plan.nodeOptions().forEach((flag, value) -> {
+            if (!Secrets.isSecret(flag)) {
+                options.add(flag + "=" + value);
+            }
+        });
         return new Member(dir, "node-" + id, plan.url(id), List.of(plan.url(id).getPort(), plan.peerPort(id)), options);
     }
 

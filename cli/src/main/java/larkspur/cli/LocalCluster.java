@@ -39,10 +39,18 @@ final class LocalCluster {
 
     /** Keeps the secrets of the stored cluster, if there is one. */
     LocalCluster(Path dir, ClusterPlan plan, Optional<ClusterFile> stored) {
+        this(
+                dir,
+                plan,
+                stored.map(Secrets::of).orElseGet(Secrets::fresh),
+                stored.filter(ClusterFile::hasRun).isPresent());
+    }
+
+    LocalCluster(Path dir, ClusterPlan plan, Secrets secrets, boolean founded) {
         this.dir = dir.toAbsolutePath();
         this.plan = plan;
-        secrets = stored.map(Secrets::of).orElseGet(Secrets::fresh);
-        founded = stored.filter(ClusterFile::hasRun).isPresent();
+        this.secrets = secrets;
+        this.founded = founded;
     }
 
     /** Whether it has ever accepted orders. A first start that failed does not count. */
@@ -97,7 +105,7 @@ final class LocalCluster {
     ClusterSettings check() {
         var arguments = new ArrayList<>(node(0).arguments());
         arguments.removeIf(argument -> argument.startsWith("--config=") || argument.equals(Larkspur.IGNORE_VARIABLES));
-        return Larkspur.commandLine(secrets.variables())
+        return Larkspur.commandLine(secrets.variables(plan.nodeOptions()))
                 .parseArgs(arguments.toArray(String[]::new))
                 .asCommandLineList()
                 .getLast()
@@ -368,9 +376,9 @@ final class LocalCluster {
         }
     }
 
-    private void save() throws IOException {
+    void save() throws IOException {
         Folders.makeDurable(dir);
-        secrets.write(dir);
+        secrets.write(dir, plan.nodeOptions());
         new ClusterFile(
                         ClusterFile.FORMAT,
                         secrets.storefrontKey(),

@@ -100,11 +100,12 @@ final class OptionSources implements IDefaultValueProvider {
         return flag != null || variable.isEmpty() ? flag : Path.of(variable);
     }
 
+    static String variableOf(String option) {
+        return PREFIX + option.substring(2).replace('-', '_').toUpperCase(Locale.ROOT);
+    }
+
     private String variable(String option) {
-        return environment
-                .get()
-                .getOrDefault(PREFIX + option.substring(2).replace('-', '_').toUpperCase(Locale.ROOT), "")
-                .strip();
+        return environment.get().getOrDefault(variableOf(option), "").strip();
     }
 
     /** One file can serve several commands, so a name is refused only if none of them has it. */

@@ -7,11 +7,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Callable;
+import larkspur.backup.DamagedBackup;
 import larkspur.node.DataFolder;
 import larkspur.platform.StorageFailure;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
@@ -21,7 +23,7 @@ import picocli.CommandLine.Spec;
         name = "restore",
         sortOptions = false,
         description = {
-            "Mark data folders that were copied back from a backup, so that their shards start closed.",
+            "Make data folders from a backup, or mark folders that were copied back. Their shards start closed.",
             "Run it with every node stopped, as the user who runs them. Then start them, and run `larkspur recover`."
         })
 final class RestoreCommand implements Callable<Integer> {
@@ -31,7 +33,7 @@ final class RestoreCommand implements Callable<Integer> {
     @Option(
             names = "--dir",
             paramLabel = "D",
-            description = "The folder given to `up`. All its nodes' folders are marked.")
+            description = "The folder given to `up`. All its nodes' folders are made or marked.")
     private @Nullable Path dir;
 
     @Option(names = "--data-dir", paramLabel = "DIR", description = "One node's data folder.")
@@ -40,34 +42,69 @@ final class RestoreCommand implements Callable<Integer> {
     @Option(names = "--json", description = "Print the result as one line of JSON.")
     private boolean json;
 
+    @Mixin
+    private RestoreFromBackup backup;
+
     @Override
     public Integer call() throws IOException {
-        if (dir != null && dataDir == null) {
-            mark(
-                    foldersIn(dir),
-                    dir,
-                    "Now run `larkspur up --dir %s`, and then `larkspur recover --dir %1$s`.".formatted(dir));
-        } else if (dataDir != null && dir == null) {
-            mark(
-                    List.of(dataDir),
-                    dataDir,
-                    "Mark the other nodes' folders too, start the nodes, and run `larkspur recover`.");
-        } else {
-            throw new ParameterException(spec.commandLine(), "give either --dir or --data-dir");
+        try {
+            if (dir != null && dataDir == null) {
+                restoreCluster(dir);
+            } else if (dataDir != null && dir == null) {
+                String nextStep = "%s the other nodes' folders too, start the nodes, and run `larkspur recover`.";
+                if (backup.isAsked()) {
+                    report(backup.intoFolder(dataDir), nextStep.formatted("Restore"));
+                } else {
+                    mark(List.of(dataDir), dataDir, nextStep.formatted("Mark"));
+                }
+            } else {
+                throw new IllegalArgumentException("give either --dir or --data-dir");
+            }
+        } catch (IllegalArgumentException e) {
+            throw new ParameterException(spec.commandLine(), e.getMessage(), e);
+        } catch (DamagedBackup e) {
+            throw new Failure(
+                    "nothing was restored, since %s. See \"A damaged backup\" in docs/backup.md"
+                            .formatted(e.getMessage()),
+                    e);
         }
         return ExitCode.OK;
     }
 
-    private static List<Path> foldersIn(Path dir) throws IOException {
-        ClusterFile cluster = ClusterFile.require(dir);
+    private void restoreCluster(Path dir) throws IOException {
         String running = Table.few(Running.in(dir).stream().map(Running::name).filter(name -> name.startsWith("node")));
         if (!running.isEmpty()) {
             throw new Failure(
-                    "nothing was marked, since these are running: %s. Run `larkspur down --dir %s` before you copy folders back"
-                            .formatted(running, dir));
+                    "nothing was %s, since these are running: %s. Run `larkspur down --dir %s` before you replace their folders"
+                            .formatted(backup.isAsked() ? "restored" : "marked", running, dir));
         }
-        return new LocalCluster(dir, cluster.settings(), Optional.of(cluster))
-                .nodes().stream().map(Member::dataDir).toList();
+        String nextStep = "Now run `larkspur up --dir %s`, and then `larkspur recover --dir %1$s`.".formatted(dir);
+        if (backup.isAsked()) {
+            boolean isNew = ClusterFile.read(dir).isEmpty();
+            report(
+                    backup.intoCluster(dir),
+                    isNew
+                            ? nextStep
+                                    + " The cluster has new API keys, and no options: give `up` any --archive, --feed and --backup again."
+                            : nextStep);
+        } else {
+            ClusterFile cluster = ClusterFile.require(dir);
+            mark(
+                    new LocalCluster(dir, cluster.settings(), Optional.of(cluster))
+                            .nodes().stream().map(Member::dataDir).toList(),
+                    dir,
+                    nextStep);
+        }
+    }
+
+    private void report(RestoreFromBackup.Result result, String nextStep) {
+        PrintWriter out = spec.commandLine().getOut();
+        if (json) {
+            out.println(Json.MAPPER.writeValueAsString(result));
+        } else {
+            result.print(out);
+            out.println("Every shard will start closed. " + nextStep);
+        }
     }
 
     private void mark(List<Path> folders, Path given, String nextStep) {

@@ -2,6 +2,7 @@ package larkspur.cli;
 
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -12,7 +13,11 @@ record Secrets(String storefrontKey, String operatorKey, String tokenKey, String
     private static final SecureRandom RANDOM = new SecureRandom();
 
     static Secrets fresh() {
-        return new Secrets(draw("storefront"), draw("operator"), draw("token"), draw("cluster"));
+        return freshBut(draw("cluster"));
+    }
+
+    static Secrets freshBut(String clusterSecret) {
+        return new Secrets(draw("storefront"), draw("operator"), draw("token"), clusterSecret);
     }
 
     static Secrets of(ClusterFile stored) {
@@ -28,18 +33,31 @@ record Secrets(String storefrontKey, String operatorKey, String tokenKey, String
         return ClusterOptions.firstOf(operatorKey);
     }
 
-    Map<String, String> variables() {
-        return Map.of(
+    /** With those of the nodes' options that are secret. */
+    Map<String, String> variables(Map<String, String> nodeOptions) {
+        Map<String, String> secrets = new HashMap<>(Map.of(
                 "LARKSPUR_STOREFRONT_KEY", storefrontKey,
                 "LARKSPUR_OPERATOR_KEY", operatorKey,
                 "LARKSPUR_TOKEN_KEY", tokenKey,
-                "LARKSPUR_CLUSTER_SECRET", clusterSecret);
+                "LARKSPUR_CLUSTER_SECRET", clusterSecret));
+        nodeOptions.forEach((flag, value) -> {
+            if (isSecret(flag)) {
+                secrets.put(OptionSources.variableOf(flag), value);
+            }
+        });
+        return secrets;
     }
 
-    void write(Path dir) {
+    /** Whether the option goes into the file, and not on a command line. */
+    static boolean isSecret(String flag) {
+        return flag.endsWith("-key");
+    }
+
+    void write(Path dir, Map<String, String> nodeOptions) {
+
         ClusterFile.writePrivately(
                 file(dir),
-                variables().entrySet().stream()
+                variables(nodeOptions).entrySet().stream()
                         .map(secret -> secret.getKey() + "=" + secret.getValue().replace("\\", "\\\\") + "\n")
                         .sorted()
                         .collect(Collectors.joining()));

@@ -119,6 +119,7 @@ final class StatusCommand implements Callable<Integer> {
                 sums.path("dead_letters").asLong(0) == 0 ? "" : " (see `larkspur dead-letters causes`)");
         describeRefusals(cluster, sums, out);
         new FeedStatus(cluster).print(out);
+        new BackupStatus(cluster).print(out);
     }
 
     private static void describeRefusals(JsonNode cluster, JsonNode sums, PrintWriter out) {

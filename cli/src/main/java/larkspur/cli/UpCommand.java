@@ -6,13 +6,13 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import larkspur.node.BackupBucketOptions;
 import larkspur.node.ClusterSettings;
 import larkspur.node.DataFolder;
 import larkspur.node.NodeCommand;
@@ -22,6 +22,7 @@ import larkspur.platform.PrivateFiles;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Model.OptionSpec;
 import picocli.CommandLine.Option;
@@ -36,8 +37,8 @@ import picocli.CommandLine.Spec;
             "Run again, it keeps the data and settings, starts whatever is not running, and grows or shrinks to --nodes."
         })
 final class UpCommand implements Callable<Integer> {
-    private static final int DEFAULT_NODES = 3;
-    private static final int DEFAULT_PORT = 8080;
+    static final int DEFAULT_NODES = 3;
+    static final int DEFAULT_PORT = 8080;
     static final String SERVICE_NODES = "--service-nodes";
     private static final String DRILL = "--drill-poison-customer";
     /** What `up`, its processes and `load` write into the cluster's folder. */
@@ -112,6 +113,23 @@ final class UpCommand implements Callable<Integer> {
             description = "Until a finished order goes there. Default: 168h.")
     private @Nullable String archiveAfter;
 
+    @Option(
+            names = "--backup",
+            paramLabel = "STORE",
+            description = "A folder or s3://BUCKET/PREFIX, to which the log goes every second; or off. Default: off.")
+    private @Nullable String backup;
+
+    @Option(names = "--backup-keep", paramLabel = "TIME", description = "How far back a restore can go. Default: 168h.")
+    private @Nullable String backupKeep;
+
+    @Option(
+            names = "--backup-wait",
+            description = "Answer 202 only once the backup has the order. Add =false to stop that.")
+    private @Nullable Boolean backupWait;
+
+    @Mixin
+    private BackupBucketOptions backupBucket;
+
     @Option(names = "--feed", paramLabel = "BROKERS", description = "Kafka, for orders' events; or off. Default: none.")
     private @Nullable String feed;
 
@@ -144,6 +162,9 @@ final class UpCommand implements Callable<Integer> {
             LostData.refuse(dir, cluster);
             if (archive != null) {
                 Folders.makeDurable(archive);
+            }
+            if (backupFolder().isPresent()) {
+                Folders.makeDurable(backupFolder().get());
             }
             if (stored.isPresent()
                     && stored.get().settings().port() != cluster.plan().port()) {
@@ -225,7 +246,14 @@ final class UpCommand implements Callable<Integer> {
     }
 
     private Map<String, String> nodeOptions(Map<String, String> stored) {
-        Map<String, String> options = new HashMap<>(stored);
+        Map<String, String> options = backupBucket.over(stored);
+        options.compute(
+                "--backup",
+                (_, old) -> backup == null
+                        ? old
+                        : backupFolder().map(Path::toString).orElse(backup));
+        options.compute("--backup-keep", (_, old) -> backupKeep == null ? old : backupKeep);
+        options.compute("--backup-wait", (_, old) -> backupWait == null ? old : backupWait.toString());
         options.compute("--backlog-limit", (_, old) -> backlogLimit == null ? old : backlogLimit);
         options.compute("--retry-budget", (_, old) -> retryBudget == null ? old : retryBudget);
         if (archive != null && archive.toString().matches("\\w+:/.*")) {
@@ -255,6 +283,12 @@ final class UpCommand implements Callable<Integer> {
         return options;
     }
 
+    private Optional<Path> backupFolder() {
+        return Optional.ofNullable(backup)
+                .filter(place -> !place.matches("\\s*(off)?\\s*|.*://.*"))
+                .map(place -> Path.of(place.strip()).toAbsolutePath());
+    }
+
     private void report(LocalCluster cluster, List<Member> started, PrintWriter out) throws InterruptedException {
         var table = new Table("PROCESS", "URL", "PID", "");
         Stream.concat(cluster.nodes().stream(), cluster.simulators().stream())
@@ -275,6 +309,11 @@ final class UpCommand implements Callable<Integer> {
                 ClusterFile.in(dir));
         if (fences.needsRecovery()) {
             fences.print(out, "larkspur recover --dir " + dir);
+        }
+        if (backup != null && !backup.equals("off")) {
+            out.printf(
+                    "The backup can't be read without %s. Keep a copy of that file on another machine.%n",
+                    Secrets.file(dir));
         }
         cluster.ca().ifPresent(ca -> out.println("Have curl and your browser trust " + ca));
     }

@@ -129,11 +129,19 @@ final class Census {
         Json.objects(json, "gates", report.getGatesList(), Census::writeGate);
         FenceTrouble.write(json, report);
         Json.text(json, "feed_trouble", report.getFeedTrouble());
+        Json.object(json, "backup", report.getBackup(), Census::writeBackup);
         json.writeNumberProperty("settings_number", report.getSettingsNumber())
                 .writeArrayPropertyStart("differing_options");
         report.getDifferingOptionsList().forEach(json::writeString);
         json.writeEndArray();
         Json.object(json, "latency", List.of(report), Census::writeLatency);
+    }
+
+    private static void writeBackup(JsonGenerator json, NodeReport.Backup backup) {
+        Json.text(json, "store", backup.getStore());
+        json.writeNumberProperty("lag_ms", backup.getLagMillis())
+                .writeNumberProperty("groups_without_base", backup.getGroupsWithoutBase());
+        Json.text(json, "trouble", backup.getTrouble());
     }
 
     private static void writeLatency(JsonGenerator json, Collection<NodeReport> reports) {

@@ -42,7 +42,7 @@ public final class Archive {
 
     private final MemoryBudget budget;
     private final ReadRate rate;
-    private final ArchiveWorker reads;
+    private final StoreWorker reads;
     private final @Nullable Reader reader;
     private final Supplier<Status> status;
 
@@ -56,8 +56,7 @@ public final class Archive {
             Optional<Setup> given) {
         this.budget = budget;
         this.rate = new ReadRate(loop);
-        reads = new ArchiveWorker(
-                loop, given.map(Setup::readers).orElse(loop::execute), "Archived orders can't be read");
+        reads = new StoreWorker(loop, given.map(Setup::readers).orElse(loop::execute), "Archived orders can't be read");
         if (given.isEmpty()) {
             network.listen(Network.Topic.ARCHIVE, (_, _) -> {});
             reader = null;
@@ -65,20 +64,19 @@ public final class Archive {
             return;
         }
         Setup setup = given.get();
-        ArchiveWorker writes =
-                new ArchiveWorker(loop, setup.writers(), "Orders stay on the nodes, since archiving fails");
+        StoreWorker writes = new StoreWorker(loop, setup.writers(), "Orders stay on the nodes, since archiving fails");
         if (setup.vault() instanceof FolderObjectStore folder) {
             makePrivate(loop, folder, writes);
         }
         Labels labels = new Labels(loop, random, intakes, setup.vault(), writes);
-        ArchiveWorker sightings =
-                new ArchiveWorker(loop, setup.readers(), "This node can't find what another has just archived");
+        StoreWorker sightings =
+                new StoreWorker(loop, setup.readers(), "This node can't find what another has just archived");
         PeerReadCheck witnesses = new PeerReadCheck(loop, network, intakes, setup.vault(), labels, sightings);
         Archivist archivist = new Archivist(loop, random, intakes, setup, labels, witnesses, writes);
         reader = new Reader(loop, new Finder(setup.vault()), reads);
         ArchiveRecall restorer = new ArchiveRecall(loop, intakes, reader);
         loop.execute(() -> restorer.visitFrom(0));
-        ArchiveWorker checks = new ArchiveWorker(
+        StoreWorker checks = new StoreWorker(
                 loop, setup.readers(), "A file of the archive fails its check, so its orders may not be read");
         Scrubber scrubber = new Scrubber(loop, random, intakes, setup.vault(), labels, checks);
         loop.execute(scrubber::rest);
@@ -135,7 +133,7 @@ public final class Archive {
     }
 
     /** On a writer's thread, since a folder that hangs must not keep the node from starting. */
-    private static void makePrivate(Loop loop, FolderObjectStore folder, ArchiveWorker writes) {
+    private static void makePrivate(Loop loop, FolderObjectStore folder, StoreWorker writes) {
         writes.run(
                 () -> {
                     folder.makePrivate();

@@ -47,7 +47,7 @@ final class Archivist {
     private final Archive.Setup setup;
     private final Labels labels;
     private final PeerReadCheck witnesses;
-    private final ArchiveWorker errands;
+    private final StoreWorker errands;
     private final Map<Integer, Sweep> sweeps = new HashMap<>();
     private int lastShard;
     private long archived;
@@ -59,7 +59,7 @@ final class Archivist {
             Archive.Setup setup,
             Labels labels,
             PeerReadCheck witnesses,
-            ArchiveWorker errands) {
+            StoreWorker errands) {
         this.loop = loop;
         this.random = random;
         this.intakes = intakes;

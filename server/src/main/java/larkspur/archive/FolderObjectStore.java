@@ -8,9 +8,10 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
-import java.nio.file.DirectoryStream;
+import java.nio.file.DirectoryNotEmptyException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
+import java.nio.file.NotDirectoryException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -60,29 +61,39 @@ public record FolderObjectStore(Path root) implements ObjectStore {
     @Override
     public List<String> list(String folder) throws IOException {
         List<String> names = new ArrayList<>();
-        try (DirectoryStream<Path> entries = Files.newDirectoryStream(root.resolve(folder))) {
-            for (Path entry : entries) {
-                String name = folder + "/" + entry.getFileName();
-                if (Files.isDirectory(entry)) {
-                    names.addAll(list(name));
-                } else if (!name.endsWith(PARTIAL)) {
-                    names.add(name);
-                }
-            }
-        } catch (NoSuchFileException e) {
-            if (!Files.isDirectory(root)) {
-                throw e;
-            }
+        for (String child : children(folder)) {
+            String name = folder + "/" + child;
+            names.addAll(Files.isDirectory(root.resolve(name)) ? list(name) : List.of(name));
         }
         return names;
     }
 
     @Override
-    public List<String> folders() throws IOException {
-        try (Stream<Path> entries = Files.list(root)) {
-            return entries.filter(Files::isDirectory)
-                    .map(entry -> entry.getFileName().toString())
+    public List<String> children(String folder) throws IOException {
+        try (Stream<Path> entries = Files.list(root.resolve(folder))) {
+            return entries.map(entry -> entry.getFileName().toString())
+                    .filter(name -> !name.endsWith(PARTIAL))
+                    .sorted()
                     .toList();
+        } catch (NoSuchFileException | NotDirectoryException e) {
+            if (!Files.isDirectory(root)) {
+                throw new IOException(root + " is not a folder", e);
+            }
+            return List.of();
+        }
+    }
+
+    /** Also deletes the folders that this leaves empty. */
+    @Override
+    public void delete(List<String> names) throws IOException {
+        for (String name : names) {
+            try {
+                for (Path path = Path.of(name); path != null; path = path.getParent()) {
+                    Files.deleteIfExists(root.resolve(path));
+                }
+            } catch (DirectoryNotEmptyException _) {
+                // It has other files.
+            }
         }
     }
 

@@ -33,12 +33,12 @@ final class Labels {
     private final RandomGenerator random;
     private final Intakes intakes;
     private final ObjectStore vault;
-    private final ArchiveWorker errands;
+    private final StoreWorker errands;
     private Label label = Label.getDefaultInstance();
     private long askedNanos;
     private boolean found;
 
-    Labels(Loop loop, RandomGenerator random, Intakes intakes, ObjectStore vault, ArchiveWorker errands) {
+    Labels(Loop loop, RandomGenerator random, Intakes intakes, ObjectStore vault, StoreWorker errands) {
         this.loop = loop;
         this.random = random;
         this.intakes = intakes;
@@ -62,7 +62,7 @@ final class Labels {
 
     /** A folder with an id for its name counts even if its label has been lost. */
     static List<String> idsIn(ObjectStore vault) throws IOException {
-        return vault.folders().stream()
+        return vault.children("").stream()
                 .filter(name -> name.matches("[0-9a-f]{16}"))
                 .sorted()
                 .toList();

@@ -28,7 +28,7 @@ final class LostOrderSearch {
 
     private final Intakes intakes;
     private final ObjectStore vault;
-    private final ArchiveWorker worker;
+    private final StoreWorker worker;
     private final Label label;
     private final int shard;
     private final Lookup known;
@@ -38,7 +38,7 @@ final class LostOrderSearch {
     LostOrderSearch(
             Intakes intakes,
             ObjectStore vault,
-            ArchiveWorker worker,
+            StoreWorker worker,
             Label label,
             int shard,
             Lookup known,

@@ -4,7 +4,7 @@ import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.util.List;
 
-/** Where the archive's files are. A name is written once, and nothing is deleted. Calls block, and any thread may make them. */
+/** Where the archive's or a backup's files are. A name is only ever given one content. Calls block, and any thread may make them. */
 public interface ObjectStore {
     /** Once it returns, the file is durable. Nobody ever sees a part of one. Names use slashes. */
     void put(String name, byte[] bytes) throws IOException;
@@ -22,6 +22,9 @@ public interface ObjectStore {
     /** The names of all files in and below a folder, in no order. There are none if the folder is missing. */
     List<String> list(String folder) throws IOException;
 
-    /** The first parts of the files' names, each once. It throws if the place itself is missing. */
-    List<String> folders() throws IOException;
+    /** The sorted last parts of the names of the files and folders that are directly in a folder, or in the store for "". It throws if the store itself is missing. */
+    List<String> children(String folder) throws IOException;
+
+    /** Deletes those of these files that exist. The archive never does. */
+    void delete(List<String> names) throws IOException;
 }

@@ -47,7 +47,7 @@ final class PeerReadCheck {
     private final Intakes intakes;
     private final ObjectStore vault;
     private final Labels labels;
-    private final ArchiveWorker errands;
+    private final StoreWorker errands;
     private final Map<ByteString, Inquiry> awaited = new HashMap<>();
 
     /** How often each node has been asked since it last answered. One that is down must not slow every batch. */
@@ -59,8 +59,7 @@ final class PeerReadCheck {
     /** Those for which a read is under way. A vault that hangs must not gather more. */
     private final Set<Integer> askers = new HashSet<>();
 
-    PeerReadCheck(
-            Loop loop, Network network, Intakes intakes, ObjectStore vault, Labels labels, ArchiveWorker errands) {
+    PeerReadCheck(Loop loop, Network network, Intakes intakes, ObjectStore vault, Labels labels, StoreWorker errands) {
         this.loop = loop;
         this.network = network;
         this.intakes = intakes;

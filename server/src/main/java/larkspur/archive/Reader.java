@@ -20,10 +20,10 @@ final class Reader {
 
     private final Loop loop;
     private final Finder finder;
-    private final ArchiveWorker errands;
+    private final StoreWorker errands;
     private int waiting;
 
-    Reader(Loop loop, Finder finder, ArchiveWorker errands) {
+    Reader(Loop loop, Finder finder, StoreWorker errands) {
         this.loop = loop;
         this.finder = finder;
         this.errands = errands;

@@ -8,6 +8,8 @@ import java.nio.file.NoSuchFileException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Gatherers;
+import java.util.stream.Stream;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
 import software.amazon.awssdk.awscore.defaultsmode.DefaultsMode;
@@ -20,8 +22,11 @@ import software.amazon.awssdk.http.apache5.ProxyConfiguration;
 import software.amazon.awssdk.profiles.ProfileFile;
 import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.model.CommonPrefix;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
+import software.amazon.awssdk.services.s3.model.ObjectIdentifier;
 import software.amazon.awssdk.services.s3.model.S3Exception;
+import software.amazon.awssdk.services.s3.model.S3Object;
 import software.amazon.awssdk.utils.Md5Utils;
 
 /** A bucket of an S3-compatible store. The client is told everything, so it talks to nothing but the endpoint. */
@@ -32,6 +37,7 @@ public final class S3ObjectStore implements ObjectStore {
     private static final Duration LONGEST_CALL = Duration.ofMinutes(2);
 
     private static final int RANGE_NOT_SATISFIABLE = 416;
+    private static final int MOST_DELETED_AT_ONCE = 1000;
 
     private final S3Client client;
     private final String bucket;
@@ -116,18 +122,44 @@ public final class S3ObjectStore implements ObjectStore {
     }
 
     @Override
-    public List<String> folders() throws IOException {
+    public List<String> children(String folder) throws IOException {
+        String within = folder.isEmpty() ? prefix : prefix + folder + "/";
         try {
             return client
                     .listObjectsV2Paginator(
-                            list -> list.bucket(bucket).prefix(prefix).delimiter("/"))
-                    .commonPrefixes()
+                            list -> list.bucket(bucket).prefix(within).delimiter("/"))
                     .stream()
-                    .map(folder -> folder.prefix()
-                            .substring(prefix.length(), folder.prefix().length() - 1))
+                    .flatMap(page -> Stream.concat(
+                            page.commonPrefixes().stream().map(CommonPrefix::prefix),
+                            page.contents().stream().map(S3Object::key)))
+                    .map(key -> key.substring(within.length()).replace("/", ""))
+                    .filter(name -> !name.isEmpty())
+                    .sorted()
                     .toList();
         } catch (SdkException e) {
-            throw failure("listing " + this, e);
+            throw failure("listing " + this + folder, e);
+        }
+    }
+
+    @Override
+    public void delete(List<String> names) throws IOException {
+        for (List<String> some : names.stream()
+                .gather(Gatherers.windowFixed(MOST_DELETED_AT_ONCE))
+                .toList()) {
+            List<ObjectIdentifier> keys = some.stream()
+                    .map(name -> ObjectIdentifier.builder().key(prefix + name).build())
+                    .toList();
+            try {
+                int refused = client.deleteObjects(delete -> delete.bucket(bucket)
+                                .delete(all -> all.objects(keys).quiet(true)))
+                        .errors()
+                        .size();
+                if (refused > 0) {
+                    throw new IOException("%s has refused to delete %d files".formatted(this, refused));
+                }
+            } catch (SdkException e) {
+                throw failure("deleting " + this + some.getFirst(), e);
+            }
         }
     }
 

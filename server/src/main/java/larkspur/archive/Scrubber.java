@@ -62,7 +62,7 @@ final class Scrubber {
     private final Intakes intakes;
     private final ObjectStore vault;
     private final Labels labels;
-    private final ArchiveWorker errands;
+    private final StoreWorker errands;
     private final Deque<Check> due = new ArrayDeque<>();
     private final Set<Check> suspects = new LinkedHashSet<>();
     private final Map<Integer, ByteString> nextKeys = new HashMap<>();
@@ -70,12 +70,7 @@ final class Scrubber {
     private long recheckedNanos;
 
     Scrubber(
-            Loop loop,
-            RandomGenerator random,
-            Intakes intakes,
-            ObjectStore vault,
-            Labels labels,
-            ArchiveWorker errands) {
+            Loop loop, RandomGenerator random, Intakes intakes, ObjectStore vault, Labels labels, StoreWorker errands) {
         this.loop = loop;
         this.random = random;
         this.intakes = intakes;

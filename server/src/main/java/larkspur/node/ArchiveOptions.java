@@ -13,17 +13,14 @@ import java.util.concurrent.Executors;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import larkspur.archive.Archive;
-import larkspur.archive.FolderObjectStore;
-import larkspur.archive.ObjectStore;
-import larkspur.archive.S3ObjectStore;
 import larkspur.archive.Sizes;
+import larkspur.archive.StoreAddress;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** Where a node sends finished orders, and how much it may keep. Each node is told for itself, one that joins too. */
 final class ArchiveOptions {
     private static final Pattern SIZE = Pattern.compile("(\\d{1,6}(?:\\.\\d{1,3})?) ?([kmgt])(i?)b?");
-    private static final Pattern BUCKET = Pattern.compile("(?i:s3)://[a-z0-9][a-z0-9.-]{2,62}(/[\\w./-]*)?");
     private static final long LEAST_DISK_BYTES = 64 << 20;
     private static final int READERS = 32;
 
@@ -74,13 +71,14 @@ final class ArchiveOptions {
     }
 
     Optional<Archive.Setup> setup(Path dataDir) {
-        if (place.isBlank()) {
-            require(endpoint == null, "--archive-endpoint needs --archive s3://BUCKET");
+        StoreAddress address =
+                new StoreFlags("--archive", endpoint, region, accessKey, secretKey).addressOutside(dataDir, place);
+        if (address.equals(StoreAddress.NONE)) {
             return Optional.empty();
         }
         require(age.isPositive(), "--archive-after must be more than zero");
         return Optional.of(new Archive.Setup(
-                place.contains("://") ? bucket(place.strip()) : folder(place.strip(), dataDir),
+                address.open(),
                 age,
                 Sizes.PRODUCTION,
                 threads("archive-write-", 2),
@@ -97,24 +95,6 @@ final class ArchiveOptions {
         long bytes = (long) (Double.parseDouble(size.group(1)) * unit);
         require(bytes >= LEAST_DISK_BYTES, "--disk-limit must be at least 64MiB");
         return OptionalLong.of(bytes);
-    }
-
-    private ObjectStore bucket(String location) {
-        require(BUCKET.matcher(location).matches(), "--archive must be a folder's path, or like s3://BUCKET/PREFIX");
-        if (endpoint == null || accessKey.isBlank() || secretKey.isBlank()) {
-            throw new IllegalArgumentException(
-                    "--archive s3://... needs --archive-endpoint, --archive-access-key and --archive-secret-key");
-        }
-        Checks.requireHttp("--archive-endpoint", endpoint);
-        return new S3ObjectStore(URI.create(location), endpoint, region.strip(), accessKey.strip(), secretKey.strip());
-    }
-
-    private static ObjectStore folder(String path, Path dataDir) {
-        Path folder = Path.of(path).toAbsolutePath().normalize();
-        require(
-                !folder.startsWith(dataDir.toAbsolutePath().normalize()),
-                "--archive must be outside --data-dir, which is lost with this node");
-        return new FolderObjectStore(folder);
     }
 
     private static Executor threads(String name, int count) {

@@ -13,7 +13,18 @@ public enum ClusterOption {
     KEY_WINDOW("--key-window", false, ClusterSettings::keyWindow),
     CALL_TIMEOUT("--call-timeout", false, ClusterSettings::callTimeout),
     REPAIR_AFTER("--repair-after", false, ClusterSettings::repairAfter),
-    REQUIRE_FENCING_TOKEN("--require-fencing-token", false, ClusterSettings::requireFencingToken);
+    REQUIRE_FENCING_TOKEN("--require-fencing-token", false, ClusterSettings::requireFencingToken),
+    BACKUP("--backup", false, settings -> settings.backup().store().place()),
+    BACKUP_ENDPOINT(
+            "--backup-endpoint", false, settings -> settings.backup().store().endpoint()),
+    BACKUP_REGION(
+            "--backup-region", false, settings -> settings.backup().store().region()),
+    BACKUP_ACCESS_KEY(
+            "--backup-access-key", true, settings -> settings.backup().store().accessKey()),
+    BACKUP_SECRET_KEY(
+            "--backup-secret-key", true, settings -> settings.backup().store().secretKey()),
+    BACKUP_KEEP("--backup-keep", false, settings -> settings.backup().keep()),
+    BACKUP_WAIT("--backup-wait", false, settings -> settings.backup().waits());
 
     final String flag;
     final boolean secret;

@@ -6,11 +6,13 @@ import java.net.URI;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import larkspur.api.Keys;
+import larkspur.backup.BackupSettings;
 import larkspur.directory.Founding;
 import larkspur.directory.v1.Profile;
 import larkspur.node.v1.JoinResponse;
@@ -44,7 +46,8 @@ public record ClusterSettings(
         Duration keyWindow,
         Duration callTimeout,
         Duration repairAfter,
-        boolean requireFencingToken) {
+        boolean requireFencingToken,
+        BackupSettings backup) {
 
     /** Enough for 24 nodes, and even on 3, 4, 6, 8 and 12. */
     public static final int DEFAULT_SHARDS = 24;
@@ -54,6 +57,8 @@ public record ClusterSettings(
     static final List<String> SERVICES = List.of("intake", "payment", "stock", "shipping");
 
     public ClusterSettings {
+        // A member of a release before 0.4.0 names none.
+        backup = Objects.requireNonNullElse(backup, BackupSettings.OFF);
         nodes = List.copyOf(nodes);
         peers = List.copyOf(peers);
         serviceNodes = serviceNodes.entrySet().stream()
@@ -111,12 +116,17 @@ public record ClusterSettings(
                 keyWindow,
                 callTimeout,
                 repairAfter,
-                requireFencingToken);
+                requireFencingToken,
+                backup);
     }
 
     /** For a new cluster. One that an earlier release founded may have fewer, and its layout can't change. */
     public void requireAllCopies() {
-        int copies = Math.min(Founding.COPIES, nodes.size());
+        requireAllCopies(serviceNodes, nodes.size());
+    }
+
+    static void requireAllCopies(Map<String, List<Integer>> serviceNodes, int founders) {
+        int copies = Math.min(Founding.COPIES, founders);
         new TreeMap<>(serviceNodes)
                 .forEach((service, numbers) -> require(
                         numbers.size() >= copies,
@@ -126,13 +136,17 @@ public record ClusterSettings(
                         copies));
     }
 
-    Founding founding() {
+    public Founding founding() {
         List<Profile> founders = IntStream.range(0, nodes.size())
                 .mapToObj(node -> Profile.newBuilder()
                         .setUrl(NodeSettings.nameOf(nodes.get(node)))
                         .setPeer(peers.get(node))
                         .build())
                 .toList();
+        return founding(founders, shards, serviceNodes);
+    }
+
+    static Founding founding(List<Profile> founders, int shards, Map<String, List<Integer>> serviceNodes) {
         List<String> shared = serviceNodes.keySet().containsAll(SERVICES) ? List.of() : List.of(MapPlacement.SHARED);
         return new Founding(founders, shards, shared, serviceNodes);
     }
@@ -144,7 +158,7 @@ public record ClusterSettings(
                 .formatted(nodes.size(), shards, paymentUrls, warehouseUrls);
     }
 
-    private static void requirePlacement(String service, List<Integer> numbers, int nodeCount) {
+    static void requirePlacement(String service, List<Integer> numbers, int nodeCount) {
         require(SERVICES.contains(service), "--service-nodes: '%s' is not one of %s", service, SERVICES);
         require(!numbers.isEmpty(), "--service-nodes gives %s no node", service);
         numbers.forEach(number -> Checks.requireNodeNumber("--service-nodes", number, nodeCount));

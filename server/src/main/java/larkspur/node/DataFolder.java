@@ -142,7 +142,7 @@ public final class DataFolder {
     }
 
     /** The root of a mount may hold other names than those of segments and stores. */
-    private static boolean hasReplicas(Path folder) {
+    static boolean hasReplicas(Path folder) {
         return hasEntry(folder.resolve("log"), name -> Character.isDigit(name.charAt(0)))
                 || hasEntry(folder.resolve("log-damaged"), _ -> true)
                 || hasEntry(folder.resolve(STORES), StoreFolder::isNameOfAStore);

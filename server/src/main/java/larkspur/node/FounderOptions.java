@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import larkspur.api.Keys;
+import larkspur.backup.BackupSettings;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -155,7 +156,7 @@ final class FounderOptions {
         return needed("--id", id);
     }
 
-    ClusterSettings cluster() {
+    ClusterSettings cluster(BackupSettings backup) {
         List<URI> urls = needed("--nodes", nodes);
         return new ClusterSettings(
                 urls,
@@ -165,7 +166,7 @@ final class FounderOptions {
                                 .toList()
                         : peers,
                 shards,
-                placements(),
+                placements(serviceNodes),
                 needed("--payment-url", paymentUrls),
                 needed("--warehouse-url", warehouseUrls),
                 new Keys(needed("--storefront-key", storefrontKeys), needed("--operator-key", operatorKeys), tokenKeys),
@@ -174,11 +175,12 @@ final class FounderOptions {
                 keyWindow,
                 callTimeout,
                 repairAfter,
-                requireFencingToken);
+                requireFencingToken,
+                backup);
     }
 
     /** The settings of a node that joins: a member's, with the keys, limits and times that it was given itself. */
-    ClusterSettings over(ClusterSettings members, Set<ClusterOption> given) {
+    ClusterSettings over(ClusterSettings members, Set<ClusterOption> given, BackupSettings backup) {
         return new ClusterSettings(
                 members.nodes(),
                 members.peers(),
@@ -199,7 +201,8 @@ final class FounderOptions {
                 given.contains(ClusterOption.REPAIR_AFTER) ? repairAfter : members.repairAfter(),
                 given.contains(ClusterOption.REQUIRE_FENCING_TOKEN)
                         ? requireFencingToken
-                        : members.requireFencingToken());
+                        : members.requireFencingToken(),
+                given.contains(ClusterOption.BACKUP) ? backup : members.backup());
     }
 
     /** The flags of the cluster's shape and addresses whose values here are not those. They may not have been given at all. */
@@ -208,7 +211,7 @@ final class FounderOptions {
                         Map.entry("--nodes", cluster.nodes().equals(nodes)),
                         Map.entry("--peers", cluster.peers().equals(peers)),
                         Map.entry("--shards", cluster.shards() == shards),
-                        Map.entry("--service-nodes", cluster.serviceNodes().equals(placements())),
+                        Map.entry("--service-nodes", cluster.serviceNodes().equals(placements(serviceNodes))),
                         Map.entry("--payment-url", cluster.paymentUrls().equals(paymentUrls)),
                         Map.entry("--warehouse-url", cluster.warehouseUrls().equals(warehouseUrls)))
                 .filter(same -> !same.getValue())
@@ -224,7 +227,7 @@ final class FounderOptions {
         return value;
     }
 
-    private Map<String, List<Integer>> placements() {
+    static Map<String, List<Integer>> placements(List<String> serviceNodes) {
         Map<String, List<Integer>> placements = new HashMap<>();
         for (String text : serviceNodes) {
             var match = PLACEMENT.matcher(text);

@@ -17,6 +17,7 @@ import java.util.function.Predicate;
 import larkspur.directory.ClusterMap;
 import larkspur.node.v1.Application;
 import larkspur.node.v1.JoinResponse;
+import larkspur.platform.Seal;
 import larkspur.transport.Trust;
 
 /** Calls the {@link JoinEndpoint} of other nodes. That takes the cluster's secret and no key, so a node answers as soon as it listens. */

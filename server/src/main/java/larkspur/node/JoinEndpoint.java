@@ -13,6 +13,7 @@ import larkspur.directory.v1.NodeRecord;
 import larkspur.node.v1.Application;
 import larkspur.node.v1.JoinResponse;
 import larkspur.node.v1.Regions;
+import larkspur.platform.Seal;
 import larkspur.transport.Exchange;
 import larkspur.transport.HttpHandler;
 import larkspur.transport.HttpResponse;

@@ -18,6 +18,7 @@ import larkspur.directory.v1.Profile;
 import larkspur.directory.v1.Settings;
 import larkspur.node.v1.Application;
 import larkspur.node.v1.JoinResponse;
+import larkspur.platform.Seal;
 import larkspur.storage.FileDisk;
 import larkspur.transport.HttpServer;
 import larkspur.transport.TlsTrouble;

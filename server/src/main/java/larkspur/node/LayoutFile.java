@@ -8,6 +8,7 @@ import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.zip.CRC32;
+import larkspur.directory.Founding;
 
 /**
  * Ties a data folder to one node of one cluster. Under another layout, stored orders would be looked for elsewhere, and another
@@ -25,6 +26,10 @@ final class LayoutFile {
     private static final Pattern DIGIT = Pattern.compile("\\p{Nd}");
 
     private LayoutFile() {}
+
+    static String of(int node, Founding founding) {
+        return "node " + node + " in " + founding.fingerprint();
+    }
 
     static boolean isOfEarlierRelease(Path dataDir) {
         return readQuietly(dataDir).filter(text -> !text.startsWith(FORMAT)).isPresent();

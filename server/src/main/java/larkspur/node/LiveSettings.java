@@ -19,6 +19,8 @@ import java.util.Optional;
 import larkspur.api.AcceptedKeys;
 import larkspur.api.HttpApi;
 import larkspur.api.v1.NodeReport;
+import larkspur.archive.StoreAddress;
+import larkspur.backup.BackupSettings;
 import larkspur.directory.Directory;
 import larkspur.directory.v1.Setting;
 import larkspur.directory.v1.Settings;
@@ -103,6 +105,18 @@ public final class LiveSettings {
 
     Tuning tuning() {
         return tuning;
+    }
+
+    BackupSettings backup() {
+        return new BackupSettings(
+                new StoreAddress(
+                        text(ClusterOption.BACKUP),
+                        text(ClusterOption.BACKUP_ENDPOINT),
+                        text(ClusterOption.BACKUP_REGION),
+                        text(ClusterOption.BACKUP_ACCESS_KEY),
+                        text(ClusterOption.BACKUP_SECRET_KEY)),
+                Duration.parse(text(ClusterOption.BACKUP_KEEP)),
+                Boolean.parseBoolean(text(ClusterOption.BACKUP_WAIT)));
     }
 
     OwnOptions options() {

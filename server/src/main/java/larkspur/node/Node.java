@@ -12,6 +12,10 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import larkspur.api.Cluster;
 import larkspur.archive.Archive;
+import larkspur.backup.Backup;
+import larkspur.backup.LedGroup;
+import larkspur.backup.Restore;
+import larkspur.backup.v1.ClusterShape;
 import larkspur.directory.Directory;
 import larkspur.directory.LocalNode;
 import larkspur.directory.v1.NodeRecord;
@@ -35,6 +39,7 @@ import larkspur.platform.Network.Topic;
 import larkspur.providers.LimiterWatch;
 import larkspur.providers.PaymentClocks;
 import larkspur.providers.RegionGates;
+import larkspur.replication.Store;
 import larkspur.replication.Stores;
 import larkspur.shipping.Shipping;
 import larkspur.step.StepService;
@@ -46,6 +51,7 @@ public record Node(
         Cluster cluster,
         Directory directory,
         Archive archive,
+        Backup backup,
         Stores stores,
         Requests<Request, Reply> requests,
         Supplier<Duration> retryBudget,
@@ -53,10 +59,10 @@ public record Node(
 
     /** Hands its leaderships on and ends all waits for a change. It still forwards requests when it runs the task. */
     public void leave(Runnable done) {
-        stores.handOver(() -> {
+        backup.flush(() -> stores.handOver(() -> {
             requests.stopWaiting();
             done.run();
-        });
+        }));
     }
 
     /** Whether a replica is still at its start gate, and so has nobody to serve with. */
@@ -82,7 +88,8 @@ public record Node(
             List<HttpClient> warehouseRegions,
             LoadSignals strain,
             Optional<Archive.Setup> archiveSetup,
-            Feed.Setup feedSetup) {
+            Feed.Setup feedSetup,
+            Backup.Setup backupSetup) {
         ClusterSettings settings = own.cluster();
         AtomicReference<Duration> repairAfter = new AtomicReference<>(settings.repairAfter());
         PaymentClocks clocks = new PaymentClocks(world.loop(), world.wallClock(), paymentRegions, warehouseRegions);
@@ -136,11 +143,15 @@ public record Node(
         });
 
         Supplier<Duration> retryBudget = () -> live.tuning().retryBudget();
+        ClusterShape shape = Restore.shapeOf(settings.founding());
+        Backup backup = new Backup(world, stores, backupSetup, own.clusterSecret(), () -> shape);
+        live.follow(() -> backup.follow(live.backup()));
         Saga saga = new Saga(
                 own.poisonCustomer()
                         .map(customer -> poisoned(world, customer))
                         .orElse(world)
                         .withProviderTime(clocks)
+                        .withBackupWait(backup.waitOn(placement))
                         .withLineage(new ClusterLineage(
                                 () -> directory.atlas().history().cluster(), directory::restores, own.clusterSecret())),
                 stores,
@@ -161,6 +172,7 @@ public record Node(
         reports.add(report ->
                 report.setDoubt(directory.doubt().or(live::doubt).orElse("")).setRebuilding(directory.isRebuilding()));
         reports.add(live::report);
+        reports.add(report -> report.setBackup(backup.status()));
         reports.add(new FenceReport(saga)::addTo);
         Cluster cluster = new ClusterView(
                 own.id(),
@@ -174,8 +186,12 @@ public record Node(
                 requests,
                 archive,
                 reports);
-        directory.start(saga::lead);
-        return new Node(cluster, directory, archive, stores, requests, retryBudget, live);
+        directory.start((group, store) -> {
+            Store.Leader leader = saga.lead(group, store);
+            backup.lead(LedGroup.of(saga, group, store));
+            return leader;
+        });
+        return new Node(cluster, directory, archive, backup, stores, requests, retryBudget, live);
     }
 
     private static List<Participant> participants(

@@ -100,6 +100,9 @@ public final class NodeCommand implements Callable<Integer> {
     ArchiveOptions archiveOptions;
 
     @Mixin
+    BackupOptions backupOptions;
+
+    @Mixin
     FeedOptions feedOptions;
 
     @Override
@@ -205,7 +208,7 @@ public final class NodeCommand implements Callable<Integer> {
     /** A founder's options as settings, or a usage error that names the option at fault. */
     public NodeSettings settings() {
         return checked(() -> {
-            ClusterSettings cluster = founding.cluster();
+            ClusterSettings cluster = founding.cluster(backupOptions.settings(dataDir));
             archiveOptions.check(dataDir);
             var _ = feedOptions.setup();
             tls.check(listen, "--nodes", cluster.nodes());
@@ -226,7 +229,8 @@ public final class NodeCommand implements Callable<Integer> {
         }
         Set<ClusterOption> given = EnumSet.allOf(ClusterOption.class);
         given.removeIf(option -> !isGiven(option.flag));
-        return settings(welcome.getNode(), profile, founding.over(members, given), given);
+        return settings(
+                welcome.getNode(), profile, founding.over(members, given, backupOptions.settings(dataDir)), given);
     }
 
     /** Whether a flag, a variable or the config file has set the option. */

@@ -133,6 +133,9 @@ final class NodeMetrics {
         sum("groups.closed", report, replica -> replica.getClosedReason().isEmpty() ? 0 : 1);
         sum("fences.awaited", report, NodeReport.Replica::getAwaitedFencesCount);
         sum("fences.lost", report, NodeReport.Replica::getLostFencesCount);
+        set("backup.on", Tags.empty(), report.getBackup().getStore().isEmpty() ? 0 : 1);
+        set("backup.lag.seconds", Tags.empty(), report.getBackup().getLagMillis() / 1e3);
+        set("backup.failing", Tags.empty(), report.getBackup().getTrouble().isEmpty() ? 0 : 1);
         for (NodeReport.Gate gate : report.getGatesList()) {
             Tags tags = Tags.of("provider", gate.getProvider());
             set("gate.operations.down", tags, gate.getDownOperationsCount());

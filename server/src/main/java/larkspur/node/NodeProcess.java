@@ -19,6 +19,7 @@ import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import larkspur.api.HttpApi;
 import larkspur.archive.Archive;
+import larkspur.backup.Backup;
 import larkspur.directory.MapFile;
 import larkspur.engine.transactions.FaultHook;
 import larkspur.engine.transactions.NodeContext;
@@ -72,7 +73,7 @@ final class NodeProcess {
     static void claimDataDir(NodeSettings settings) throws IOException {
         LayoutFile.check(
                 settings.dataDir(),
-                "node " + settings.id() + " in " + settings.cluster().founding().fingerprint(),
+                LayoutFile.of(settings.id(), settings.cluster().founding()),
                 settings.clusterSecret());
         // Release 0.3.0 kept a founder's keys there.
         Files.deleteIfExists(settings.dataDir().resolve("revoked-keys"));
@@ -224,7 +225,8 @@ final class NodeProcess {
                 providers.of(ProviderKind.WAREHOUSE),
                 new LoadSignals(FLOOR_PER_SECOND, room::isShort, room::isFilling),
                 archive,
-                feed);
+                feed,
+                Backup.Setup.real());
         ProviderSettings.addTo(node.settings().options(), regions);
         network.belongTo(new ClusterTerms(node.directory().atlas()));
         node.directory().onAbandoned(reason -> halt(reason, WrongFolder.EXIT_CODE));

@@ -19,6 +19,8 @@ import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import larkspur.api.HttpApi;
 import larkspur.api.Keys;
+import larkspur.backup.Backup;
+import larkspur.backup.BackupSettings;
 import larkspur.directory.MapFile;
 import larkspur.engine.transactions.NodeContext;
 import larkspur.feed.Feed;
@@ -108,7 +110,8 @@ final class Rehearsal {
                 hour,
                 hour,
                 hour,
-                false);
+                false,
+                BackupSettings.OFF);
         List<HttpClient> nodes = IntStream.range(0, NODES)
                 .mapToObj(id -> new NodeSettings(
                         id,
@@ -143,7 +146,8 @@ final class Rehearsal {
                 List.of(client(providers)),
                 new LoadSignals(Integer.MAX_VALUE, () -> false, () -> false),
                 Optional.empty(),
-                Feed.Setup.NONE);
+                Feed.Setup.NONE,
+                Backup.Setup.real());
         PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
         new NodeMetrics(loop, node.cluster(), registry).start(settings.dataDir());
         return new HttpApi(loop, node.cluster(), settings.cluster().keys(), InstantSource.system(), random, registry);

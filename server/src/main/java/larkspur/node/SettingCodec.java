@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import java.nio.ByteBuffer;
 import java.util.Optional;
 import larkspur.directory.v1.Setting;
+import larkspur.platform.Seal;
 
 /** Turns an option's text into a setting of the directory, and back. Keys are encrypted, so that no map, log or backup gives them away. */
 final class SettingCodec {

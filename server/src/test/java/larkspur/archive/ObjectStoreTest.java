@@ -10,6 +10,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfEnvironmentVariable;
@@ -70,14 +71,21 @@ class ObjectStoreTest {
     private static void keepsTheContract(ObjectStore vault) throws IOException {
         byte[] bytes = new byte[10 << 20];
         new Random(1).nextBytes(bytes);
-        assertThat(vault.folders()).isEmpty();
+        assertThat(vault.children("")).isEmpty();
         vault.put("a/b/file", bytes);
 
-        assertThat(vault.folders()).containsExactly("a");
+        assertThat(vault.children("")).containsExactly("a");
         assertThat(vault.read("a/b/file", 0, bytes.length)).isEqualTo(bytes);
         assertThat(vault.read("a/b/file", 70_000, 300)).isEqualTo(Arrays.copyOfRange(bytes, 70_000, 70_300));
         assertThat(vault.read("a/b/file", bytes.length - 2, 10)).hasSize(2);
         assertThat(vault.read("a/b/file", bytes.length, 10)).isEmpty();
         assertThatThrownBy(() -> vault.read("a/b/other", 0, 1)).isInstanceOf(NoSuchFileException.class);
+
+        vault.put("a/c", new byte[1]);
+        assertThat(vault.children("a")).containsExactly("b", "c");
+        assertThat(vault.children("a/none")).isEmpty();
+        assertThat(vault.list("a")).containsExactlyInAnyOrder("a/b/file", "a/c");
+        vault.delete(List.of("a/b/file", "a/b/other"));
+        assertThat(vault.list("a")).containsExactly("a/c");
     }
 }

@@ -206,12 +206,13 @@ class PackerTest {
         }
 
         @Override
-        public List<String> folders() {
-            return files.keySet().stream()
-                    .map(name -> name.substring(0, name.indexOf('/')))
-                    .distinct()
-                    .sorted()
-                    .toList();
+        public List<String> children(String folder) {
+            throw new UnsupportedOperationException();
+        }
+
+        @Override
+        public void delete(List<String> names) {
+            throw new UnsupportedOperationException();
         }
 
         @Override

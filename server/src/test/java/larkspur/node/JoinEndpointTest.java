@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import larkspur.api.Keys;
+import larkspur.backup.BackupSettings;
 import larkspur.directory.ClusterId;
 import larkspur.directory.Directory;
 import larkspur.directory.LocalNode;
@@ -17,6 +18,7 @@ import larkspur.directory.MapFile;
 import larkspur.directory.v1.Profile;
 import larkspur.node.v1.Application;
 import larkspur.node.v1.Regions;
+import larkspur.platform.Seal;
 import larkspur.testkit.SimulatedCluster;
 import larkspur.testkit.SimulatedProcess;
 import larkspur.testkit.Simulation;
@@ -112,7 +114,8 @@ class JoinEndpointTest {
                 minute,
                 minute,
                 minute,
-                false);
+                false,
+                BackupSettings.OFF);
         return new NodeSettings(
                 0,
                 NodeSettings.founder(cluster, 0, ""),

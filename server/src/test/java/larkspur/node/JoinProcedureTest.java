@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import larkspur.api.Keys;
+import larkspur.backup.BackupSettings;
 import larkspur.directory.ClusterId;
 import larkspur.directory.History;
 import larkspur.directory.MapFile;
@@ -24,6 +25,7 @@ import larkspur.directory.v1.Settings;
 import larkspur.node.v1.Application;
 import larkspur.node.v1.JoinResponse;
 import larkspur.node.v1.Regions;
+import larkspur.platform.Seal;
 import larkspur.storage.FileDisk;
 import larkspur.transport.Trust;
 import org.junit.jupiter.api.AfterEach;
@@ -237,7 +239,8 @@ class JoinProcedureTest {
                 minute,
                 minute,
                 minute,
-                false);
+                false,
+                BackupSettings.OFF);
         return JoinResponse.newBuilder().setNode(3).setSettings(settings.toJson());
     }
 }

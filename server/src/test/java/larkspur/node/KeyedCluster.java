@@ -19,6 +19,8 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import larkspur.api.HttpApi;
 import larkspur.api.Keys;
+import larkspur.backup.Backup;
+import larkspur.backup.BackupSettings;
 import larkspur.directory.ClusterMap;
 import larkspur.directory.Directory;
 import larkspur.directory.MapFile;
@@ -177,7 +179,8 @@ final class KeyedCluster {
                 List.of(silent),
                 new LoadSignals(Integer.MAX_VALUE, () -> false, () -> false),
                 Optional.empty(),
-                Feed.Setup.NONE);
+                Feed.Setup.NONE,
+                Backup.Setup.real());
         HttpApi api = new HttpApi(
                 process.loop(),
                 node.cluster(),
@@ -208,7 +211,8 @@ final class KeyedCluster {
                 hour,
                 hour,
                 hour,
-                false);
+                false,
+                BackupSettings.OFF);
     }
 
     private static Profile profile(int node) {

@@ -17,6 +17,8 @@ import java.util.function.Function;
 import java.util.stream.Stream;
 import larkspur.api.Cluster;
 import larkspur.api.Keys;
+import larkspur.backup.Backup;
+import larkspur.backup.BackupSettings;
 import larkspur.directory.Directory;
 import larkspur.directory.MapFile;
 import larkspur.engine.transactions.NodeContext;
@@ -92,7 +94,8 @@ final class LoneNode {
                                     List.of(client),
                                     new LoadSignals(Integer.MAX_VALUE, () -> false, () -> false),
                                     Optional.empty(),
-                                    Feed.Setup.NONE)
+                                    Feed.Setup.NONE,
+                                    Backup.Setup.real())
                             .cluster();
                 })
                 .start(0);
@@ -211,7 +214,8 @@ final class LoneNode {
                 KEY_WINDOW,
                 Duration.ofSeconds(10),
                 Duration.ofMinutes(1),
-                false);
+                false,
+                BackupSettings.OFF);
         return new NodeSettings(
                 0,
                 NodeSettings.founder(cluster, 0, ""),

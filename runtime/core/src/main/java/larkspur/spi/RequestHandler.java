@@ -11,6 +11,11 @@ public interface RequestHandler<Q extends MessageLite, R extends MessageLite> ex
     /** Whether a request that may have been served can be sent again and get a true answer. */
     boolean isRepeatable(Q request);
 
+    /** Whether its reply promises that a change will last, and so waits for the backup in a cluster that asks for that. */
+    default boolean awaitsBackup(Q request) {
+        return isSheddable(request) || !isRepeatable(request);
+    }
+
     /** Whether it brings new work, and so is the first to be turned away when a node is overloaded. */
     boolean isSheddable(Q request);
 

@@ -6,10 +6,12 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import larkspur.directory.v1.GroupPlacement;
 import larkspur.directory.v1.Profile;
 import larkspur.replication.Assignment;
+import larkspur.replication.GroupId;
 
 /**
  * What a cluster is created with. Every node derives the same first map from it, so none needs the directory to start, and a
@@ -39,6 +41,11 @@ public record Founding(
                 .filter(service -> serviceNodes.getOrDefault(service, List.of()).contains(node))
                 .sorted()
                 .toList();
+    }
+
+    /** The founders on which each group begins. */
+    public Map<GroupId, List<Integer>> replicas() {
+        return berths().stream().collect(Collectors.toMap(GroupPlacements::idOf, GroupPlacement::getTargetList));
     }
 
     List<GroupPlacement> berths() {

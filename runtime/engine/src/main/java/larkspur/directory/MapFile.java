@@ -29,6 +29,15 @@ public final class MapFile {
         save(disk, News.newBuilder().setCluster(cluster).build());
     }
 
+    /** The same for a cluster whose groups have been restored. A group whose nodes all lack their data then stops, and does not begin empty. */
+    public static void foundWithData(Disk disk, String cluster, Founding founding) {
+        News.Builder map = News.newBuilder().setCluster(cluster).setVersion(1);
+        founding.berths().stream()
+                .filter(berth -> !GroupPlacements.idOf(berth).equals(Directory.GROUP))
+                .forEach(berth -> map.addBerths(berth.toBuilder().setVersion(1).setStarted(true)));
+        save(disk, map.build());
+    }
+
     /** Gives a folder without a map the one that its node got on joining. The node then starts on hold. */
     public static void saveWelcome(Disk disk, News map) {
         if (read(disk).isEmpty()) {

@@ -161,7 +161,12 @@ public final class MemoryEngine implements Database.Engine {
             ByteBuffer file = ByteBuffer.wrap(bytes);
             encoded.copyTo(file.putInt(0).putInt(position.term()).putLong(position.index()));
             file.putInt(0, Checksum.of(bytes));
-            save("%s/%012d%s".formatted(folder, position.index(), IMMUTABLE_SUFFIX), bytes);
+            // A restore may write a second checkpoint at its base's position, and that file must sort after the first.
+            String name = "%012d".formatted(position.index());
+            long earlier = tables(folder).stream()
+                    .filter(table -> table.startsWith(name))
+                    .count();
+            save(folder + "/" + name + "_".repeat((int) earlier) + IMMUTABLE_SUFFIX, bytes);
             apply(Effects.decode(encoded), position);
         }
 

@@ -1,11 +1,18 @@
 package larkspur.simulation;
 
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import larkspur.backup.BackupFiles;
+import larkspur.backup.Restore;
+import larkspur.load.history.Micros;
+import larkspur.testkit.MemoryEngine;
 import larkspur.testkit.SimulatedDisk;
 
 /** Copies all nodes' disks, and starts nodes on such a copy: in the cluster's place, or beside it. */
@@ -43,6 +50,42 @@ final class Backups {
         fleet.inService()
                 .forEach(node -> disks.put(node, fleet.cluster().disk(node).backUp()));
         return new Copy(story.micros(), disks);
+    }
+
+    /** The founders' disks as {@code larkspur restore --from} makes them from the continuous backup. They need no mark. */
+    Copy fromStore(Restore.Choice choice) throws IOException {
+        SortedMap<Integer, SimulatedDisk> disks = new TreeMap<>();
+        world.plan.founders().forEach(node -> disks.put(node, new SimulatedDisk(world.simulation.newRandom())));
+        SortedMap<Integer, Instant> reached = new Restore(
+                        new BackupFiles(world.backupStore, Fleet.CLUSTER_SECRET), choice, Runnable::run)
+                .into(
+                        fleet.founding(),
+                        disks.entrySet().stream()
+                                .map(disk -> new Restore.Folder(
+                                        disk.getKey(), disk.getValue(), new MemoryEngine(disk.getValue())))
+                                .toList(),
+                        world.plan.storage(),
+                        Runnable::run,
+                        Runnable::run);
+        return new Copy(
+                reached.values().stream()
+                        .mapToLong(time -> Fleet.trueMicros(Micros.of(time)))
+                        .min()
+                        .orElseThrow(),
+                disks);
+    }
+
+    /** Destroys every disk at once, and starts the founders on what the continuous backup has. */
+    void restoreFromStore(Restore.Choice choice) {
+        story.tell("every disk is destroyed");
+        fleet.inService().forEach(fleet.cluster()::kill);
+        world.backupStore.setTrouble(BackupStore.Trouble.NONE);
+        try {
+            replace(Fork.Kind.RESTORE, fromStore(choice), fleet.inService(), false, () -> {});
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        story.count("restores from the continuous backup", 1);
     }
 
     void restore(Copy copy) {
@@ -86,6 +129,10 @@ final class Backups {
     }
 
     private void replace(Fork.Kind kind, Copy copy, Collection<Integer> nodes, Runnable whileDown) {
+        replace(kind, copy, nodes, kind == Fork.Kind.RESTORE, whileDown);
+    }
+
+    private void replace(Fork.Kind kind, Copy copy, Collection<Integer> nodes, boolean marked, Runnable whileDown) {
         story.tell("nodes " + nodes + " are killed");
         nodes.forEach(fleet.cluster()::kill);
         world.simulation.runFor(downtime);
@@ -96,7 +143,7 @@ final class Backups {
         fleet.leaders().forgetTerms(nodes);
         SortedMap<Integer, SimulatedDisk> disks = new TreeMap<>(copy.disks);
         disks.keySet().retainAll(nodes);
-        disks.forEach((node, disk) -> fleet.putBack(node, disk, kind == Fork.Kind.RESTORE));
+        disks.forEach((node, disk) -> fleet.putBack(node, disk, marked));
         disks.keySet().forEach(fleet::startIfDead);
     }
 }

@@ -16,7 +16,9 @@ import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import larkspur.api.HttpApi;
 import larkspur.api.Keys;
+import larkspur.backup.BackupSettings;
 import larkspur.directory.ClusterMap;
+import larkspur.directory.Founding;
 import larkspur.directory.MapFile;
 import larkspur.directory.RestoreCount;
 import larkspur.directory.v1.News;
@@ -46,6 +48,7 @@ import org.jspecify.annotations.Nullable;
 final class Fleet {
     static final String STOREFRONT_KEY = "storefront";
     static final String OPERATOR_KEY = "operator";
+    static final String CLUSTER_SECRET = "cluster";
     static final String POISONED_CUSTOMER = "customer-0";
 
     /** Longer than a run and shorter than a step of the clock, which must not expire a key. */
@@ -84,6 +87,7 @@ final class Fleet {
     private final Cues cues;
     private final Providers providers;
     private final ObjectStores vaults;
+    private final BackupStore backupStore;
     private final SimulatedCluster cluster;
     private final SortedMap<Integer, Host> hosts = new TreeMap<>();
     private final Poison poison;
@@ -100,7 +104,9 @@ final class Fleet {
             Wire wire,
             Cues cues,
             Providers providers,
-            ObjectStores vaults) {
+            ObjectStores vaults,
+            BackupStore backupStore) {
+        this.backupStore = backupStore;
         this.vaults = vaults;
         this.plan = plan;
         this.plant = plant;
@@ -109,7 +115,7 @@ final class Fleet {
         this.wire = wire;
         this.cues = cues;
         this.providers = providers;
-        this.settings = settings(plan, plan.backlogLimit(), KEY_WINDOW);
+        this.settings = settings(plan, plan.backlogLimit(), KEY_WINDOW, BackupSettings.OFF);
         this.poison = new Poison(new Dice(simulation.newRandom()));
         this.closures = new Closures(plan, story);
         this.leaders = new Leaders(plan, plant, poison, story, cues, closures);
@@ -157,7 +163,9 @@ final class Fleet {
                 wire,
                 new Cues(simulation.loop()),
                 providers,
-                vaults);
+                vaults,
+                backupStore);
+        twin.settings = settings(plan, plan.backlogLimit(), KEY_WINDOW, settings.backup());
         twin.closures.giveCause();
         copies.forEach((node, copy) -> twin.putBack(node, copy, announced));
         copies.keySet().forEach(node -> twin.add(node, profile(node), host(node).welcome));
@@ -288,8 +296,12 @@ final class Fleet {
 
     /** Restarts every node with another window. */
     void setKeyWindow(Duration window) {
-        settings = settings(plan, settings.backlogLimit(), window);
+        settings = settings(plan, settings.backlogLimit(), window, settings.backup());
         restartAll();
+    }
+
+    Founding founding() {
+        return settings.founding();
     }
 
     long backlogLimit() {
@@ -297,8 +309,13 @@ final class Fleet {
     }
 
     void setBacklogLimit(long limit) {
-        settings = settings(plan, limit, settings.keyWindow());
+        settings = settings(plan, limit, settings.keyWindow(), settings.backup());
         restartAll();
+    }
+
+    /** For nodes that start from now on. */
+    void setBackup(BackupSettings backup) {
+        settings = settings(plan, settings.backlogLimit(), settings.keyWindow(), backup);
     }
 
     void restartAll() {
@@ -342,7 +359,7 @@ final class Fleet {
                         host.profile,
                         Path.of("unused"),
                         "unused",
-                        "cluster",
+                        CLUSTER_SECRET,
                         Optional.of(POISONED_CUSTOMER).filter(_ -> host.poisoned),
                         settings),
                 new NodeContext(node, loop, process.ticker(), network, clock, random).with(poison),
@@ -353,7 +370,8 @@ final class Fleet {
                 // A real node's floor is above the rates here, so with it no order would be turned away.
                 new LoadSignals(1, () -> host.shortOfDisk, () -> host.shortOfDisk),
                 vaults.setup(node, loop),
-                plant.feed(node, loop));
+                plant.feed(node, loop),
+                backupStore.setup(loop));
         host.node.directory().onAbandoned(reason -> simulation.loop().execute(() -> leaveOut(node, reason)));
         HttpApi api = new HttpApi(
                 loop,
@@ -407,7 +425,7 @@ final class Fleet {
     }
 
     /** The addresses are only labels here: nothing opens them. */
-    private static ClusterSettings settings(Plan plan, long backlogLimit, Duration keyWindow) {
+    private static ClusterSettings settings(Plan plan, long backlogLimit, Duration keyWindow, BackupSettings backup) {
         List<URI> urls = plan.founders().stream()
                 .map(number -> URI.create("http://node" + number + ".invalid:8080"))
                 .toList();
@@ -426,7 +444,8 @@ final class Fleet {
                 keyWindow,
                 plan.callTimeout(),
                 plan.repairAfter(),
-                false);
+                false,
+                backup);
     }
 
     private static List<URI> addresses(String provider, int regions) {

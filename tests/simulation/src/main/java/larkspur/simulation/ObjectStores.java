@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -107,6 +108,16 @@ final class ObjectStores {
         return age.map(after -> new Archive.Setup(plant.vault(new View(node)), after, TINY, slowly, soon));
     }
 
+    static List<String> childrenAmong(Collection<String> names, String folder) {
+        String prefix = folder.isEmpty() ? "" : folder + "/";
+        return names.stream()
+                .filter(name -> name.startsWith(prefix))
+                .map(name -> name.substring(prefix.length()).split("/", 2)[0])
+                .distinct()
+                .sorted()
+                .toList();
+    }
+
     private final class View implements ObjectStore {
         private final int node;
 
@@ -145,12 +156,13 @@ final class ObjectStores {
         }
 
         @Override
-        public List<String> folders() throws IOException {
-            return folder().keySet().stream()
-                    .map(name -> name.substring(0, name.indexOf('/')))
-                    .distinct()
-                    .sorted()
-                    .toList();
+        public List<String> children(String folder) throws IOException {
+            return childrenAmong(folder().keySet(), folder);
+        }
+
+        @Override
+        public void delete(List<String> names) {
+            throw new AssertionError("the archive has deleted " + names);
         }
 
         @Override

@@ -14,7 +14,7 @@ import larkspur.simulators.Provider;
  */
 final class Twists {
     /** A copy has the disks of the nodes that were members then, and the caretaker's wishes are not in it. */
-    private static final Set<Fault> CHANGING_MEMBERS = Set.of(Fault.JOIN, Fault.DRAIN, Fault.DESTROYED_NODE);
+    static final Set<Fault> CHANGING_MEMBERS = Set.of(Fault.JOIN, Fault.DRAIN, Fault.DESTROYED_NODE);
 
     /** What only {@code recover} mends. */
     private enum Mishap {

@@ -3,6 +3,7 @@ package larkspur.simulation;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import larkspur.testkit.Simulation;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +19,7 @@ final class World {
     final Wire wire;
     final Providers providers;
     final ObjectStores vaults;
+    final BackupStore backupStore;
     final Fleet fleet;
     final Backups backups;
     final Caretaker caretaker;
@@ -36,7 +38,9 @@ final class World {
         wire = new Wire(simulation.loop(), dice());
         providers = new Providers(simulation, story, plan.regions());
         vaults = new ObjectStores(plan, plant, story, dice());
-        fleet = new Fleet(plan, plant, simulation, simulation.network(), story, wire, cues, providers, vaults);
+        backupStore = new BackupStore(new Dice(new SplittableRandom(seed)));
+        fleet = new Fleet(
+                plan, plant, simulation, simulation.network(), story, wire, cues, providers, vaults, backupStore);
         fleet.found();
         backups = new Backups(this);
         caretaker = new Caretaker(simulation.loop(), dice(), story, fleet);

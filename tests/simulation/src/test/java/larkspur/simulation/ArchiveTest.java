@@ -534,8 +534,13 @@ class ArchiveTest {
         }
 
         @Override
-        public List<String> folders() throws IOException {
-            return vault.folders();
+        public List<String> children(String folder) throws IOException {
+            return vault.children(folder);
+        }
+
+        @Override
+        public void delete(List<String> names) throws IOException {
+            vault.delete(names);
         }
 
         @Override

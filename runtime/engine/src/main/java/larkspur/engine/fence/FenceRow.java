@@ -11,7 +11,7 @@ import larkspur.spi.Position;
 
 /** The row that holds a group's fence, and the rules by which that row changes. */
 final class FenceRow {
-    private static final ByteString KEY = ByteString.copyFrom(new byte[] {0, 'f'});
+    static final ByteString KEY = ByteString.copyFrom(new byte[] {0, 'f'});
 
     /** Stands among the fences that a new one replaces for having none. */
     private static final String NONE = "";

@@ -168,6 +168,11 @@ public final class GroupFence {
         return regions;
     }
 
+    /** The one that the group first started with. */
+    public String lineage() {
+        return row.getLineage();
+    }
+
     /** How the names of all this shard's callers begin. */
     public String callerPrefix() {
         return row.getLineage() + "/s" + id.shard() + "/";

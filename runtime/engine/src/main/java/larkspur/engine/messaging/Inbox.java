@@ -75,11 +75,10 @@ public final class Inbox {
                 batch.getSequence(),
                 batch.getEventsList().stream().map(this::open).toList());
         StoreId origin = new StoreId(delivery.getSender(), store.id().shard());
-        store.whenCommitted(() -> router.send(
-                fromNode,
-                origin,
-                SagaMessage.newBuilder()
-                        .setReceipt(receiptOf(store.id(), delivery).setMark(mark))));
+        SagaMessage.Builder receipt = SagaMessage.newBuilder()
+                .setReceipt(receiptOf(store.id(), delivery).setMark(mark));
+        store.whenCommitted(
+                () -> store.world().backupWait().then(store.id(), () -> router.send(fromNode, origin, receipt)));
     }
 
     /** Handles a batch, unless it is a repeat, and returns the sender's mark. All before it must have been offered. */

@@ -218,6 +218,12 @@ public final class Relay {
         Delivery delivery = (firstHop == leader.node() ? addressed : addressed.setPassTo(leader.node())).build();
         unacknowledged.addLast(new Sent(cursor, delivery.getSerializedSize()));
         unacknowledgedBytes += delivery.getSerializedSize();
-        router.send(firstHop, subscriber, SagaMessage.newBuilder().setDelivery(delivery));
+        int hop = firstHop;
+        store.world()
+                .backupWait()
+                .then(
+                        store.id(),
+                        () -> router.send(
+                                hop, subscriber, SagaMessage.newBuilder().setDelivery(delivery)));
     }
 }

@@ -226,7 +226,11 @@ public final class RequestServer<Q extends MessageLite, R extends MessageLite> {
                 // This waits for the whole of the tick's entry, which the transaction's effects are about to join.
                 store.whenConfirmed(() -> {
                     release();
-                    requester.reply(term, reply);
+                    if (service.awaitsBackup(request)) {
+                        store.world().backupWait().then(store.id(), () -> requester.reply(term, reply));
+                    } else {
+                        requester.reply(term, reply);
+                    }
                 });
             }
         }

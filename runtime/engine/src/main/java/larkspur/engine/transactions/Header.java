@@ -84,7 +84,11 @@ public final class Header {
 
     /** Whether a leader has ever run the service with this number on the group. */
     public static boolean isIn(Store group, int service) {
-        return group.get(Bytes.ofByte(TableByte.of(service, HEADER.name()))) != null;
+        return group.get(keyOf(service)) != null;
+    }
+
+    static ByteString keyOf(int service) {
+        return Bytes.ofByte(TableByte.of(service, HEADER.name()));
     }
 
     public long elapsedMillis() {

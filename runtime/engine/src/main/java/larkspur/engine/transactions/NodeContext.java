@@ -19,7 +19,8 @@ public record NodeContext(
         MemoryBudget budget,
         FaultHook drill,
         ProviderTime providerTime,
-        Lineage lineage) {
+        Lineage lineage,
+        BackupWait backupWait) {
     /** With a provider whose clock is this node's. */
     public NodeContext(
             int node,
@@ -30,7 +31,18 @@ public record NodeContext(
             RandomGenerator random,
             MemoryBudget budget,
             FaultHook drill) {
-        this(node, loop, ticker, network, wallClock, random, budget, drill, _ -> wallClock.millis(), Lineage.SOLE);
+        this(
+                node,
+                loop,
+                ticker,
+                network,
+                wallClock,
+                random,
+                budget,
+                drill,
+                _ -> wallClock.millis(),
+                Lineage.SOLE,
+                BackupWait.NONE);
     }
 
     /** With the budget of the default heap, whatever this process has. */
@@ -48,14 +60,22 @@ public record NodeContext(
     }
 
     public NodeContext with(FaultHook other) {
-        return new NodeContext(node, loop, ticker, network, wallClock, random, budget, other, providerTime, lineage);
+        return new NodeContext(
+                node, loop, ticker, network, wallClock, random, budget, other, providerTime, lineage, backupWait);
     }
 
     public NodeContext withProviderTime(ProviderTime time) {
-        return new NodeContext(node, loop, ticker, network, wallClock, random, budget, drill, time, lineage);
+        return new NodeContext(
+                node, loop, ticker, network, wallClock, random, budget, drill, time, lineage, backupWait);
     }
 
     public NodeContext withLineage(Lineage other) {
-        return new NodeContext(node, loop, ticker, network, wallClock, random, budget, drill, providerTime, other);
+        return new NodeContext(
+                node, loop, ticker, network, wallClock, random, budget, drill, providerTime, other, backupWait);
+    }
+
+    public NodeContext withBackupWait(BackupWait other) {
+        return new NodeContext(
+                node, loop, ticker, network, wallClock, random, budget, drill, providerTime, lineage, other);
     }
 }

@@ -7,16 +7,21 @@ import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import larkspur.platform.Loop;
+import larkspur.platform.StorageFailure;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Takes one kind of work on the vault off the loop. Failures are counted, and logged once a minute. */
-final class ArchiveWorker {
-    private static final Logger LOG = LoggerFactory.getLogger(Archive.class);
+/** Takes one kind of work on an object store off the loop. Failures are counted, and logged once a minute. */
+public final class StoreWorker {
+    private static final Logger LOG = LoggerFactory.getLogger(StoreWorker.class);
     private static final Duration QUIET = Duration.ofMinutes(1);
 
-    interface Work<T> {
+    public interface Work<T> {
         T run() throws IOException;
+    }
+
+    public interface Task {
+        void run() throws IOException;
     }
 
     private final Loop loop;
@@ -24,20 +29,22 @@ final class ArchiveWorker {
     private final String consequence;
     private long failures;
     private long complainedNanos;
+    private long failedNanos;
+    private String lastCause = "";
 
-    ArchiveWorker(Loop loop, Executor threads, String consequence) {
+    public StoreWorker(Loop loop, Executor threads, String consequence) {
         this.loop = loop;
         this.threads = threads;
         this.consequence = consequence;
     }
 
     /** Calls back on the loop, with nothing if the work failed. */
-    <T> void run(Work<T> work, Consumer<Optional<T>> then) {
+    public <T> void run(Work<T> work, Consumer<Optional<T>> then) {
         threads.execute(() -> {
             try {
                 T result = work.run();
                 loop.execute(() -> then.accept(Optional.of(result)));
-            } catch (IOException | RuntimeException | LinkageError e) {
+            } catch (IOException | RuntimeException | LinkageError | StorageFailure e) {
                 loop.execute(() -> {
                     complain(e instanceof NoSuchFileException lost ? lost.getFile() + " is missing" : e.toString());
                     then.accept(Optional.empty());
@@ -46,14 +53,31 @@ final class ArchiveWorker {
         });
     }
 
-    void complain(String cause) {
+    /** Calls back on the loop, with whether the task succeeded. */
+    public void attempt(Task task, Consumer<Boolean> then) {
+        run(
+                () -> {
+                    task.run();
+                    return true;
+                },
+                done -> then.accept(done.isPresent()));
+    }
+
+    /** The latest failure, unless it is over a minute old. */
+    public Optional<String> recentTrouble() {
+        return Optional.of(lastCause).filter(_ -> failures > 0 && loop.nanoTime() - failedNanos <= QUIET.toNanos());
+    }
+
+    public void complain(String cause) {
+        lastCause = cause;
+        failedNanos = loop.nanoTime();
         if (failures++ == 0 || loop.nanoTime() - complainedNanos >= QUIET.toNanos()) {
             complainedNanos = loop.nanoTime();
             LOG.warn("{}: {} (failure {} since this node started)", consequence, cause, failures);
         }
     }
 
-    long failures() {
+    public long failures() {
         return failures;
     }
 }

@@ -1,4 +1,4 @@
-package larkspur.node;
+package larkspur.platform;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -15,32 +15,37 @@ import javax.crypto.spec.GCMParameterSpec;
 import javax.crypto.spec.SecretKeySpec;
 
 /** Encrypts with the cluster's secret, which also proves that the sender knows it. The purpose keeps kinds of message apart. */
-record Seal(String secret, String purpose) {
+public record Seal(String secret, String purpose) {
     private static final int NONCE_BYTES = 12;
     private static final int TAG_BYTES = 16;
 
     /** The two messages of a join. The number is their format. */
-    static Seal ofApplications(String secret) {
+    public static Seal ofApplications(String secret) {
         return new Seal(secret, "larkspur application 1");
     }
 
-    static Seal ofWelcomes(String secret) {
+    public static Seal ofWelcomes(String secret) {
         return new Seal(secret, "larkspur welcome 2");
     }
 
     /** For the value of one of the cluster's settings. */
-    static Seal ofSetting(String secret, String name) {
+    public static Seal ofSetting(String secret, String name) {
         return new Seal(secret, "larkspur setting 1 " + name);
     }
 
-    byte[] close(byte[] plain) {
+    /** For one file of a backup. Each has a key of its own, so none can pass for another. */
+    public static Seal ofBackupFile(String secret, String name) {
+        return new Seal(secret, "larkspur backup 1 " + name);
+    }
+
+    public byte[] close(byte[] plain) {
         byte[] nonce = new byte[NONCE_BYTES];
         new SecureRandom().nextBytes(nonce);
         return close(plain, nonce);
     }
 
     /** Equal texts give equal bytes, which can be compared without the secret. The nonce is a MAC of the text, so only those share one. */
-    byte[] closeRepeatably(byte[] plain) {
+    public byte[] closeRepeatably(byte[] plain) {
         try {
             Mac mac = Mac.getInstance("HmacSHA256");
             mac.init(new SecretKeySpec(new Seal(secret, purpose + " nonce").key(), mac.getAlgorithm()));
@@ -50,7 +55,7 @@ record Seal(String secret, String purpose) {
         }
     }
 
-    static byte[] sha256(byte[] bytes) {
+    public static byte[] sha256(byte[] bytes) {
         try {
             return MessageDigest.getInstance("SHA-256").digest(bytes);
         } catch (GeneralSecurityException e) {
@@ -71,7 +76,7 @@ record Seal(String secret, String purpose) {
     }
 
     /** Empty if it was made with another secret or for another purpose, or has been changed. */
-    Optional<byte[]> open(byte[] sealed) {
+    public Optional<byte[]> open(byte[] sealed) {
         if (sealed.length < NONCE_BYTES + TAG_BYTES) {
             return Optional.empty();
         }

@@ -1,0 +1,221 @@
+package larkspur.cli;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import larkspur.backup.Restore;
+import larkspur.directory.Founding;
+import larkspur.node.BackupBucketOptions;
+import larkspur.node.FolderRestore;
+import larkspur.platform.Folders;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** {@code restore --from}: its options, and what it does with a cluster of {@code up} or with one founder's folder. */
+final class RestoreFromBackup {
+    @Option(names = "--from", paramLabel = "STORE", description = "The backup's folder, or s3://BUCKET/PREFIX.")
+    private @Nullable String from;
+
+    @Mixin
+    private BackupBucketOptions bucket;
+
+    @Option(
+            names = "--cluster-secret",
+            paramLabel = "KEY",
+            description =
+                    "The one that the backup was written with. Give it in the environment or in --config. Default: that in D.")
+    private @Nullable String clusterSecret;
+
+    @Option(
+            names = "--nodes",
+            split = "[,\\s]+",
+            splitSynopsisLabel = ",",
+            paramLabel = "N|URL",
+            description =
+                    "How many founders the restored cluster has, or their list. Default: as many nodes as D has, or 3.")
+    private @Nullable List<String> nodes;
+
+    @Option(names = "--id", paramLabel = "N", description = "With --data-dir: that founder's place among them, from 0.")
+    private @Nullable Integer id;
+
+    @Option(
+            names = UpCommand.SERVICE_NODES,
+            paramLabel = "SERVICE=N+N+N",
+            description = "The restored cluster's, if services had nodes of their own. Default: those in D.")
+    private @Nullable String serviceNodes;
+
+    @Option(
+            names = "--before",
+            paramLabel = "TIME",
+            description = "Restore the state at this time, such as 2027-01-08T15:04:05Z. Default: the latest.")
+    private @Nullable Instant before;
+
+    @Option(
+            names = "--skip-damaged",
+            description =
+                    "Where a file is damaged or missing, use an older base, or stop that shard's log before the file.")
+    private boolean skipDamaged;
+
+    @Option(
+            names = "--lineage",
+            paramLabel = "ID",
+            description = "Which cluster to restore, if the store has the backups of several.")
+    private @Nullable String lineage;
+
+    private final Set<String> skipped = new ConcurrentSkipListSet<>();
+
+    /** @param reached by shard, the time of day up to which it is back */
+    record Result(List<String> folders, int shards, SortedMap<Integer, Instant> reached, List<String> skipped) {
+        void print(PrintWriter out) {
+            skipped.forEach(damage -> out.println("Skipped: " + damage));
+            folders.forEach(folder -> out.println("Restored " + folder));
+            out.printf(
+                    "The cluster has %d shards. They are back as of %s at the earliest, and %s at the latest.%n",
+                    shards,
+                    reached.values().stream()
+                            .min(Instant::compareTo)
+                            .map(Instant::toString)
+                            .orElse("-"),
+                    reached.values().stream()
+                            .max(Instant::compareTo)
+                            .map(Instant::toString)
+                            .orElse("-"));
+        }
+    }
+
+    boolean isAsked() {
+        if (from == null && (before != null || skipDamaged || lineage != null)) {
+            throw new IllegalArgumentException("--before, --skip-damaged and --lineage need --from");
+        }
+        return from != null;
+    }
+
+    Result intoFolder(Path dataDir) throws IOException {
+        if (nodes == null || id == null || clusterSecret == null) {
+            throw new IllegalArgumentException(
+                    "--data-dir needs --id, --nodes and --cluster-secret. The node's --config has them");
+        }
+        int founders = founders(0);
+        if (id < 0 || id >= founders) {
+            throw new IllegalArgumentException("--id must be 0 to " + (founders - 1));
+        }
+        FolderRestore restore = open(clusterSecret, Map.of());
+        Founding founding = restore.founding(founders, split(requireNonNullElse(serviceNodes, "")));
+        SortedMap<Integer, Instant> reached = restore.into(founding, Map.of(id, dataDir), clusterSecret);
+        return new Result(List.of(dataDir.toString()), founding.shards(), reached, List.copyOf(skipped));
+    }
+
+    /** The nodes' old folders are moved aside, and only once the new ones are whole. The simulators' data stays. */
+    Result intoCluster(Path dir) throws IOException {
+        Optional<ClusterFile> stored = ClusterFile.read(dir);
+        String secret = Optional.ofNullable(clusterSecret)
+                .or(() -> stored.map(ClusterFile::clusterSecret))
+                .orElseThrow(() -> new IllegalArgumentException(
+                        dir + " has no cluster.json, and the backup is encrypted with its cluster's secret."
+                                + " Give --config with your copy of that cluster's secrets.properties"));
+        ClusterPlan old = stored.map(ClusterFile::settings)
+                .orElseGet(() -> ClusterPlan.founding(
+                        UpCommand.DEFAULT_NODES, UpCommand.DEFAULT_PORT, 1, ClusterPlan.HOST, Map.of()));
+        Map<String, String> options = new HashMap<>(old.nodeOptions());
+        options.compute(UpCommand.SERVICE_NODES, (_, kept) -> serviceNodes == null ? kept : serviceNodes);
+        int founders = founders(old.members().size());
+        ClusterPlan.requireCount(founders);
+        FolderRestore restore = open(secret, options);
+        Founding founding = restore.founding(founders, split(options.getOrDefault(UpCommand.SERVICE_NODES, "")));
+        Secrets secrets = stored.map(Secrets::of).orElseGet(() -> Secrets.freshBut(secret));
+        LocalCluster cluster = new LocalCluster(
+                dir,
+                ClusterPlan.founding(founders, old.port(), founding.shards(), old.peerHost(), options)
+                        .withTls(old.tls()),
+                secrets,
+                true);
+        try (var _ = PidFile.hold(dir.resolve("up.lock"))) {
+            Path data = dir.resolve("data");
+            Folders.makeDurable(data);
+            Path draft = Files.createTempDirectory(data, "restoring-");
+            try {
+                SortedMap<Integer, Instant> reached = restore.into(
+                        founding,
+                        IntStream.range(0, founders)
+                                .boxed()
+                                .collect(Collectors.toMap(
+                                        node -> node,
+                                        node -> draft.resolve(cluster.node(node).name()))),
+                        secrets.clusterSecret());
+                if (!nodeFoldersIn(data).isEmpty()) {
+                    moveNodeFolders(data, Files.createTempDirectory(data, "replaced-"));
+                }
+                moveNodeFolders(draft, data);
+                cluster.save();
+                return new Result(
+                        cluster.nodes().stream()
+                                .map(node -> node.dataDir().toString())
+                                .toList(),
+                        founding.shards(),
+                        reached,
+                        List.copyOf(skipped));
+            } finally {
+                Disks.delete(draft);
+            }
+        }
+    }
+
+    private static void moveNodeFolders(Path from, Path to) throws IOException {
+        for (Path folder : nodeFoldersIn(from)) {
+            Files.move(folder, to.resolve(folder.getFileName()));
+        }
+    }
+
+    private static List<Path> nodeFoldersIn(Path folder) throws IOException {
+        try (Stream<Path> entries = Files.list(folder)) {
+            return entries.filter(entry -> entry.getFileName().toString().matches("node-\\d+"))
+                    .toList();
+        }
+    }
+
+    private FolderRestore open(String secret, Map<String, String> storedOptions) throws IOException {
+        if (requireNonNull(from).isBlank()) {
+            throw new IllegalArgumentException("--from must name a folder or a bucket");
+        }
+        return new FolderRestore(
+                bucket.addressOf(from, storedOptions),
+                secret,
+                new Restore.Choice(
+                        Optional.ofNullable(lineage),
+                        before == null ? Long.MAX_VALUE : before.toEpochMilli(),
+                        skipDamaged ? damage -> skipped.add(damage.getMessage()) : Restore.DamageHandler.REFUSE));
+    }
+
+    private int founders(int otherwise) {
+        if (nodes == null) {
+            return otherwise;
+        }
+        if (nodes.stream().allMatch(node -> node.contains("://"))) {
+            return nodes.size();
+        }
+        if (nodes.size() > 1 || !nodes.getFirst().matches("[1-9]\\d{0,3}")) {
+            throw new IllegalArgumentException("--nodes must be a count from 1, or a list of URLs");
+        }
+        return Integer.parseInt(nodes.getFirst());
+    }
+
+    private static List<String> split(String list) {
+        return list.isBlank() ? List.of() : List.of(list.strip().split("[,\\s]+", -1));
+    }
+}

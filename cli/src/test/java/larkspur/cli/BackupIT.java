@@ -1,0 +1,122 @@
+package larkspur.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import larkspur.cli.Storefront.Basket;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfEnvironmentVariable;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+
+/** Real nodes lose their disks, and come back from the continuous backup. */
+class BackupIT {
+    @TempDir
+    private Path dir;
+
+    @TempDir
+    private Path elsewhere;
+
+    @Test
+    void aFolderRestoresOntoFewerNodesAndThenOntoMore() throws Exception {
+        loseEveryDiskTwice(elsewhere.toString(), Map.of());
+    }
+
+    /** {@code server/with-seaweedfs} starts the store and sets the variables. */
+    @Test
+    @EnabledIfEnvironmentVariable(named = "S3_ENDPOINT", matches = ".+")
+    void aBucketRestoresOntoFewerNodesAndThenOntoMore() throws Exception {
+        loseEveryDiskTwice(
+                "s3://" + System.getenv("S3_BUCKET") + "/backup",
+                Map.of(
+                        "LARKSPUR_BACKUP_ENDPOINT", System.getenv("S3_ENDPOINT"),
+                        "LARKSPUR_BACKUP_ACCESS_KEY", System.getenv("S3_ACCESS_KEY"),
+                        "LARKSPUR_BACKUP_SECRET_KEY", System.getenv("S3_SECRET_KEY")));
+    }
+
+    @Test
+    void theSecretAndTheStoreAreEnoughAndDamageIsRefusedByName() throws Exception {
+        String from = "--from=" + elsewhere.resolve("backup");
+        String config = "--config=" + dir.resolve("secrets.properties");
+        String newDir = "--dir=" + elsewhere.resolve("shop");
+        try (var cluster = TestCluster.up(
+                dir,
+                "--nodes=1",
+                "--shards=2",
+                "--warm-up=0s",
+                "--backup=" + elsewhere.resolve("backup"),
+                "--backup-wait")) {
+            List<JsonNode> orders = place(cluster, 0);
+            cluster.run("restore", from).failedWith("nothing was restored", "node-0");
+            cluster.run("down").succeeded();
+            assertThat(Run.larkspur("restore", from, newDir).err()).contains("secrets.properties");
+            Run.larkspur("restore", from, newDir, "--cluster-secret=" + "x".repeat(32))
+                    .failedWith("another --cluster-secret");
+            Run.larkspur("restore", from, newDir, config).succeeded();
+
+            String[] oneFolder = {"restore", from, config, "--id=0", "--nodes=1", "--data-dir=" + cluster.dataDir(0)};
+            Run.larkspur(oneFolder).failedWith("holds a node's data");
+            Disks.delete(cluster.dataDir(0));
+            Path part = Disks.find(elsewhere, "backup/*/orders-1/**/part-0").getFirst();
+            byte[] sound = Files.readAllBytes(part);
+            Files.write(part, Arrays.copyOf(sound, sound.length - 1));
+            Run.larkspur(oneFolder).failedWith(elsewhere.resolve("backup").relativize(part) + " is damaged");
+            Files.write(part, sound);
+            Run.larkspur(oneFolder).succeeded();
+
+            requireRecovered(cluster, orders);
+        }
+    }
+
+    private void loseEveryDiskTwice(String store, Map<String, String> variables) throws Exception {
+        try (var cluster =
+                TestCluster.up(dir, variables, "--shards=4", "--warm-up=0s", "--backup=" + store, "--backup-wait")) {
+            assertThat(cluster.command(0)).noneMatch(word -> word.contains("-key"));
+            List<JsonNode> orders = new ArrayList<>();
+            for (int nodes : List.of(1, 4)) {
+                orders.addAll(place(cluster, orders.size()));
+                for (int node = 0; node < cluster.file().path("nodes").size(); node++) {
+                    cluster.kill(node);
+                    Disks.delete(cluster.dataDir(node));
+                }
+
+                cluster.run("restore", "--from=" + store, "--nodes=" + nodes).succeeded();
+
+                requireRecovered(cluster, orders);
+                assertThat(cluster.file().path("nodes")).hasSize(nodes);
+            }
+        }
+    }
+
+    private static void requireRecovered(TestCluster cluster, List<JsonNode> orders) throws Exception {
+        assertThat(cluster.run("up").succeeded().out()).contains("restored from a backup");
+        assertThat(cluster.run("recover", "--json")
+                        .succeeded()
+                        .json()
+                        .path("lost")
+                        .asInt())
+                .isZero();
+        for (JsonNode order : orders) {
+            assertThat(cluster.storefront(0)
+                            .awaitField(order, "charge", "charged")
+                            .path("lines"))
+                    .isEqualTo(order.path("lines"));
+        }
+        assertThat(cluster.payment().stats().at("/executed/capture").asInt()).isEqualTo(orders.size());
+    }
+
+    private static List<JsonNode> place(TestCluster cluster, int first) {
+        await().atMost(Run.PATIENCE).until(() -> cluster.run("status").out().contains(" s behind"));
+        Storefront shop = cluster.storefront(0);
+        return IntStream.range(first, first + 30)
+                .mapToObj(number -> shop.place("customer-" + number, Basket.PLAIN))
+                .toList();
+    }
+}

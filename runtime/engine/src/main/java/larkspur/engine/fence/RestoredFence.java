@@ -1,0 +1,29 @@
+package larkspur.engine.fence;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.ByteString;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+import larkspur.engine.v1.StoredFence;
+import larkspur.spi.Bytes;
+import org.jspecify.annotations.Nullable;
+
+/** Makes a group that has been rebuilt from a backup start closed. */
+public final class RestoredFence {
+    private RestoredFence() {}
+
+    /** Reads the group's fence, and writes it back. The count of marks starts again, since the new cluster's folders have none. */
+    public static void close(
+            Function<ByteString, @Nullable ByteString> rows, BiConsumer<ByteString, ByteString> write) {
+        StoredFence stored = Bytes.decode(
+                StoredFence.parser(), requireNonNull(rows.apply(FenceRow.KEY), "a restored group has no fence"));
+        write.accept(
+                FenceRow.KEY,
+                stored.toBuilder()
+                        .clearRestores()
+                        .setClosedReason("it was restored from a backup")
+                        .build()
+                        .toByteString());
+    }
+}

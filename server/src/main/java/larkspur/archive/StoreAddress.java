@@ -1,0 +1,29 @@
+package larkspur.archive;
+
+import java.net.URI;
+import java.nio.file.Path;
+
+/**
+ * All that it takes to reach an {@link ObjectStore}.
+ *
+ * @param place a folder's absolute path, for which the rest are empty, or {@code s3://BUCKET/PREFIX}
+ */
+public record StoreAddress(String place, String endpoint, String region, String accessKey, String secretKey) {
+    public static final StoreAddress NONE = ofFolder("");
+
+    public static StoreAddress ofFolder(String path) {
+        return new StoreAddress(path, "", "", "", "");
+    }
+
+    public ObjectStore open() {
+        return place.contains("://")
+                ? new S3ObjectStore(URI.create(place), URI.create(endpoint), region, accessKey, secretKey)
+                : new FolderObjectStore(Path.of(place));
+    }
+
+    /** Leaves the keys out. */
+    @Override
+    public String toString() {
+        return place;
+    }
+}

@@ -1,0 +1,210 @@
+package larkspur.backup;
+
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import larkspur.api.v1.NodeReport;
+import larkspur.archive.ObjectStore;
+import larkspur.archive.StoreAddress;
+import larkspur.archive.StoreWorker;
+import larkspur.backup.v1.ClusterShape;
+import larkspur.engine.routing.Placement;
+import larkspur.engine.transactions.BackupWait;
+import larkspur.engine.transactions.NodeContext;
+import larkspur.platform.Loop;
+import larkspur.replication.GroupId;
+import larkspur.replication.Stores;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One node's part in the cluster's backup: it ships the groups that it leads. Use it on the loop. */
+public final class Backup {
+    private static final Logger LOG = LoggerFactory.getLogger(Backup.class);
+
+    /** How long a node that is stopping waits for its last segments. */
+    private static final Duration LONGEST_FLUSH = Duration.ofMillis(500);
+
+    private static final int SEGMENT_THREADS = 32;
+
+    /** The bulk work rests twice as long as it has computed, so that a node of one core keeps two thirds of that for its orders. */
+    private static final int RESTS_TO_WORK = 2;
+
+    /** How a node reaches stores. See {@link Destination} for the executors. */
+    public record Setup(Function<StoreAddress, ObjectStore> open, Executor segments, Executor bulk) {
+        /** It starts no thread until there is a backup. */
+        public static Setup real() {
+            Executor bulk = Executors.newSingleThreadExecutor(
+                    Thread.ofPlatform().name("backup-bulk").daemon().factory());
+            return new Setup(
+                    StoreAddress::open,
+                    Executors.newFixedThreadPool(
+                            SEGMENT_THREADS,
+                            Thread.ofPlatform().name("backup-", 0).daemon().factory()),
+                    task -> bulk.execute(() -> {
+                        ThreadMXBean threads = ManagementFactory.getThreadMXBean();
+                        long before = threads.getCurrentThreadCpuTime();
+                        task.run();
+                        LockSupport.parkNanos(RESTS_TO_WORK * (threads.getCurrentThreadCpuTime() - before));
+                    }));
+        }
+    }
+
+    private final NodeContext world;
+    private final Stores stores;
+    private final Setup setup;
+    private final String secret;
+    private final Supplier<ClusterShape> shape;
+    private final StoreWorker segments;
+    private final StoreWorker bulk;
+    private final AtomicInteger chains = new AtomicInteger();
+    private final Map<GroupId, LedGroup> led = new LinkedHashMap<>();
+    private final Map<GroupId, Shipper> shippers = new LinkedHashMap<>();
+    private BackupSettings settings = BackupSettings.OFF;
+    private long changedNanos;
+
+    /** Null while there is no backup, or its store is being opened. */
+    private @Nullable Destination destination;
+
+    public Backup(NodeContext world, Stores stores, Setup setup, String secret, Supplier<ClusterShape> shape) {
+        this.world = world;
+        this.stores = stores;
+        this.setup = setup;
+        this.secret = secret;
+        this.shape = shape;
+        this.segments = new StoreWorker(world.loop(), setup.segments(), "The backup is falling behind");
+        this.bulk = new StoreWorker(world.loop(), setup.bulk(), "The backup may not be whole");
+    }
+
+    /** Takes the cluster's settings, which may be unchanged. */
+    public void follow(BackupSettings next) {
+        boolean moved = !next.store().equals(settings.store());
+        settings = next;
+        if (moved) {
+            LOG.info(next.isOn() ? "Backing up to " + next.store() : "The backup has been turned off");
+            shippers.values().forEach(Shipper::stop);
+            shippers.clear();
+            destination = null;
+            changedNanos = world.loop().nanoTime();
+            if (next.isOn()) {
+                open(next.store());
+            }
+        }
+    }
+
+    /** Call it as a term begins, with or without a backup. */
+    public void lead(LedGroup group) {
+        new Ancestry(group.store()).noteColdStart();
+        forgetEndedTerms();
+        led.put(group.id(), group);
+        ship(group);
+    }
+
+    /** Holds nothing back unless the cluster has {@code --backup-wait}. */
+    public BackupWait waitOn(Placement placement) {
+        return (store, task) -> {
+            if (settings.isOn() && settings.waits()) {
+                whenStored(placement.groupOf(store), task);
+            } else {
+                task.run();
+            }
+        };
+    }
+
+    private void whenStored(GroupId group, Runnable task) {
+        Shipper shipper = shippers.get(group);
+        LedGroup leading = led.get(group);
+        if (leading != null && !leading.fence().isOpen()) {
+            // A recovery must end before anything is shipped.
+            task.run();
+        } else if (shipper != null) {
+            shipper.whenStored(task);
+        }
+    }
+
+    /** Ships what has committed, and runs the task soon whether or not that succeeds. */
+    public void flush(Runnable then) {
+        forgetEndedTerms();
+        Set<Shipper> awaited = new LinkedHashSet<>(shippers.values());
+        if (awaited.isEmpty()) {
+            then.run();
+            return;
+        }
+        Loop.Timer limit = world.loop().schedule(LONGEST_FLUSH, () -> {
+            awaited.clear();
+            then.run();
+        });
+        for (Shipper shipper : List.copyOf(awaited)) {
+            shipper.whenStored(() -> {
+                if (awaited.remove(shipper) && awaited.isEmpty()) {
+                    limit.cancel();
+                    then.run();
+                }
+            });
+        }
+    }
+
+    public NodeReport.Backup status() {
+        forgetEndedTerms();
+        Duration lag = settings.isOn() && destination == null
+                ? Duration.ofNanos(world.loop().nanoTime() - changedNanos)
+                : shippers.values().stream()
+                        .map(Shipper::lag)
+                        .max(Duration::compareTo)
+                        .orElse(Duration.ZERO);
+        return NodeReport.Backup.newBuilder()
+                .setStore(settings.store().place())
+                .setLagMillis(lag.toMillis())
+                .setGroupsWithoutBase(
+                        settings.isOn()
+                                ? led.size()
+                                        - (int) shippers.values().stream()
+                                                .filter(Shipper::hasBase)
+                                                .count()
+                                : 0)
+                .setTrouble(segments.recentTrouble().or(bulk::recentTrouble).orElse(""))
+                .build();
+    }
+
+    /** A bucket's client takes a good part of a second to make, so that is done off the loop. */
+    private void open(StoreAddress address) {
+        segments.run(() -> setup.open().apply(address), store -> {
+            if (store.isPresent() && destination == null && address.equals(settings.store())) {
+                destination = new Destination(
+                        world.loop(),
+                        world.wallClock(),
+                        world.random(),
+                        new BackupFiles(store.get(), secret),
+                        shape,
+                        () -> settings.keep(),
+                        segments,
+                        bulk,
+                        chains);
+                forgetEndedTerms();
+                led.values().forEach(this::ship);
+            }
+        });
+    }
+
+    private void ship(LedGroup group) {
+        if (destination != null) {
+            shippers.put(group.id(), new Shipper(destination, group, stores.tail(group.id())));
+        }
+    }
+
+    private void forgetEndedTerms() {
+        led.values().removeIf(group -> !group.isCurrent().getAsBoolean());
+        shippers.keySet().retainAll(led.keySet());
+    }
+}

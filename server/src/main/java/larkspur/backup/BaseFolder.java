@@ -1,0 +1,48 @@
+package larkspur.backup;
+
+import java.io.IOException;
+import java.util.Locale;
+import larkspur.backup.v1.BaseManifest;
+import larkspur.backup.v1.BaseRef;
+
+/** A copy of a group's rows: the parts of its files, and then a manifest. All its methods that can fail block. */
+record BaseFolder(BackupFiles files, String path) {
+    static BaseFolder of(GroupFolder group, BaseRef base) {
+        return new BaseFolder(
+                group.files(),
+                String.format(
+                        Locale.ROOT,
+                        "%s/bases/%012d-%016x",
+                        group.chain(base.getChain()).path(),
+                        base.getFirstSegment(),
+                        base.getId()));
+    }
+
+    void writePart(int number, byte[] bytes) throws IOException {
+        files.write(partPath(number), bytes);
+    }
+
+    byte[] readPart(int number) throws IOException {
+        return files.read(partPath(number));
+    }
+
+    void requirePart(int number) throws IOException {
+        files.requirePresent(partPath(number));
+    }
+
+    void writeManifest(BaseManifest manifest) throws IOException {
+        files.write(path + "/manifest", manifest.toByteArray());
+    }
+
+    BaseManifest readManifest() throws IOException {
+        return BaseManifest.parseFrom(files.read(path + "/manifest"));
+    }
+
+    void delete() throws IOException {
+        files.store().delete(files.store().list(path));
+    }
+
+    private String partPath(int number) {
+        return path + "/part-" + number;
+    }
+}

@@ -1,0 +1,113 @@
+package larkspur.backup;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.Locale;
+import java.util.regex.Pattern;
+import larkspur.archive.ObjectStore;
+import larkspur.backup.v1.LogSegment;
+import larkspur.spi.Fence;
+
+/**
+ * The numbered segments, and the bases, that one leader has written without a gap. Nobody else writes in its folder, so neither a deposed
+ * leader nor another copy of the group can overwrite anything. Names sort by the timeline, the cold start and the term.
+ */
+record Chain(GroupFolder folder, String name) {
+    private static final Pattern NAME = Pattern.compile("([0-7][0-9a-f]{7}-){2}[0-9a-f]{16}_\\d{10}_\\d{6}");
+    private static final Pattern DIGITS = Pattern.compile("\\d{1,6}");
+
+    /** Segments lie in folders of this many, on three levels, so three short listings find the last. */
+    private static final int FAN_OUT = 1000;
+
+    private static final int LEVELS = 3;
+
+    /** @param number rises within a term */
+    static String nameOf(Fence fence, int term, int number) {
+        return String.format(Locale.ROOT, "%s_%010d_%06d", fence.text(), term, number);
+    }
+
+    static boolean isName(String name) {
+        return NAME.matcher(name).matches();
+    }
+
+    Fence fence() {
+        return Fence.parse(name.substring(0, name.indexOf('_')));
+    }
+
+    int term() {
+        return Integer.parseInt(name.split("_", -1)[1]);
+    }
+
+    boolean isBefore(String other) {
+        return name.compareTo(other) < 0;
+    }
+
+    void write(long number, LogSegment segment) throws IOException {
+        folder.files().write(segmentPath(number), segment.toByteArray());
+    }
+
+    LogSegment read(long number) throws IOException {
+        return LogSegment.parseFrom(folder.files().read(segmentPath(number)));
+    }
+
+    /** The number of its last segment, or -1 if it has none. */
+    long lastSegment() throws IOException {
+        return lastIn(path() + "/log", 0, LEVELS);
+    }
+
+    private long lastIn(String path, long number, int levels) throws IOException {
+        if (levels == 0) {
+            return number;
+        }
+        for (String child : numberedIn(path).reversed()) {
+            long last = lastIn(path + "/" + child, number * FAN_OUT + Long.parseLong(child), levels - 1);
+            if (last >= 0) {
+                return last;
+            }
+        }
+        return -1;
+    }
+
+    void deleteSegmentsBefore(long number) throws IOException {
+        ObjectStore store = folder.files().store();
+        String kept = segmentPath(number);
+        for (String upper : numberedIn(path() + "/log")) {
+            for (String lower : numberedIn(path() + "/log/" + upper)) {
+                String leaf = path() + "/log/" + upper + "/" + lower;
+                if (leaf.compareTo(kept) < 0) {
+                    store.delete(store.list(leaf).stream()
+                            .filter(file -> file.compareTo(kept) < 0)
+                            .toList());
+                }
+            }
+        }
+    }
+
+    private List<String> numberedIn(String path) throws IOException {
+        return folder.files().store().children(path).stream()
+                .filter(DIGITS.asMatchPredicate())
+                .toList();
+    }
+
+    /** Oldest first, with those that were never finished. */
+    List<BaseFolder> bases() throws IOException {
+        String bases = path() + "/bases";
+        return folder.files().store().children(bases).stream()
+                .map(base -> new BaseFolder(folder.files(), bases + "/" + base))
+                .toList();
+    }
+
+    String segmentPath(long number) {
+        return String.format(
+                Locale.ROOT,
+                "%s/log/%06d/%03d/%03d",
+                path(),
+                number / FAN_OUT / FAN_OUT,
+                number / FAN_OUT % FAN_OUT,
+                number % FAN_OUT);
+    }
+
+    String path() {
+        return folder.path() + "/" + name;
+    }
+}

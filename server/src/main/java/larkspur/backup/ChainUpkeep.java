@@ -1,0 +1,135 @@
+package larkspur.backup;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import larkspur.backup.v1.BaseManifest;
+import larkspur.backup.v1.BaseRef;
+import larkspur.backup.v1.ChainState;
+import larkspur.backup.v1.ClusterShape;
+import larkspur.replication.GroupId;
+import org.jspecify.annotations.Nullable;
+
+/** Samples the files that a restore of one group would need, and deletes those that no restore needs any more. */
+final class ChainUpkeep {
+    private static final Duration PERIOD = Duration.ofMinutes(1);
+
+    /** Listing every chain's bases costs more than a check does. */
+    private static final Duration LONGEST_BETWEEN_DELETIONS = Duration.ofHours(1);
+
+    private final Destination to;
+    private final GroupFolder folder;
+    private long checkedNanos;
+    private long deletedNanos;
+    private boolean busy;
+    private @Nullable Chain damaged;
+
+    ChainUpkeep(Destination to, GroupFolder folder) {
+        this.to = to;
+        this.folder = folder;
+        this.checkedNanos = to.loop().nanoTime();
+        this.deletedNanos = checkedNanos - LONGEST_BETWEEN_DELETIONS.toNanos();
+    }
+
+    boolean hasFoundDamageIn(Chain chain) {
+        return chain.equals(damaged);
+    }
+
+    /** Call it every second, with the state of the chain's last segment. */
+    void advance(Chain chain, long nextSegment, ChainState stored) {
+        if (busy || !stored.hasBase() || to.loop().nanoTime() - checkedNanos < PERIOD.toNanos()) {
+            return;
+        }
+        busy = true;
+        checkedNanos = to.loop().nanoTime();
+        double where = to.random().nextDouble();
+        to.bulk().run(() -> findDamage(new RestorePoint(chain, nextSegment - 1, stored), where), outcome -> {
+            busy = false;
+            outcome.ifPresent(damage -> damage.ifPresentOrElse(
+                    what -> {
+                        to.bulk().complain(what + ". A new base is being written");
+                        damaged = chain;
+                    },
+                    () -> deleteOld(stored.getBase())));
+        });
+    }
+
+    private Optional<String> findDamage(RestorePoint point, double where) throws IOException {
+        try {
+            BaseFolder base = BaseFolder.of(folder, point.base());
+            int parts = base.readManifest().getFilesList().stream()
+                    .mapToInt(BaseManifest.File::getParts)
+                    .sum();
+            base.requirePart((int) (where * parts));
+            List<RestorePoint.Span> spans = point.spans();
+            long skipped = (long)
+                    (where * spans.stream().mapToLong(RestorePoint.Span::count).sum());
+            for (RestorePoint.Span span : spans) {
+                if (skipped >= 0 && skipped < span.count()) {
+                    var _ = span.chain().read(span.first() + skipped);
+                }
+                skipped -= span.count();
+            }
+        } catch (DamagedBackup e) {
+            return Optional.ofNullable(e.getMessage());
+        }
+        requireOtherGroups(point.state().getShape());
+        return Optional.empty();
+    }
+
+    /** Nodes that each have a folder of their own under one path would all seem to be backed up. */
+    private void requireOtherGroups(ClusterShape shape) throws IOException {
+        Set<String> present = Set.copyOf(folder.files().store().children(folder.lineage()));
+        for (GroupId group : Restore.groupsOf(shape)) {
+            if (!present.contains(group.toString())) {
+                throw new IOException("%s has nothing of %s. Every node must see the same store there"
+                        .formatted(folder.files(), group));
+            }
+        }
+    }
+
+    private void deleteOld(BaseRef current) {
+        Duration keep = to.keep().get();
+        if (to.loop().nanoTime() - deletedNanos >= Math.min(keep.toNanos(), LONGEST_BETWEEN_DELETIONS.toNanos())) {
+            deletedNanos = to.loop().nanoTime();
+            long keptMillis = to.clock().millis() - keep.toMillis();
+            to.bulk().attempt(() -> deleteBefore(keptMillis, BaseFolder.of(folder, current)), _ -> {});
+        }
+    }
+
+    /** Keeps the latest base from before that time, and all that follows it. Whatever a clock says, that is no later than the current base. */
+    private void deleteBefore(long millis, BaseFolder current) throws IOException {
+        List<Chain> chains = folder.chains();
+        List<BaseFolder> bases = new ArrayList<>();
+        for (Chain chain : chains) {
+            bases.addAll(chain.bases());
+        }
+        for (int index = bases.indexOf(current); index >= 0; index--) {
+            Optional<BaseRef> oldestKept = finished(bases.get(index)).filter(base -> base.getAtMillis() <= millis);
+            if (oldestKept.isPresent()) {
+                for (BaseFolder older : bases.subList(0, index)) {
+                    older.delete();
+                }
+                String keptChain = oldestKept.get().getChain();
+                for (Chain older : chains.stream()
+                        .filter(chain -> chain.isBefore(keptChain))
+                        .toList()) {
+                    older.deleteSegmentsBefore(older.lastSegment() + 1);
+                }
+                folder.chain(keptChain).deleteSegmentsBefore(oldestKept.get().getFirstSegment());
+                return;
+            }
+        }
+    }
+
+    private static Optional<BaseRef> finished(BaseFolder base) throws IOException {
+        try {
+            return Optional.of(base.readManifest().getBase());
+        } catch (DamagedBackup _) {
+            return Optional.empty();
+        }
+    }
+}

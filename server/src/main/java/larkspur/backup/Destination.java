@@ -1,0 +1,32 @@
+package larkspur.backup;
+
+import java.time.Duration;
+import java.time.InstantSource;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+import larkspur.archive.StoreWorker;
+import larkspur.backup.v1.ClusterShape;
+import larkspur.platform.Loop;
+
+/**
+ * What a node's shippers share while the cluster's backup goes to one store.
+ *
+ * @param segments for the work that a 202 may be waiting for
+ * @param bulk for bases, checks and deletions
+ */
+record Destination(
+        Loop loop,
+        InstantSource clock,
+        RandomGenerator random,
+        BackupFiles files,
+        Supplier<ClusterShape> shape,
+        Supplier<Duration> keep,
+        StoreWorker segments,
+        StoreWorker bulk,
+        AtomicInteger chains) {
+    /** Rises for as long as the node runs, since the settings may come back to a store within one term. */
+    int nextChainNumber() {
+        return chains.getAndIncrement();
+    }
+}

@@ -1,0 +1,146 @@
+package larkspur.backup;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.Executor;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import larkspur.backup.v1.BaseManifest;
+import larkspur.backup.v1.LogSegment;
+import larkspur.engine.fence.RestoredFence;
+import larkspur.engine.transactions.EventMarks;
+import larkspur.platform.Disk;
+import larkspur.replication.LogTail;
+import larkspur.replication.RestoredStore;
+import larkspur.storage.Position;
+import org.jspecify.annotations.Nullable;
+
+/** Loads one group's base into a folder, and applies the entries that follow. All methods block. */
+final class GroupReplay implements AutoCloseable {
+    private final RestorePoint point;
+    private final Restore.Choice choice;
+    private final ReadAhead<LogSegment> segments;
+    private final RestoredStore store;
+    private final Queue<LogTail.Entry> entries = new ArrayDeque<>();
+    private EventMarks marks;
+    private long segmentMillis;
+    private long reachedMillis;
+    private boolean metDamage;
+
+    GroupReplay(
+            RestorePoint point,
+            List<RestorePoint.Span> spans,
+            Restore.Choice choice,
+            Restore.Folder folder,
+            Executor readers)
+            throws IOException {
+        this.point = point;
+        this.choice = choice;
+        this.segments = new ReadAhead<>(
+                readers,
+                spans.stream()
+                        .flatMap(span -> LongStream.rangeClosed(span.first(), span.last())
+                                .mapToObj(number -> () -> span.chain().read(number))));
+        this.segmentMillis = point.base().getAtMillis();
+        GroupFolder source = point.chain().folder();
+        load(
+                BaseFolder.of(source, point.base()),
+                folder.disk(),
+                RestoredStore.incoming(folder.disk(), folder.engine(), source.group()),
+                readers);
+        this.store = new RestoredStore(folder.disk(), folder.engine(), source.group());
+        this.marks = EventMarks.NONE.with(store::get);
+    }
+
+    private static void load(BaseFolder base, Disk disk, String folder, Executor readers) throws IOException {
+        List<BaseManifest.File> files = base.readManifest().getFilesList();
+        ReadAhead<byte[]> parts = new ReadAhead<>(
+                readers,
+                IntStream.range(
+                                0,
+                                files.stream()
+                                        .mapToInt(BaseManifest.File::getParts)
+                                        .sum())
+                        .mapToObj(number -> () -> base.readPart(number)));
+        for (BaseManifest.File file : files) {
+            try (Disk.File target = disk.open(folder + "/" + file.getName())) {
+                for (int part = 0; part < file.getParts(); part++) {
+                    target.write(target.size(), ByteBuffer.wrap(parts.next()));
+                }
+                target.sync();
+            }
+        }
+    }
+
+    /** Applies entries up to the first that rests on something which the shard's other groups lack so far. Returns whether there were any. */
+    boolean advanceWith(List<GroupReplay> others) throws IOException {
+        Position before = store.end();
+        for (LogTail.Entry entry = peek(); entry != null; entry = peek()) {
+            if (!others.isEmpty()) {
+                EventMarks next = marks.with(RestoredStore.writesIn(entry.bytes(), EventMarks.KEYS)::get);
+                if (others.stream().anyMatch(other -> next.isAheadOf(other.marks))) {
+                    break;
+                }
+                marks = next;
+            }
+            store.apply(entries.remove());
+        }
+        return !store.end().equals(before);
+    }
+
+    /** Whether its rows are a state that the group has had, and that fits the others'. Otherwise its base is too late. */
+    boolean fits(List<GroupReplay> others) {
+        return store.end().index() >= point.base().getWholeAtIndex()
+                && others.stream().noneMatch(other -> marks.isAheadOf(other.marks));
+    }
+
+    /** All that had committed by this time of day has been applied. */
+    long reachedMillis() {
+        return reachedMillis;
+    }
+
+    /** Makes the rows durable, with their shard closed, here and in the other folders. Returns their last entry. */
+    Position finish(List<Restore.Folder> others) {
+        RestoredFence.close(store::get, store::finish);
+        others.forEach(other -> store.copyTo(other.disk(), other.engine()));
+        return store.end();
+    }
+
+    private LogTail.@Nullable Entry peek() throws IOException {
+        while (entries.isEmpty()) {
+            reachedMillis = segmentMillis;
+            if (metDamage || !segments.hasNext()) {
+                return null;
+            }
+            try {
+                take(segments.next());
+            } catch (DamagedBackup e) {
+                choice.onDamage().accept(e);
+                metDamage = true;
+            }
+        }
+        return entries.element();
+    }
+
+    private void take(LogSegment segment) throws DamagedBackup {
+        long index = segment.getState().getLast().getIndex() - segment.getEntriesCount();
+        if (index > store.end().index()) {
+            throw new DamagedBackup("%s lacks the entries after %d"
+                    .formatted(point.chain().folder().path(), store.end().index()));
+        }
+        segmentMillis = segment.getState().getAtMillis();
+        for (LogSegment.Entry entry : segment.getEntriesList()) {
+            if (++index > store.end().index()) {
+                entries.add(new LogTail.Entry(new Position(entry.getTerm(), index), entry.getBytes()));
+            }
+        }
+    }
+
+    @Override
+    public void close() {
+        store.close();
+    }
+}

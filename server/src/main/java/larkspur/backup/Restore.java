@@ -1,0 +1,183 @@
+package larkspur.backup;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Future;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import larkspur.archive.ObjectStore;
+import larkspur.backup.v1.ClusterShape;
+import larkspur.directory.Founding;
+import larkspur.directory.MapFile;
+import larkspur.platform.Disk;
+import larkspur.platform.Seal;
+import larkspur.replication.GroupId;
+import larkspur.replication.Limits;
+import larkspur.replication.RestoredStore;
+import larkspur.storage.Database;
+import larkspur.storage.Position;
+import larkspur.storage.StoreFolder;
+
+/**
+ * Makes the folders of a new cluster from a backup. It has the old one's lineage and shards, any number of founders, and every shard closed.
+ * The same backup and layout always give the same cluster, so each machine can restore its own folder. All methods block.
+ */
+public final class Restore {
+    /** Hears of a file that can't be used. If it returns, the restore goes on with what it can get without that file. Any thread may call it. */
+    public interface DamageHandler {
+        DamageHandler REFUSE = damage -> {
+            throw damage;
+        };
+
+        void accept(DamagedBackup damage) throws DamagedBackup;
+    }
+
+    /**
+     * Which state to restore.
+     *
+     * @param lineage needed only if the store has several clusters' backups
+     * @param beforeMillis no segment that was cut after this time of day is taken
+     */
+    public record Choice(Optional<String> lineage, long beforeMillis, DamageHandler onDamage) {
+        public static final Choice LATEST = new Choice(Optional.empty(), Long.MAX_VALUE, DamageHandler.REFUSE);
+    }
+
+    /** A founder's empty data folder. */
+    public record Folder(int node, Disk disk, Database.Engine engine) {}
+
+    private final Choice choice;
+    private final ClusterShape shape;
+    private final Map<GroupId, RestorePoint> points = new LinkedHashMap<>();
+
+    /** Finds where each group's backup ends, and writes nothing. */
+    public Restore(BackupFiles files, Choice choice, Executor readers) throws IOException {
+        this.choice = choice;
+        String lineage = choice.lineage().isPresent() ? choice.lineage().get() : soleLineage(files);
+        String first = files.store().children(lineage).stream()
+                .filter(name -> name.endsWith("-0"))
+                .findFirst()
+                .orElseThrow(() -> new DamagedBackup(lineage + " has nothing of shard 0"));
+        this.shape = latest(new GroupFolder(files, lineage, new GroupId(first.substring(0, first.lastIndexOf('-')), 0)))
+                .state()
+                .getShape();
+        ReadAhead<RestorePoint> ends = new ReadAhead<>(
+                readers, groupsOf(shape).stream().map(group -> () -> latest(new GroupFolder(files, lineage, group))));
+        for (GroupId group : groupsOf(shape)) {
+            points.put(group, ends.next());
+        }
+    }
+
+    /** The lineages that have a backup in the store. */
+    public static List<String> lineagesIn(ObjectStore store) throws IOException {
+        List<String> lineages = new ArrayList<>();
+        for (String name : store.children("")) {
+            if (name.matches("[0-9a-z]+") && store.children(name).stream().anyMatch(StoreFolder::isNameOfAStore)) {
+                lineages.add(name);
+            }
+        }
+        return lineages;
+    }
+
+    public static ClusterShape shapeOf(Founding founding) {
+        return ClusterShape.newBuilder()
+                .setShards(founding.shards())
+                .addAllGroups(Stream.concat(founding.sharedGroups().stream(), founding.serviceNodes().keySet().stream())
+                        .sorted()
+                        .toList())
+                .build();
+    }
+
+    static List<GroupId> groupsOf(ClusterShape shape) {
+        return IntStream.range(0, shape.getShards())
+                .boxed()
+                .flatMap(shard -> shape.getGroupsList().stream().map(name -> new GroupId(name, shard)))
+                .toList();
+    }
+
+    public ClusterShape shape() {
+        return shape;
+    }
+
+    /**
+     * Fills some or all of the founders' folders. None of them can be started until all of its stores are durable.
+     *
+     * @param founding of the backup's {@link #shape}
+     * @param workers each task restores a shard
+     * @return by shard, the time of day up to which it is back. It has the shards that these folders hold
+     */
+    public SortedMap<Integer, Instant> into(
+            Founding founding, List<Folder> folders, Limits limits, Executor workers, Executor readers)
+            throws IOException {
+        Map<GroupId, List<Integer>> replicas = founding.replicas();
+        Function<GroupId, List<Folder>> holders = group -> folders.stream()
+                .filter(folder -> replicas.getOrDefault(group, List.of()).contains(folder.node))
+                .toList();
+        Map<Integer, Future<ShardRestore.Outcome>> shards = new TreeMap<>();
+        for (int shard = 0; shard < shape.getShards(); shard++) {
+            Map<GroupId, RestorePoint> groups = new LinkedHashMap<>();
+            for (String name : shape.getGroupsList()) {
+                groups.computeIfAbsent(new GroupId(name, shard), points::get);
+            }
+            Optional<Folder> any =
+                    groups.keySet().stream().map(holders).flatMap(List::stream).findFirst();
+            if (any.isPresent()) {
+                shards.put(
+                        shard,
+                        ReadAhead.start(workers, new ShardRestore(groups, choice, holders, any.get(), readers)::run));
+            }
+        }
+        Map<GroupId, Position> ends = new LinkedHashMap<>();
+        SortedMap<Integer, Instant> reached = new TreeMap<>();
+        for (var shard : shards.entrySet()) {
+            ShardRestore.Outcome outcome = ReadAhead.await(shard.getValue());
+            ends.putAll(outcome.ends());
+            reached.put(shard.getKey(), Instant.ofEpochMilli(outcome.reachedMillis()));
+        }
+        for (Folder folder : folders) {
+            Map<GroupId, Position> held = new LinkedHashMap<>(ends);
+            held.keySet().removeIf(group -> !holders.apply(group).contains(folder));
+            RestoredStore.beginLog(folder.disk, limits, held);
+            MapFile.foundWithData(folder.disk, clusterId(founding), founding);
+        }
+        return reached;
+    }
+
+    /** Founders that have restored different states get different ids, and so refuse each other. */
+    private String clusterId(Founding founding) {
+        String source = points.values().stream()
+                .map(point -> point.chain().segmentPath(point.segment()))
+                .collect(Collectors.joining("\n", founding.fingerprint(), ""));
+        return HexFormat.of().formatHex(Seal.sha256(source.getBytes(UTF_8)), 0, Long.BYTES);
+    }
+
+    private RestorePoint latest(GroupFolder folder) throws IOException {
+        return RestorePoint.latest(folder.chains(), choice)
+                .orElseThrow(() -> new DamagedBackup(folder.path() + " has no complete base"
+                        + (choice.beforeMillis() < Long.MAX_VALUE ? " from before that time" : "")));
+    }
+
+    private static String soleLineage(BackupFiles files) throws IOException {
+        List<String> lineages = lineagesIn(files.store());
+        if (lineages.size() != 1) {
+            throw new IOException(
+                    lineages.isEmpty()
+                            ? files + " holds no backup"
+                            : "%s holds the backups of several clusters: %s. Choose one with --lineage"
+                                    .formatted(files, String.join(", ", lineages)));
+        }
+        return lineages.getFirst();
+    }
+}

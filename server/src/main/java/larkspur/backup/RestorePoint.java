@@ -1,0 +1,130 @@
+package larkspur.backup;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import larkspur.backup.v1.BaseRef;
+import larkspur.backup.v1.ChainState;
+import org.jspecify.annotations.Nullable;
+
+/** A state of one group that the store can give back: that at the end of a segment, from a base and the segments since. Its methods that can fail block. */
+record RestorePoint(Chain chain, long segment, ChainState state) {
+    /** Consecutive segments of one chain. */
+    record Span(Chain chain, long first, long last) {
+        long count() {
+            return last - first + 1;
+        }
+    }
+
+    /**
+     * The latest in these chains. A deposed leader's last segment can land after the next leader has begun its chain, so a chain that has yet to
+     * reach its own term is compared with the one before.
+     */
+    static Optional<RestorePoint> latest(List<Chain> chains, Restore.Choice choice) throws IOException {
+        RestorePoint best = null;
+        for (Chain chain : chains.reversed()) {
+            if (best != null && !chain.fence().equals(best.chain.fence())) {
+                break;
+            }
+            RestorePoint end = endOf(chain, choice);
+            if (end != null && end.state.hasBase()) {
+                best = best == null
+                                || end.state.getLast().getIndex()
+                                        > best.state.getLast().getIndex()
+                        ? end
+                        : best;
+                if (end.state.getLast().getTerm() == chain.term()) {
+                    break;
+                }
+            }
+        }
+        return Optional.ofNullable(best);
+    }
+
+    /** The chain's last segment that is early enough. It steps back base by base, since what precedes a base may have been deleted. */
+    private static @Nullable RestorePoint endOf(Chain chain, Restore.Choice choice) throws IOException {
+        RestorePoint late = lastReadable(chain, choice);
+        if (late == null || late.isBefore(choice)) {
+            return late;
+        }
+        RestorePoint early = at(chain, late.firstSegmentHere());
+        while (!early.isBefore(choice)) {
+            if (early.segment == 0) {
+                return null;
+            }
+            late = early;
+            early = at(chain, Math.min(early.segment - 1, early.firstSegmentHere()));
+        }
+        while (early.segment + 1 < late.segment) {
+            RestorePoint middle = at(chain, (early.segment + late.segment) / 2);
+            if (middle.isBefore(choice)) {
+                early = middle;
+            } else {
+                late = middle;
+            }
+        }
+        return early;
+    }
+
+    private static @Nullable RestorePoint lastReadable(Chain chain, Restore.Choice choice) throws IOException {
+        for (long number = chain.lastSegment(); number >= 0; number--) {
+            try {
+                return at(chain, number);
+            } catch (DamagedBackup e) {
+                choice.onDamage().accept(e);
+            }
+        }
+        return null;
+    }
+
+    static RestorePoint at(Chain chain, long segment) throws IOException {
+        return new RestorePoint(chain, segment, chain.read(segment).getState());
+    }
+
+    BaseRef base() {
+        return state.getBase();
+    }
+
+    /** The segments from the base to here, in order. */
+    List<Span> spans() throws IOException {
+        List<Span> spans = new ArrayList<>();
+        for (RestorePoint end = this;
+                ;
+                end = at(chain.folder().chain(end.state.getParent()), end.state.getParentSegment())) {
+            boolean hasBase = end.chain.name().equals(base().getChain());
+            spans.addFirst(new Span(end.chain, hasBase ? base().getFirstSegment() : 0, end.segment));
+            if (hasBase) {
+                return spans;
+            }
+        }
+    }
+
+    /** The same state from the base before, or if there is none, the latest state of the chains before this base's. */
+    Optional<RestorePoint> withoutItsBase(Restore.Choice choice) throws IOException {
+        Chain ofBase = chain.folder().chain(base().getChain());
+        ChainState before = ofBase.read(base().getFirstSegment() - 1).getState();
+        return before.hasBase()
+                ? Optional.of(new RestorePoint(
+                        chain,
+                        segment,
+                        state.toBuilder().setBase(before.getBase()).build()))
+                : latestBefore(ofBase, choice);
+    }
+
+    static Optional<RestorePoint> latestBefore(Chain chain, Restore.Choice choice) throws IOException {
+        return latest(
+                chain.folder().chains().stream()
+                        .filter(other -> other.isBefore(chain.name()))
+                        .toList(),
+                choice);
+    }
+
+    private boolean isBefore(Restore.Choice choice) {
+        return state.getAtMillis() <= choice.beforeMillis();
+    }
+
+    private long firstSegmentHere() {
+        return base().getChain().equals(chain.name()) ? base().getFirstSegment() : 0;
+    }
+}

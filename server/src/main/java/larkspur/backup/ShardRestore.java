@@ -1,0 +1,146 @@
+package larkspur.backup;
+
+import static java.util.Objects.requireNonNull;
+
+import java.io.IOException;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.Executor;
+import java.util.function.Function;
+import larkspur.replication.GroupId;
+import larkspur.storage.Position;
+import larkspur.storage.StoreFolder;
+
+/**
+ * Restores one shard's groups to states that they can have had together. Their logs end at different moments, so each applies an entry only once the
+ * others have the events that it took from them, and have taken those that it has deleted.
+ */
+final class ShardRestore {
+    /** @param reachedMillis all that the shard had committed by this time of day is back */
+    record Outcome(Map<GroupId, Position> ends, long reachedMillis) {}
+
+    private final Map<GroupId, RestorePoint> points;
+    private final Restore.Choice choice;
+    private final Function<GroupId, List<Restore.Folder>> holders;
+    private final Restore.Folder scratch;
+    private final Executor readers;
+
+    /** @param scratch for the groups that no folder holds, which are replayed only to find where the others must stop */
+    ShardRestore(
+            Map<GroupId, RestorePoint> points,
+            Restore.Choice choice,
+            Function<GroupId, List<Restore.Folder>> holders,
+            Restore.Folder scratch,
+            Executor readers) {
+        this.points = new LinkedHashMap<>(points);
+        this.choice = choice;
+        this.holders = holders;
+        this.scratch = scratch;
+        this.readers = readers;
+    }
+
+    Outcome run() throws IOException {
+        while (true) {
+            agreeOnTimeline();
+            Map<GroupId, GroupReplay> replays = new LinkedHashMap<>();
+            try {
+                if (open(replays) && replay(replays)) {
+                    return finish(replays);
+                }
+            } finally {
+                replays.values().forEach(GroupReplay::close);
+                points.keySet().stream()
+                        .filter(group -> holders.apply(group).isEmpty())
+                        .forEach(group -> new StoreFolder(scratch.disk(), scratch.engine(), group.toString()).delete());
+            }
+        }
+    }
+
+    /** Just after a recovery, some groups may have no base in the new timeline yet. */
+    private void agreeOnTimeline() throws IOException {
+        Comparator<RestorePoint> byTimeline =
+                Comparator.comparingInt(point -> point.chain().fence().timeline());
+        while (true) {
+            RestorePoint latest = Collections.max(points.values(), byTimeline);
+            if (byTimeline.compare(latest, Collections.min(points.values(), byTimeline)) == 0) {
+                return;
+            }
+            fallBack(latest, RestorePoint.latestBefore(latest.chain(), choice));
+        }
+    }
+
+    /** Returns false if a group has had to fall back. */
+    private boolean open(Map<GroupId, GroupReplay> replays) throws IOException {
+        for (RestorePoint point : List.copyOf(points.values())) {
+            GroupId group = point.chain().folder().group();
+            List<RestorePoint.Span> spans = List.of();
+            try {
+                spans = point.spans();
+                replays.put(
+                        group,
+                        new GroupReplay(
+                                point,
+                                spans,
+                                choice,
+                                holders.apply(group).stream().findFirst().orElse(scratch),
+                                readers));
+            } catch (DamagedBackup e) {
+                choice.onDamage().accept(e);
+                fallBack(
+                        point,
+                        spans.isEmpty()
+                                ? RestorePoint.latestBefore(point.chain(), choice)
+                                : point.withoutItsBase(choice));
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /** Returns false if a group has had to fall back. */
+    private boolean replay(Map<GroupId, GroupReplay> replays) throws IOException {
+        Function<GroupReplay, List<GroupReplay>> others = one ->
+                replays.values().stream().filter(other -> !other.equals(one)).toList();
+        for (boolean advanced = true; advanced; ) {
+            advanced = false;
+            for (GroupReplay replay : replays.values()) {
+                advanced |= replay.advanceWith(others.apply(replay));
+            }
+        }
+        for (var replay : replays.entrySet()) {
+            if (!replay.getValue().fits(others.apply(replay.getValue()))) {
+                RestorePoint point = requireNonNull(points.get(replay.getKey()));
+                fallBack(point, point.withoutItsBase(choice));
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private void fallBack(RestorePoint from, Optional<RestorePoint> earlier) throws DamagedBackup {
+        GroupFolder folder = from.chain().folder();
+        points.put(
+                folder.group(),
+                earlier.orElseThrow(() -> new DamagedBackup(folder.path() + " has no base that can be used")));
+    }
+
+    private Outcome finish(Map<GroupId, GroupReplay> replays) {
+        Map<GroupId, Position> ends = new LinkedHashMap<>();
+        replays.forEach((group, replay) -> {
+            List<Restore.Folder> folders = holders.apply(group);
+            if (!folders.isEmpty()) {
+                ends.put(group, replay.finish(folders.subList(1, folders.size())));
+            }
+        });
+        return new Outcome(
+                ends,
+                replays.values().stream()
+                        .mapToLong(GroupReplay::reachedMillis)
+                        .min()
+                        .orElseThrow());
+    }
+}

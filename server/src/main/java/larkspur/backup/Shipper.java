@@ -1,0 +1,264 @@
+package larkspur.backup;
+
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Optional;
+import java.util.Queue;
+import larkspur.backup.v1.ChainState;
+import larkspur.backup.v1.EntryId;
+import larkspur.backup.v1.LogSegment;
+import larkspur.replication.LogTail;
+import larkspur.spi.Fence;
+import larkspur.storage.Position;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Ships one group's committed entries during one term, a segment at a time. It continues the store's latest chain if the log still holds the end
+ * of that, and otherwise starts afresh with a new base. The group never waits for it.
+ */
+final class Shipper {
+    private static final Logger LOG = LoggerFactory.getLogger(Shipper.class);
+    private static final Duration PERIOD = Duration.ofSeconds(1);
+
+    /** Whoever waits for a task has given up by then. */
+    private static final Duration LONGEST_HOLD = Duration.ofSeconds(5);
+
+    private record Held(long index, long sinceNanos, Runnable task) {}
+
+    private final Destination to;
+    private final LedGroup group;
+    private final LogTail tail;
+    private final GroupFolder folder;
+    private final Ancestry ancestry;
+    private final BaseWriter bases;
+    private final ChainUpkeep upkeep;
+    private final Queue<Held> held = new ArrayDeque<>();
+
+    /** Null until one is begun, and after it is given up. */
+    private @Nullable Chain chain;
+
+    private long nextSegment;
+
+    /** As of the chain's last segment in the store. */
+    private ChainState stored = ChainState.getDefaultInstance();
+
+    /** A restore would bring back all that had committed by then. */
+    private long coveredNanos;
+
+    private boolean busy;
+    private boolean overtaken;
+    private boolean stopped;
+
+    Shipper(Destination to, LedGroup group, LogTail tail) {
+        this.to = to;
+        this.group = group;
+        this.tail = tail;
+        this.folder = new GroupFolder(to.files(), group.fence().lineage(), group.id());
+        this.ancestry = new Ancestry(group.store());
+        this.bases = new BaseWriter(to, tail, this::isLive);
+        this.upkeep = new ChainUpkeep(to, folder);
+        this.coveredNanos = to.loop().nanoTime();
+        to.loop().execute(this::advance);
+        // A node's groups would otherwise all ship in the same tick.
+        to.loop().schedule(Duration.ofNanos(to.random().nextLong(PERIOD.toNanos())), this::tick);
+    }
+
+    void stop() {
+        stopped = true;
+        bases.abandon();
+    }
+
+    Duration lag() {
+        return Duration.ofNanos(to.loop().nanoTime() - coveredNanos);
+    }
+
+    /** Whether its chain can be restored. */
+    boolean hasBase() {
+        return stored.hasBase();
+    }
+
+    /** Runs the task once a restore would bring back all that has committed so far. It drops the task if that takes long. */
+    void whenStored(Runnable task) {
+        held.add(new Held(tail.end().index(), to.loop().nanoTime(), task));
+        release();
+        // The tick's other replies join the same segment.
+        if (held.size() == 1 && chain != null) {
+            to.loop().execute(this::advance);
+        }
+    }
+
+    private boolean isLive() {
+        return !stopped && group.isCurrent().getAsBoolean();
+    }
+
+    private void tick() {
+        if (!isLive()) {
+            stop();
+            return;
+        }
+        to.loop().schedule(PERIOD, this::tick);
+        while (!held.isEmpty() && to.loop().nanoTime() - held.element().sinceNanos > LONGEST_HOLD.toNanos()) {
+            held.remove();
+        }
+        if (overtaken) {
+            to.segments()
+                    .complain("another copy of the cluster has written a later history of " + group.id()
+                            + ", which a restore would take. Give each its own --backup");
+        }
+        advance();
+        Chain current = chain;
+        if (current != null && nextSegment > 0) {
+            bases.advance(current, nextSegment, stored);
+            upkeep.advance(current, nextSegment, stored);
+        }
+    }
+
+    private void advance() {
+        if (busy || !isLive()) {
+            return;
+        }
+        Fence fence = group.fence().fence();
+        if (chain == null || !chain.fence().equals(fence)) {
+            giveUpChain();
+            // A closed group may be an old copy, which must not become the latest backup.
+            if (group.fence().isOpen()) {
+                survey(fence);
+            }
+        } else if (upkeep.hasFoundDamageIn(chain) || tail.hasLostPlace()) {
+            begin(fence, afresh());
+        } else {
+            ship(chain);
+        }
+    }
+
+    private void giveUpChain() {
+        chain = null;
+        stored = ChainState.getDefaultInstance();
+        bases.abandon();
+    }
+
+    private void survey(Fence fence) {
+        busy = true;
+        to.segments().run(() -> Survey.of(folder, fence), outcome -> {
+            busy = false;
+            if (outcome.isPresent() && isLive() && fence.equals(group.fence().fence())) {
+                judge(fence, outcome.get());
+            }
+        });
+    }
+
+    /** The store is a witness as the providers are. Only a recovery, which raises the timeline, lets a group go on without a later history. */
+    private void judge(Fence fence, Optional<Survey> latest) {
+        Optional<Survey> own = latest.filter(
+                found -> ancestry.knows(found.chain().fence(), found.state().getLastWrite()));
+        if (own.isEmpty()
+                && latest.filter(found -> found.chain().fence().timeline() >= fence.timeline())
+                        .isPresent()) {
+            group.fence().close("the backup in " + to.files() + " has a later history of it than its nodes do");
+            return;
+        }
+        latest.flatMap(Survey::damage).ifPresent(to.segments()::complain);
+        overtaken = latest.filter(Survey::overtaken).isPresent();
+        busy = true;
+        ancestry.add(fence);
+        group.store()
+                .whenConfirmed(() -> begin(fence, own.flatMap(this::continuing).orElseGet(this::afresh)));
+    }
+
+    private Optional<ChainState.Builder> continuing(Survey parent) {
+        EntryId last = parent.state().getLast();
+        return parent.state().hasBase() && tail.seek(new Position(last.getTerm(), last.getIndex()))
+                ? Optional.of(parent.state().toBuilder()
+                        .setParent(parent.chain().name())
+                        .setParentSegment(parent.lastSegment()))
+                : Optional.empty();
+    }
+
+    private ChainState.Builder afresh() {
+        LOG.info("The backup of {} starts from a new base", group.id());
+        tail.seek(tail.end());
+        return ChainState.newBuilder().setLast(idOf(tail.end())).setLastWrite(ancestry.lastWrite());
+    }
+
+    private void begin(Fence fence, ChainState.Builder first) {
+        giveUpChain();
+        chain = folder.chain(Chain.nameOf(fence, tail.end().term(), to.nextChainNumber()));
+        nextSegment = 0;
+        write(chain, stamped(LogSegment.newBuilder(), first), coveredNanos);
+    }
+
+    private void ship(Chain into) {
+        LogSegment.Builder segment = LogSegment.newBuilder();
+        ChainState.Builder state = stored.toBuilder();
+        List<LogTail.Entry> entries = tail.take();
+        for (LogTail.Entry entry : entries) {
+            segment.addEntries(LogSegment.Entry.newBuilder()
+                    .setTerm(entry.position().term())
+                    .setBytes(entry.bytes()));
+            state.setLast(idOf(entry.position()))
+                    .setLogBytes(state.getLogBytes() + entry.bytes().size());
+        }
+        entries.reversed().stream()
+                .filter(LogTail.Entry::isWrite)
+                .findFirst()
+                .ifPresent(write -> state.setLastWrite(idOf(write.position())));
+        bases.wholeAt(state.getLast().getIndex()).ifPresent(state::setBase);
+        boolean covers =
+                state.hasBase() && state.getLast().getIndex() == tail.end().index();
+        long coveredThen = covers ? to.loop().nanoTime() : coveredNanos;
+        if (state.build().equals(stored)) {
+            coveredNanos = coveredThen;
+        } else {
+            write(into, stamped(segment, state), coveredThen);
+        }
+    }
+
+    private LogSegment stamped(LogSegment.Builder segment, ChainState.Builder state) {
+        return segment.setState(state.setAtMillis(to.clock().millis())
+                        .setShape(to.shape().get()))
+                .build();
+    }
+
+    /** A write that has failed may still land, so its number is never given other entries. */
+    private void write(Chain into, LogSegment segment, long coveredThen) {
+        busy = true;
+        if (!isLive()) {
+            return;
+        }
+        long number = nextSegment;
+        boolean leavesEntries =
+                segment.getState().getLast().getIndex() < tail.end().index();
+        to.segments().attempt(() -> into.write(number, segment), written -> {
+            if (!written) {
+                to.loop().schedule(PERIOD, () -> write(into, segment, coveredThen));
+                return;
+            }
+            busy = false;
+            nextSegment++;
+            stored = segment.getState();
+            coveredNanos = coveredThen;
+            release();
+            if (leavesEntries || !held.isEmpty()) {
+                advance();
+            }
+        });
+    }
+
+    private void release() {
+        while (!held.isEmpty()
+                && hasBase()
+                && held.element().index <= stored.getLast().getIndex()) {
+            held.remove().task.run();
+        }
+    }
+
+    private static EntryId idOf(Position entry) {
+        return EntryId.newBuilder()
+                .setTerm(entry.term())
+                .setIndex(entry.index())
+                .build();
+    }
+}

@@ -1,0 +1,56 @@
+package larkspur.node;
+
+import static larkspur.node.Checks.require;
+
+import java.net.URI;
+import java.nio.file.Path;
+import java.util.regex.Pattern;
+import larkspur.archive.StoreAddress;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The options that lead to a bucket, as they were typed.
+ *
+ * @param flag with which their names begin, such as --archive
+ */
+record StoreFlags(String flag, @Nullable URI endpoint, String region, String accessKey, String secretKey) {
+    private static final Pattern BUCKET = Pattern.compile("(?i:s3)://[a-z0-9][a-z0-9.-]{2,62}(/[\\w./-]*)?");
+
+    StoreAddress addressOf(String place) {
+        if (place.isBlank()) {
+            require(endpoint == null, "%s-endpoint needs %s s3://BUCKET", flag, flag);
+            return StoreAddress.NONE;
+        }
+        if (!place.contains("://")) {
+            return StoreAddress.ofFolder(
+                    Path.of(place.strip()).toAbsolutePath().normalize().toString());
+        }
+        require(
+                BUCKET.matcher(place.strip()).matches(),
+                "%s must be a folder's path, or like s3://BUCKET/PREFIX",
+                flag);
+        if (endpoint == null || accessKey.isBlank() || secretKey.isBlank()) {
+            throw new IllegalArgumentException(
+                    "%s s3://... needs %1$s-endpoint, %1$s-access-key and %1$s-secret-key".formatted(flag));
+        }
+        Checks.requireHttp(flag + "-endpoint", endpoint);
+        require(!region.isBlank(), "%s-region must not be empty", flag);
+        return new StoreAddress(
+                place.strip(), endpoint.toString(), region.strip(), accessKey.strip(), secretKey.strip());
+    }
+
+    StoreAddress addressOutside(Path dataDir, String place) {
+        StoreAddress address = addressOf(place);
+        require(
+                !Path.of(address.place()).startsWith(dataDir.toAbsolutePath().normalize()),
+                "%s must be outside --data-dir, which is lost with this node",
+                flag);
+        return address;
+    }
+
+    /** Leaves the keys out. */
+    @Override
+    public String toString() {
+        return flag;
+    }
+}

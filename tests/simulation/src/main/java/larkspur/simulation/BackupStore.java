@@ -1,0 +1,102 @@
+package larkspur.simulation;
+
+import java.io.IOException;
+import java.nio.file.NoSuchFileException;
+import java.util.Arrays;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.concurrent.Executor;
+import larkspur.archive.ObjectStore;
+import larkspur.backup.Backup;
+import larkspur.platform.Loop;
+
+/** The object store to which all nodes ship their backup. */
+final class BackupStore implements ObjectStore {
+    enum Trouble {
+        NONE,
+        DOWN,
+        SLOW,
+        FULL,
+        /** Half of the writes that it acknowledges are dropped or damaged. */
+        LOSING_WRITES
+    }
+
+    private final Dice dice;
+    private final NavigableMap<String, byte[]> files = new TreeMap<>();
+    private Trouble trouble = Trouble.NONE;
+
+    BackupStore(Dice dice) {
+        this.dice = dice;
+    }
+
+    NavigableMap<String, byte[]> files() {
+        return files;
+    }
+
+    void setTrouble(Trouble next) {
+        trouble = next;
+    }
+
+    /** Now and then a write takes long enough for its leader to be deposed meanwhile. */
+    Backup.Setup setup(Loop loop) {
+        Executor later = task -> loop.schedule(
+                trouble == Trouble.SLOW ? dice.millis(3000, 9000) : dice.millis(1, dice.chance(0.05) ? 400 : 40), task);
+        return new Backup.Setup(_ -> this, later, later);
+    }
+
+    @Override
+    public void put(String name, byte[] bytes) throws IOException {
+        requireUp();
+        if (trouble == Trouble.FULL) {
+            throw new IOException("No space left on device");
+        }
+        byte[] stored = bytes.clone();
+        if (trouble == Trouble.LOSING_WRITES && dice.chance(0.5)) {
+            if (dice.chance(0.5)) {
+                return;
+            }
+            stored[dice.below(stored.length)] ^= 1;
+        }
+        files.put(name, stored);
+    }
+
+    @Override
+    public byte[] read(String name, int offset, int length) throws IOException {
+        requireUp();
+        byte[] file = files.get(name);
+        if (file == null) {
+            throw new NoSuchFileException(name);
+        }
+        return Arrays.copyOfRange(file, offset, Math.min(file.length, offset + length));
+    }
+
+    @Override
+    public String identityOf(String name) {
+        return name;
+    }
+
+    @Override
+    public List<String> list(String folder) throws IOException {
+        requireUp();
+        return List.copyOf(files.subMap(folder + "/", folder + "0").keySet());
+    }
+
+    @Override
+    public List<String> children(String folder) throws IOException {
+        requireUp();
+        return ObjectStores.childrenAmong(folder.isEmpty() ? files.keySet() : list(folder), folder);
+    }
+
+    @Override
+    public void delete(List<String> names) throws IOException {
+        requireUp();
+        names.forEach(files::remove);
+    }
+
+    private void requireUp() throws IOException {
+        if (trouble == Trouble.DOWN) {
+            throw new IOException("the backup's store is down");
+        }
+    }
+}

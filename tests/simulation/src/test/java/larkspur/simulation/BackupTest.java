@@ -1,0 +1,317 @@
+package larkspur.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.LongStream;
+import larkspur.api.v1.NodeReport;
+import larkspur.archive.StoreAddress;
+import larkspur.backup.BackupFiles;
+import larkspur.backup.BackupSettings;
+import larkspur.backup.Restore;
+import larkspur.load.v1.Exchange;
+import larkspur.load.v1.SeenOrder;
+import larkspur.simulation.BackupStore.Trouble;
+import larkspur.simulators.Provider;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** The continuous backup, in clusters that lose every disk. Each run ends with a judgement of every promise. */
+class BackupTest {
+    private static final Duration WEEK = Duration.ofDays(7);
+
+    enum Layout {
+        TOGETHER,
+        SERVICES_APART
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void allButTheLastTwoSecondsComeBackWholeEachTimeThatEveryDiskIsDestroyed(Layout layout) {
+        run(layout, shop -> {
+            List<Exchange> safe = new ArrayList<>(shop.sell(1));
+            turnOn(shop, WEEK, false);
+            for (int disasters = 0; disasters < 2; disasters++) {
+                safe.addAll(shop.sell(2));
+                shop.sell(2);
+
+                restore(shop, Restore.Choice.LATEST);
+
+                assertWhole(shop, safe);
+                shop.idle(10);
+            }
+        });
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void withBackupWaitNoOrderThatGotA202IsLost(Layout layout) {
+        run(layout, shop -> {
+            turnOn(shop, WEEK, true);
+            List<Exchange> accepted = shop.sell(3);
+
+            restore(shop, Restore.Choice.LATEST);
+
+            assertThat(accepted).hasSizeGreaterThan(2 * Shop.ORDERS_A_SECOND);
+            assertWhole(shop, accepted);
+        });
+    }
+
+    @Test
+    void withBackupWaitNoOrderGetsA202WhileTheStoreIsDownAndReadsGoOn() {
+        Shop.run(shop -> {
+            turnOn(shop, WEEK, true);
+            List<Exchange> earlier = shop.place(3);
+            shop.world.backupStore.setTrouble(Trouble.DOWN);
+
+            assertThat(shop.sell(8))
+                    .isNotEmpty()
+                    .allMatch(placing -> placing.getProblem().equals("unavailable"));
+            assertWhole(shop, earlier);
+
+            shop.world.backupStore.setTrouble(Trouble.NONE);
+            assertWhole(shop, shop.place(3));
+        });
+    }
+
+    @ParameterizedTest
+    @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "NONE")
+    void aStoreInTroubleShowsInTheStatusHoldsUpNoOrderAndCatchesUp(Trouble trouble) {
+        Shop.run(shop -> {
+            turnOn(shop, WEEK, false);
+            shop.world.backupStore.setTrouble(trouble);
+
+            // More than the nodes' logs keep.
+            List<Exchange> sold = shop.sell(20);
+
+            // A few simulated shoppers hang up at once.
+            assertThat(sold)
+                    .hasSizeGreaterThan(20 * Shop.ORDERS_A_SECOND * 98 / 100)
+                    .allMatch(placing -> placing.getHttpStatus() == 202
+                            && placing.getAnsweredMicros() - placing.getSentMicros() < 100_000);
+            assertThat(statuses(shop))
+                    .anyMatch(status -> trouble == Trouble.SLOW
+                            ? status.getLagMillis() > 3000
+                            : !status.getTrouble().isEmpty());
+            shop.world.backupStore.setTrouble(Trouble.NONE);
+            shop.idle(20);
+            assertThat(statuses(shop)).allMatch(status -> status.getLagMillis() < 2000);
+            restore(shop, Restore.Choice.LATEST);
+            assertWhole(shop, sold);
+        });
+    }
+
+    @Test
+    void newLeadersAndAPowerCutNeedNoNewBase() {
+        Shop.run(shop -> {
+            turnOn(shop, WEEK, false);
+            List<String> bases = named(shop, "/manifest");
+            List<Exchange> sold = new ArrayList<>();
+            for (int node : shop.world.plan.founders()) {
+                sold.addAll(shop.place(20));
+                shop.world.fleet.cluster().kill(node);
+                shop.idle(3);
+                shop.world.fleet.startIfDead(node);
+                shop.awaitNodes();
+            }
+            sold.addAll(shop.place(20));
+            shop.cutPower(() -> {});
+
+            assertThat(named(shop, "/manifest")).isEqualTo(bases);
+            restore(shop, Restore.Choice.LATEST);
+            assertWhole(shop, sold);
+        });
+    }
+
+    @ParameterizedTest
+    @CsvSource({"/manifest, true", "/manifest, false", "/part-0, true", "/part-0, false", "/log/, true", "/log/, false"
+    })
+    void aLostOrDamagedFileIsRefusedByName(String kind, boolean lost) {
+        Shop.run(shop -> {
+            turnOn(shop, WEEK, false);
+            shop.sell(4);
+            String name = kind.equals("/log/")
+                    ? named(shop, kind).reversed().get(1)
+                    : named(shop, kind).getLast();
+            shop.world.backupStore.files().get(name)[20] ^= 1;
+            shop.world.backupStore.files().keySet().removeIf(file -> lost && file.equals(name));
+
+            assertThatThrownBy(() -> shop.world.backups.fromStore(Restore.Choice.LATEST))
+                    .hasMessage(name + (lost ? " is missing" : " is damaged"));
+        });
+    }
+
+    @Test
+    void skippingADamagedBaseLosesNothingAndSkippingASegmentOnlyWhatFollowsIt() {
+        Shop.run(shop -> {
+            turnOn(shop, Duration.ofMinutes(1), false);
+            List<Exchange> sold = new ArrayList<>(shop.sell(1));
+            shop.idle(70);
+            sold.addAll(shop.sell(1));
+            shop.sell(4);
+            List<String> lost = List.of(
+                    named(shop, "/manifest").getLast(),
+                    named(shop, "/log/").reversed().get(1));
+            lost.forEach(shop.world.backupStore.files()::remove);
+            List<String> skipped = new ArrayList<>();
+
+            restore(
+                    shop,
+                    new Restore.Choice(Optional.empty(), Long.MAX_VALUE, damage -> skipped.add(damage.getMessage())));
+
+            assertThat(skipped)
+                    .isEqualTo(lost.stream().map(name -> name + " is missing").toList());
+            assertWhole(shop, sold);
+        });
+    }
+
+    @Test
+    void aStoreThatWasEmptiedRaisesTheAlarmAndIsFilledAgain() {
+        Shop.run(shop -> {
+            turnOn(shop, WEEK, false);
+            List<Exchange> sold = shop.sell(1);
+            shop.world.backupStore.files().clear();
+            shop.idle(70);
+
+            assertThat(statuses(shop)).allMatch(status -> status.getTrouble().contains("manifest is missing"));
+            restore(shop, Restore.Choice.LATEST);
+            assertWhole(shop, sold);
+        });
+    }
+
+    @Test
+    void oldFilesAreDeletedAndAnyTimeThatIsKeptCanBeRestored() {
+        Shop.run(shop -> {
+            turnOn(shop, Duration.ofMinutes(2), false);
+            List<Exchange> sold = new ArrayList<>(shop.place(20));
+            Set<String> first = Set.copyOf(shop.world.backupStore.files().keySet());
+            shop.idle(300);
+            sold.addAll(shop.place(20));
+            shop.idle(2);
+            long then = shop.world.story.now().toEpochMilli();
+            List<Exchange> later = shop.place(20);
+            shop.idle(110);
+
+            assertThat(shop.world.backupStore.files().keySet()).doesNotContainAnyElementsOf(first);
+            restore(shop, new Restore.Choice(Optional.empty(), then, Restore.DamageHandler.REFUSE));
+            assertWhole(shop, sold);
+            assertThat(shop.read(later)).allMatch(SeenOrder::getBasketLost);
+        });
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void aRollbackThatNoProviderCanSeeClosesTheShardsAndLeavesTheBackupAlone(Layout layout) {
+        run(layout, shop -> {
+            turnOn(shop, WEEK, false);
+            shop.takeDown(Provider.values());
+            Backups.Copy copy = shop.world.backups.take();
+            List<Exchange> unheard = shop.place(30);
+            shop.idle(2);
+            shop.world.recoveries.stayAway();
+
+            shop.world.backups.rollBack(copy, () -> {});
+            shop.awaitNodes();
+
+            assertThat(shop.world.fleet.closures().closedShards()).hasSize(shop.world.plan.shards());
+            shop.world.backups.restoreFromStore(Restore.Choice.LATEST);
+            shop.heal();
+            shop.world.recoveries.attend();
+            shop.awaitRecovery();
+            assertWhole(shop, unheard);
+        });
+    }
+
+    @Test
+    void anotherSecretReadsNothing() {
+        Shop.run(shop -> {
+            turnOn(shop, WEEK, false);
+
+            assertThatThrownBy(() -> new Restore(
+                            new BackupFiles(shop.world.backupStore, "another"), Restore.Choice.LATEST, Runnable::run))
+                    .hasMessageContaining("another --cluster-secret");
+        });
+    }
+
+    /** {@code -Dbackup.first} and {@code -Dbackup.seeds} choose others. */
+    static LongStream seeds() {
+        return LongStream.iterate(Long.getLong("backup.first", 0), seed -> seed + 1)
+                .limit(Long.getLong("backup.seeds", 24));
+    }
+
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void theBackupOfAStormCanBeRestored(long seed) {
+        SeedsTest.assertPassed(Run.of(seed, Plan.of(seed), Plant.NONE, world -> {
+            world.fleet.setBackup(new BackupSettings(
+                    StoreAddress.ofFolder("/backup"), Duration.ofSeconds(seed % 3 == 0 ? 5 : 3600), seed % 4 == 0));
+            world.fleet.restartAll();
+            world.simulation.runFor(Duration.ofSeconds(15));
+            if (seed % 2 == 0) {
+                Run.weather(world);
+            } else {
+                Twists.weather(seed, world);
+                world.awaitRecovery();
+                world.simulation.runFor(Duration.ofSeconds(15));
+            }
+            // The judges can't follow a restore that changes the cluster's members.
+            if (Collections.disjoint(world.plan.faults(), Twists.CHANGING_MEMBERS)) {
+                world.backups.restoreFromStore(Restore.Choice.LATEST);
+            } else {
+                assertThatCode(() -> world.backups.fromStore(Restore.Choice.LATEST))
+                        .doesNotThrowAnyException();
+            }
+        }));
+    }
+
+    private static void run(Layout layout, Consumer<Shop> script) {
+        List<Integer> steps = List.of(3, 4, 5);
+        switch (layout) {
+            case TOGETHER -> Shop.run(script);
+            case SERVICES_APART ->
+                Shop.run(6, Map.of("intake", List.of(0, 1, 2), "payment", steps, "stock", steps), script);
+        }
+    }
+
+    private static void turnOn(Shop shop, Duration keep, boolean waits) {
+        shop.world.fleet.setBackup(new BackupSettings(StoreAddress.ofFolder("/backup"), keep, waits));
+        shop.world.fleet.restartAll();
+        shop.awaitNodes();
+        shop.idle(10);
+        assertThat(statuses(shop))
+                .allMatch(status -> status.getStore().equals("/backup") && status.getGroupsWithoutBase() == 0);
+    }
+
+    private static void restore(Shop shop, Restore.Choice choice) {
+        shop.world.backups.restoreFromStore(choice);
+        shop.awaitRecovery();
+    }
+
+    private static void assertWhole(Shop shop, List<Exchange> placings) {
+        assertThat(shop.read(placings)).hasSameSizeAs(placings).noneMatch(SeenOrder::getBasketLost);
+    }
+
+    private static List<NodeReport.Backup> statuses(Shop shop) {
+        return shop.world.plan.founders().stream()
+                .map(node -> shop.world.fleet.node(node).backup().status())
+                .toList();
+    }
+
+    private static List<String> named(Shop shop, String part) {
+        return shop.world.backupStore.files().keySet().stream()
+                .filter(name -> name.contains(part))
+                .toList();
+    }
+}
