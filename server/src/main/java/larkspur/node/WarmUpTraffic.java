@@ -23,8 +23,11 @@ final class WarmUpTraffic {
     private static final String JSON = "application/json";
     private static final Duration PATIENCE = Duration.ofSeconds(5);
     private static final int CUSTOMERS = 2000;
+    private static final int ON_SALE = 10;
+    private static final int SOLD_OUT = 0;
     private static final Map<String, List<String>> YES_AND_NO = Map.of(
             "/v1/authorize", List.of("authorized", "declined"),
+            "/v1/check", List.of("in_stock", "out_of_stock"),
             "/v1/reserve", List.of("reserved", "out_of_stock"),
             "/v1/book", List.of("booked", "undeliverable"),
             "/v1/capture", List.of("captured"),
@@ -52,9 +55,12 @@ final class WarmUpTraffic {
             return;
         }
         List<String> results = YES_AND_NO.getOrDefault(exchange.request().path(), List.of("blocked"));
+        boolean no = results.contains("out_of_stock")
+                ? new String(exchange.request().body(), UTF_8).contains("SKU-" + SOLD_OUT + '"')
+                : random.nextInt(20) == 0;
         String body = "{\"key\":\"k\",\"result\":\"%s\",\"expires_at\":\"%s\",\"tracking_number\":\"T%d\"}"
                 .formatted(
-                        random.nextInt(20) == 0 ? results.getLast() : results.getFirst(),
+                        no ? results.getLast() : results.getFirst(),
                         Instant.now().plus(Duration.ofDays(7)),
                         random.nextInt());
         loop.schedule(
@@ -95,7 +101,8 @@ final class WarmUpTraffic {
     private String basket() {
         String lines = IntStream.rangeClosed(0, random.nextInt(3))
                 .mapToObj(_ -> "{\"sku\":\"SKU-%d\",\"quantity\":1,\"unit_price\":%d}"
-                        .formatted(random.nextInt(1_000_000), random.nextInt(1, 20_000)))
+                        .formatted(
+                                random.nextInt(random.nextBoolean() ? ON_SALE : 1_000_000), random.nextInt(1, 20_000)))
                 .collect(Collectors.joining(","));
         return """
             {"lines":[%s],"currency":"USD","payment_token":"tok_%x","ship_to":{"name":"%s",\

@@ -7,7 +7,9 @@ import { aboutMoney, aboutMoneyThen, isFinal, outcome, outlook, standing, stepsD
 export function steps(order) {
   const done = stepsDone(order);
   const stalled = isFinal(order) || order.status === "stuck";
-  const stateOf = (index) => (index < done ? "done" : index > done ? "ahead" : stalled ? "stopped" : "current");
+  const unpaid = order.reason === "out_of_stock" && order.hold === "none" && order.history.length === 1;
+  const behind = unpaid ? "skipped" : "done";
+  const stateOf = (index) => (index < done ? behind : index > done ? "ahead" : stalled ? "stopped" : "current");
   return html`<ol class="steps ${standing(order).tone}" aria-label="Progress">
     ${["Payment", "Stock", "Shipping", "Confirmed"].map(
       (name, index) => html`<li class=${stateOf(index)}>${name}<span class="unseen">: ${stateOf(index)}</span></li>`,
