@@ -25,7 +25,8 @@ public interface Network {
         FEED(9),
         SERVICES(10),
         PROVIDER_LIST(12),
-        ARCHIVE(15);
+        ARCHIVE(15),
+        LOAD(20);
 
         public final int number;
 

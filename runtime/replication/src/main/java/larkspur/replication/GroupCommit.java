@@ -24,7 +24,6 @@ final class GroupCommit {
 
     private final Loop loop;
     private final Network network;
-    private final LeaderPenalty handicap;
     private final SharedLog log;
     private final Ticker ticker;
     private final Ticker.Job sealing;
@@ -35,10 +34,9 @@ final class GroupCommit {
     private List<Replica> sealed = List.of();
     private Supplier<ByteString> stamp = ByteString::empty;
 
-    GroupCommit(Machine machine, SharedLog log, LeaderPenalty handicap) {
+    GroupCommit(Machine machine, SharedLog log) {
         this.loop = machine.loop();
         this.network = machine.network();
-        this.handicap = handicap;
         this.log = log;
         this.ticker = machine.ticker();
         this.sealing = ticker.job(Ticker.Phase.SEAL, this::seal);
@@ -91,7 +89,7 @@ final class GroupCommit {
         if (log.hasUnsynced()) {
             long startNanos = loop.nanoTime();
             log.sync();
-            handicap.synced(Duration.ofNanos(loop.nanoTime() - startNanos));
+            loop.load().synced(Duration.ofNanos(loop.nanoTime() - startNanos));
         }
         for (Held next : held) {
             network.send(next.node, Network.Topic.REPLICATION, next.message);

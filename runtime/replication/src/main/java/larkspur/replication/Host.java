@@ -16,7 +16,9 @@ final class Host {
     final Limits limits;
     final SharedLog log;
     final RaftClock pulse = new RaftClock();
-    final LeadershipPacer uptake = new LeadershipPacer(pulse);
+    final NodeLoads loads;
+    final LeaderBalancer balancer;
+    final LeadershipPacer uptake;
     final LeaderPenalty handicap = new LeaderPenalty();
     final DiskPressure pressure;
     final GroupCommit commit;
@@ -40,10 +42,13 @@ final class Host {
 
     Host(Machine machine, Limits limits, SharedLog log) {
         this.machine = machine;
+        this.loads = new NodeLoads(machine);
+        this.balancer = new LeaderBalancer(machine, loads);
+        this.uptake = new LeadershipPacer(pulse, machine.loop().load(), balancer);
         this.limits = limits;
         this.log = log;
         this.pressure = new DiskPressure(machine, limits, pulse, log);
-        this.commit = new GroupCommit(machine, log, handicap);
+        this.commit = new GroupCommit(machine, log);
         this.rowsWorker = worker(machine, "checkpoints");
         this.snapshotWorker = worker(machine, "snapshots");
         this.verifyWorker = worker(machine, "verifies");

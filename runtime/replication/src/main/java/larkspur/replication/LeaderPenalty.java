@@ -4,26 +4,20 @@ import java.time.Duration;
 import java.util.Arrays;
 
 /**
- * How long this node would keep each write waiting if it led: the usual time of its log's sync. Replicas tell each other, so that a
- * node whose disk has turned slow or is full, or whose code is still cold, leaves the lead to its peers and only votes.
+ * How long this node would keep each write waiting if it led, for reasons that its load does not show. Replicas tell each other, so
+ * that a node whose disk is full, or whose code is still cold, leaves the lead to its peers and only votes.
  */
 final class LeaderPenalty {
-    /** No sound disk usually takes this long, however busy the node. */
     private static final int SLOW_MILLIS = 100;
 
     private static final int TIMES_SLOWER = 4;
     private static final int WARMING_UP_MILLIS = 10_000;
     private static final int FULL_DISK_MILLIS = 10 * WARMING_UP_MILLIS;
 
-    /** The median of this many counts, so that a few stalls move nothing. */
-    private static final int SYNCS = 15;
-
     /** Halves it in about 15 s. Each hand-over puts calls in doubt, so a disk that comes and goes must not lead in between. */
     private static final double LEFT_AFTER_A_SECOND = 0.955;
 
-    private final long[] syncMillis = new long[SYNCS];
-    private int next;
-    private double usualMillis;
+    private double diskMillis;
     private boolean warmingUp;
 
     /** Whether a leader should give way to a peer. If all are slow, none does. */
@@ -36,16 +30,9 @@ final class LeaderPenalty {
         return millis > SLOW_MILLIS / 2 && millis > TIMES_SLOWER / 2 * leadersMillis;
     }
 
-    void synced(Duration time) {
-        syncMillis[next] = time.toMillis();
-        next = (next + 1) % SYNCS;
-    }
-
     /** @param diskFull whether work that can wait would, for as long as this node led */
     void onSecond(boolean diskFull) {
-        long median =
-                Arrays.stream(syncMillis).sorted().skip(SYNCS / 2).findFirst().orElseThrow();
-        usualMillis = Math.max(diskFull ? FULL_DISK_MILLIS : (double) median, usualMillis * LEFT_AFTER_A_SECOND);
+        diskMillis = diskFull ? FULL_DISK_MILLIS : diskMillis * LEFT_AFTER_A_SECOND;
     }
 
     void setWarmingUp(boolean cold) {
@@ -53,6 +40,6 @@ final class LeaderPenalty {
     }
 
     int millis() {
-        return warmingUp ? WARMING_UP_MILLIS : (int) usualMillis;
+        return warmingUp ? WARMING_UP_MILLIS : (int) diskMillis;
     }
 }

@@ -36,19 +36,24 @@ final class LeaderTerm {
     private final GroupLog log;
     private final RaftClock pulse;
     private final LeaderPenalty handicap;
+    private final NodeLoads loads;
     private final int term;
     private final Followers followers;
     private Stage stage = new Leading(0);
     private @Nullable LeaderStore store;
 
+    /** The faster node that is to lead after the next seal. */
+    private @Nullable Integer relief;
+
     LeaderTerm(
-            Group group, Consensus consensus, StartGate gate, GroupLog log, RaftClock pulse, LeaderPenalty handicap) {
-        this.handicap = handicap;
+            Group group, Consensus consensus, StartGate gate, GroupLog log, Host host) {
+        this.handicap = host.handicap;
+        this.loads = host.loads;
         this.group = group;
         this.consensus = consensus;
         this.gate = gate;
         this.log = log;
-        this.pulse = pulse;
+        this.pulse = host.pulse;
         this.term = consensus.term();
         this.followers = new Followers(group, consensus, pulse);
     }
@@ -94,6 +99,19 @@ final class LeaderTerm {
         if (heir != null) {
             enter(new Draining(heir, pulse.now() + STEP_PULSES));
         }
+        relief = null;
+    }
+
+    /** The nodes that could take over now, in the target's order. */
+    List<Integer> possibleHeirs() {
+        return group.assignment().target().stream()
+                .filter(node -> isFree() && group.members().getVotersList().contains(node))
+                .filter(node -> followers.isCaughtUp(node) && isFit(node))
+                .toList();
+    }
+
+    void giveWayTo(int node) {
+        relief = node;
     }
 
     boolean mayFindHeir() {
@@ -108,6 +126,9 @@ final class LeaderTerm {
         if (leaving) {
             return firstCaughtUp(this::isFit).or(() -> firstCaughtUp(_ -> true)).orElse(null);
         }
+        if (relief != null) {
+            return relief;
+        }
         int own = handicap.millis();
         Optional<Integer> fitter = LeaderPenalty.isFarWorse(own, 0)
                 ? firstCaughtUp(node -> group.assignment().target().contains(node)
@@ -117,7 +138,7 @@ final class LeaderTerm {
     }
 
     private boolean isFit(int node) {
-        return !LeaderPenalty.isWorse(followers.handicapMillis(node), handicap.millis());
+        return !LeaderPenalty.isWorse(followers.handicapMillis(node), handicap.millis()) && !loads.isSlower(node);
     }
 
     /** The voters of the target come first, in its order. */

@@ -1,5 +1,6 @@
 package larkspur.replication;
 
+import larkspur.platform.LoadMonitor;
 import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -20,13 +21,17 @@ final class LeadershipPacer {
     private static final int TURN_PULSES = RaftClock.PER_SECOND / 2;
 
     private final RaftClock pulse;
+    private final LoadMonitor load;
+    private final LeaderBalancer balancer;
     private final SequencedSet<Replica> queue = new LinkedHashSet<>();
     private @Nullable Replica invited;
     private long invitedAt;
     private long tookAt;
 
-    LeadershipPacer(RaftClock pulse) {
+    LeadershipPacer(RaftClock pulse, LoadMonitor load, LeaderBalancer balancer) {
         this.pulse = pulse;
+        this.load = load;
+        this.balancer = balancer;
     }
 
     boolean hasInvited(Replica replica) {
@@ -34,7 +39,7 @@ final class LeadershipPacer {
     }
 
     void onPulse(Collection<Replica> replicas) {
-        List<Replica> due = replicas.stream().filter(Replica::needsTurn).toList();
+        List<Replica> due = replicas.stream().filter(Replica::needsTurn).filter(balancer::mayTakeBack).toList();
         queue.retainAll(due);
         queue.addAll(due);
         if (invited != null && !queue.contains(invited)) {
@@ -45,7 +50,7 @@ final class LeadershipPacer {
             invited = null;
         }
         long waited = pulse.now() - tookAt;
-        boolean settled = Math.min(waited, pulse.punctualFor()) >= CALM_PULSES || waited >= LONGEST_WAIT_PULSES;
+        boolean settled = waited >= (load.isSaturated() ? LONGEST_WAIT_PULSES : CALM_PULSES);
         boolean repairing = waited < LONGEST_REPAIR_PULSES && replicas.stream().anyMatch(Replica::isCatchingUp);
         if (invited == null && settled && !repairing && !queue.isEmpty()) {
             invited = queue.getFirst();

@@ -19,13 +19,11 @@ final class RaftClock {
     /** A third of the timeout, so a node reads its sockets three times before it gives a peer up. */
     private static final int MOST_SILENCE_AT_ONCE = 6;
 
-    private static final Duration PUNCTUAL = Duration.ofMillis(25);
     private static final Duration MOST_LATENESS_COUNTED = PERIOD.multipliedBy(4);
     private static final int LATENESS_SMOOTHING = 8;
 
     private long count;
     private long countedHalves;
-    private long lateAt;
     private long usualLatenessNanos;
     private long dueNanos;
     private boolean heartbeatOwed;
@@ -52,9 +50,6 @@ final class RaftClock {
     }
 
     private void noteLateness(long nanos) {
-        if (nanos > PUNCTUAL.toNanos()) {
-            lateAt = count;
-        }
         usualLatenessNanos +=
                 (Math.min(nanos, MOST_LATENESS_COUNTED.toNanos()) - usualLatenessNanos) / LATENESS_SMOOTHING;
     }
@@ -65,11 +60,6 @@ final class RaftClock {
      */
     long silenceClock() {
         return countedHalves / 2;
-    }
-
-    /** How many pulses in a row have been on time. */
-    long punctualFor() {
-        return count - lateAt;
     }
 
     /** Whether pulses keep coming a period late. One pause, however long, is not enough. */

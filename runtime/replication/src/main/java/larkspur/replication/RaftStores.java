@@ -328,6 +328,7 @@ public final class RaftStores implements Stores {
         List.copyOf(replicas.values()).forEach(Replica::onPulse);
         if (host.pulse.isHeartbeat()) {
             List.copyOf(replicas.values()).forEach(this::deleteIfDismissed);
+            host.balancer.onHeartbeat(replicas.values());
         }
         host.uptake.onPulse(replicas.values());
         fetcher.onPulse();

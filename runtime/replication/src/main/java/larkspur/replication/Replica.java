@@ -1,5 +1,6 @@
 package larkspur.replication;
 
+import java.util.List;
 import com.google.protobuf.ByteString;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -63,6 +64,7 @@ final class Replica {
     private final SnapshotFetcher fetcher;
     private final StoreFolder folder;
     private final GroupLog log;
+    private final LogRate rate;
     private StartGate gate;
     private Rows rows;
     private Checkpointer checkpointer;
@@ -94,6 +96,7 @@ final class Replica {
         this.folder = new StoreFolder(host.machine.disk(), host.machine.engine(), group.name());
         this.log = host.log.group(group.name());
 
+        this.rate = new LogRate(host.machine.loop(), log);
         this.gate = newGate();
         adopt(folder.recover(group.hasPeers()));
         if (folder.isMarkedDamaged()) {
@@ -313,6 +316,7 @@ final class Replica {
     void onPulse() {
         noteEpoch();
         if (host.pulse.isHeartbeat()) {
+            rate.update();
             gate.ask();
             tryOpenGate();
         }
@@ -361,7 +365,7 @@ final class Replica {
         }
         if (state instanceof Following(Consensus consensus) && consensus.leads()) {
             LOG.info("Leading {} in term {}", group.name(), consensus.term());
-            state = new Leading(consensus, new LeaderTerm(group, consensus, gate, log, host.pulse, host.handicap));
+            state = new Leading(consensus, new LeaderTerm(group, consensus, gate, log, host));
         }
     }
 
@@ -566,6 +570,27 @@ final class Replica {
     /** Whether it should lead, and the group is too busy to be taken together with others. */
     boolean needsTurn() {
         return busy && outranksLeader() && isReady() && isVoter();
+    }
+
+    /** See {@link LogRate}. */
+    long bytesPerSecond() {
+        return rate.bytesPerSecond();
+    }
+
+    boolean leads() {
+        return state instanceof Leading;
+    }
+
+    /** See {@link LeaderTerm#possibleHeirs}. */
+    List<Integer> possibleHeirs() {
+        return state instanceof Leading leading ? leading.term.possibleHeirs() : List.of();
+    }
+
+    void giveWayTo(int node) {
+        if (state instanceof Leading leading) {
+            leading.term.giveWayTo(node);
+            host.commit.include(this);
+        }
     }
 
     private boolean outranksLeader() {

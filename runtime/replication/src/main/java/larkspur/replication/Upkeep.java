@@ -1,5 +1,6 @@
 package larkspur.replication;
 
+import larkspur.platform.LoadMonitor;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.Objects;
@@ -44,7 +45,7 @@ final class Upkeep {
             nextPassAt = host.pulse.now() + LEAST_PULSES_BETWEEN_PASSES;
             unscrubbed.addAll(replicas);
         }
-        if (!reading && !unscrubbed.isEmpty() && !host.pulse.isStrained()) {
+        if (!reading && !unscrubbed.isEmpty() && host.machine.loop().load().headroom(LoadMonitor.Priority.UPKEEP) > 1) {
             scrub(unscrubbed.element());
         }
     }

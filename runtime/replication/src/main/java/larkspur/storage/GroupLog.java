@@ -61,6 +61,7 @@ public final class GroupLog {
     private long syncedIndex;
     private long releasedIndex;
     private long bytesInHeap;
+    private long appendedBytes;
     private long checkpointIndex;
     private boolean unsynced;
 
@@ -87,6 +88,11 @@ public final class GroupLog {
 
     public long lastIndex() {
         return base.index() + entries.size();
+    }
+
+    /** A running total. */
+    public long appendedBytes() {
+        return appendedBytes;
     }
 
     public Position last() {
@@ -133,6 +139,7 @@ public final class GroupLog {
         Segment segment = shared.current();
         Handle handle = new Handle(entry.term(), segment, segment.end(), frame, bytes.size());
         handle.bytes = bytes;
+        appendedBytes += bytes.size();
         bytesInHeap += bytes.size();
         add(entry.index(), handle, commitIndex);
     }

@@ -49,6 +49,7 @@ public final class SimulatedNetwork {
     private final Map<Link, Port> lastSpeakers = new HashMap<>();
 
     private final Set<Link> cut = new HashSet<>();
+    private final Map<Integer, Duration> linkDelays = new HashMap<>();
     private Conditions conditions = Conditions.CALM;
     private long packetsSent;
 
@@ -59,6 +60,11 @@ public final class SimulatedNetwork {
 
     public void set(Conditions conditions) {
         this.conditions = conditions;
+    }
+
+    /** Adds a delay to every packet that the node sends or is sent. */
+    public void delay(int node, Duration delay) {
+        linkDelays.put(node, delay);
     }
 
     /** Loses everything that one node sends to another, but not what comes back. */
@@ -115,7 +121,7 @@ public final class SimulatedNetwork {
                 return;
             }
             if (random.nextDouble() >= conditions.loss) {
-                long delayNanos = conditions.delay.toNanos() + random.nextLong(conditions.jitter.toNanos() + 1);
+                long delayNanos = conditions.delay.toNanos() + linkDelays.getOrDefault(link.from, Duration.ZERO).toNanos() + linkDelays.getOrDefault(link.to, Duration.ZERO).toNanos() + random.nextLong(conditions.jitter.toNanos() + 1);
                 simulation.after(delayNanos, () -> arrive(sender, link, packet));
             } else if (packetsSent % LOSSES_PER_REFUSAL == 0) {
                 refuse(link.from, link.to);

@@ -15,7 +15,7 @@ import org.junit.jupiter.api.Test;
 
 /** A node with a slow disk or cold code votes, and leaves the lead to a peer that is better off. */
 class UnfitLeaderTest {
-    private static final Duration SLOW_SYNC = Duration.ofMillis(400);
+    private static final Duration SLOW_SYNC = Duration.ofMillis(80);
 
     private final Set<Integer> slow = new HashSet<>();
     private final Office office = new Office(1, 3, Office.TINY, this::withSlowDisk);

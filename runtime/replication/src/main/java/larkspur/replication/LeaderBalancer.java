@@ -1,0 +1,150 @@
+package larkspur.replication;
+
+import java.time.Duration;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import larkspur.platform.Loop;
+import larkspur.replication.v1.LoadReport;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Has a slow node give its groups to faster peers, as far as those have room, and says when it may take them back. The map's targets
+ * stay as they are, so the directory sees nothing to undo. See journal/leaving-a-sick-node.md.
+ */
+final class LeaderBalancer {
+    private static final Logger LOG = LoggerFactory.getLogger(LeaderBalancer.class);
+
+    /** What a group costs a follower, as a part of what it costs its leader. */
+    private static final double FOLLOWERS_PART = 0.2;
+
+    /** How busy a peer may become. Beyond this its own requests would miss their limit. */
+    private static final double MOST_BUSY_HEIR = 0.8;
+
+    /** With such a delay here, requests are better off on a peer that is all but full. */
+    private static final int GRAVE_MILLIS = 75;
+
+    private static final double MOST_BUSY_HEIR_IF_GRAVE = 0.95;
+
+    /** A node takes a group back if that leaves it no busier than this, or than the present leader. */
+    private static final double MOST_BUSY_ON_RETURN = 0.6;
+
+    /** Two more reports from each peer, which show whether the same trouble has hit them all. */
+    private static final Duration DOUBT = Duration.ofMillis(600);
+
+    /** After this, the peers' reports show what the last round gave them. */
+    private static final Duration ROUND = Duration.ofSeconds(1);
+
+    /** A node that lacks CPU may look well while it leads nothing. So its rest doubles each time that it soon needs another. */
+    private static final Duration SHORTEST_REST = Duration.ofSeconds(15);
+
+    private static final Duration LONGEST_REST = Duration.ofMinutes(8);
+
+    private final int self;
+    private final Loop loop;
+    private final NodeLoads loads;
+    private long fitAt;
+    private long gaveAt;
+    private long restNanos;
+
+    LeaderBalancer(Machine machine, NodeLoads loads) {
+        this.self = machine.node();
+        this.loop = machine.loop();
+        this.loads = loads;
+        this.fitAt = loop.nanoTime();
+        this.gaveAt = fitAt;
+    }
+
+    void onHeartbeat(Collection<Replica> replicas) {
+        Set<Integer> peers = new TreeSet<>();
+        double work = 0;
+        for (Replica replica : replicas) {
+            peers.addAll(replica.group().members().getVotersList());
+            work += replica.bytesPerSecond() * (replica.leads() ? 1 : FOLLOWERS_PART);
+        }
+        peers.remove(self);
+        loads.report(work, peers);
+        long now = loop.nanoTime();
+        if (peers.stream().flatMap(node -> loads.of(node).stream()).noneMatch(loads::isFarSlowerThan)) {
+            fitAt = now;
+        } else if (now - fitAt >= DOUBT.toNanos() && now - gaveAt >= ROUND.toNanos()) {
+            giveAway(replicas);
+        }
+    }
+
+    /** Whether this node has rested, and has room to lead the group. A leader that is to leave the group is never kept waiting. */
+    boolean mayTakeBack(Replica replica) {
+        Stores.Leadership leader = replica.leadership();
+        if (leader == null || !replica.group().assignment().target().contains(leader.node())) {
+            return true;
+        }
+        LoadReport leaders = loads.of(leader.node()).orElse(loads.own());
+        return loop.nanoTime() - gaveAt >= restNanos
+                && loads.own().getBusyShare() + costOf(replica, leaders)
+                        <= Math.max(MOST_BUSY_ON_RETURN, leaders.getBusyShare());
+    }
+
+    /** The lightest go first, so that a hot group ends up alone on its node. */
+    private void giveAway(Collection<Replica> replicas) {
+        int delayMillis = NodeLoads.delayMillis(loads.own());
+        double mostBusy = delayMillis >= GRAVE_MILLIS ? MOST_BUSY_HEIR_IF_GRAVE : MOST_BUSY_HEIR;
+        List<Replica> led = replicas.stream()
+                .filter(replica -> replica.leads() && replica.bytesPerSecond() > 0)
+                .sorted(Comparator.comparingLong(Replica::bytesPerSecond))
+                .toList();
+        Map<Integer, Double> added = new HashMap<>();
+        int given = 0;
+        for (Replica replica : led) {
+            for (int node : replica.possibleHeirs()) {
+                LoadReport peer = loads.of(node).filter(loads::isFarSlowerThan).orElse(null);
+                if (peer != null && !isTheTrouble(replica, peer) && peer.getBusyShare() + added.getOrDefault(node, 0.0) + costOf(replica, peer) <= mostBusy) {
+                    added.merge(node, costOf(replica, peer), Double::sum);
+                    replica.giveWayTo(node);
+                    given++;
+                    break;
+                }
+            }
+        }
+        if (given > 0) {
+            beginRest();
+            LOG.warn(
+                    "Handing {} of {} busy groups to nodes {}, since this node holds requests up for {} ms, of which {} on its links. Its loop is {}% busy",
+                    given,
+                    led.size(),
+                    added.keySet(),
+                    delayMillis,
+                    loads.own().getLinkMillis(),
+                    Math.round(100 * loads.own().getBusyShare()));
+        }
+    }
+
+    /** Whether the group is so hot that it would slow the peer down as it does this node. */
+    private boolean isTheTrouble(Replica replica, LoadReport peer) {
+        return replica.bytesPerSecond() > (double) peer.getWork()
+                && loads.own().getBusyShare() > MOST_BUSY_ON_RETURN
+                && priceAt(loads.own()) < 2 * priceAt(peer);
+    }
+
+    private void beginRest() {
+        long sinceRestNanos = loop.nanoTime() - gaveAt - restNanos;
+        if (sinceRestNanos >= 0) {
+            long doubled = sinceRestNanos < LONGEST_REST.toNanos() ? 2 * restNanos : 0;
+            restNanos = Math.clamp(doubled, SHORTEST_REST.toNanos(), LONGEST_REST.toNanos());
+        }
+        gaveAt = loop.nanoTime();
+    }
+
+    /** The share of a loop that leading the group adds. The cheaper node sets the price, since an idle or a starved one overstates it. */
+    private double costOf(Replica replica, LoadReport peer) {
+        return (1 - FOLLOWERS_PART) * replica.bytesPerSecond() * Math.min(priceAt(loads.own()), priceAt(peer));
+    }
+
+    private static double priceAt(LoadReport node) {
+        return node.getBusyShare() / Math.max(1.0, node.getWork());
+    }
+}

@@ -1,0 +1,108 @@
+package larkspur.replication;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import java.time.Duration;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import larkspur.platform.LoadMonitor;
+import larkspur.platform.Loop;
+import larkspur.platform.Network;
+import larkspur.platform.Samples;
+import larkspur.replication.v1.LoadReport;
+
+/**
+ * How this node and its peers are doing. They exchange the readings of their {@link LoadMonitor}s, and time those messages. A commit
+ * needs one peer, so a node's link counts as slow only if even its nearest peer is far.
+ */
+final class NodeLoads {
+    /** With a tick and a commit on top, a longer delay breaks the limit of 50 ms. */
+    private static final int SLOW_MILLIS = 30;
+
+    /** Well under that, so that the lead does not go to and fro. */
+    private static final int FIT_MILLIS = 20;
+
+    private static final Duration MEMORY = Duration.ofSeconds(3);
+
+    /** The shortest of a second's round trips counts, since each also includes a wait for two loops. */
+    private static final int ROUND_TRIPS = 4;
+
+    private record Peer(LoadReport report, long heardAt, Samples roundTrips) {
+        /** A peer that is slow itself makes its link look slow. */
+        int linkMillis() {
+            long millis = NANOSECONDS.toMillis(roundTrips.reachedBy(1)) - report.getDelayMillis();
+            return Math.clamp(millis, 0, (int) MEMORY.toMillis());
+        }
+    }
+
+    private final Loop loop;
+    private final LoadMonitor monitor;
+    private final Network network;
+    private final Map<Integer, Peer> peers = new HashMap<>();
+    private LoadReport own = LoadReport.getDefaultInstance();
+
+    NodeLoads(Machine machine) {
+        this.loop = machine.loop();
+        this.monitor = loop.load();
+        this.network = machine.network();
+        network.listen(Network.Topic.LOAD, (from, bytes) -> hear(from, LoadReport.parseFrom(bytes)));
+    }
+
+    /** For how long the node would hold up each request if it led. */
+    static int delayMillis(LoadReport node) {
+        return node.getDelayMillis() + node.getLinkMillis();
+    }
+
+    /** Takes this node's readings, and sends them to these peers. */
+    void report(double work, Collection<Integer> nodes) {
+        long now = loop.nanoTime();
+        peers.values().removeIf(peer -> now - peer.heardAt > MEMORY.toNanos());
+        own = LoadReport.newBuilder()
+                .setDelayMillis((int) monitor.usualDelay().toMillis())
+                .setLinkMillis(peers.values().stream().mapToInt(Peer::linkMillis).min().orElse(0))
+                .setBusyShare((float) monitor.busyShare())
+                .setWork((float) work)
+                .setSentNanos(now)
+                .build();
+        for (int node : nodes) {
+            LoadReport.Builder report = own.toBuilder();
+            Peer peer = peers.get(node);
+            if (peer != null) {
+                report.setEchoNanos(peer.report.getSentNanos() + now - peer.heardAt);
+            }
+            network.send(node, Network.Topic.LOAD, report.build());
+            network.hurry(node);
+        }
+    }
+
+    LoadReport own() {
+        return own;
+    }
+
+    /** Empty if the node has been silent lately. */
+    Optional<LoadReport> of(int node) {
+        return Optional.ofNullable(peers.get(node)).map(Peer::report);
+    }
+
+    /** Whether this node should give way to that one. If all are slow, none does. */
+    boolean isFarSlowerThan(LoadReport peer) {
+        return delayMillis(own) > Math.max(SLOW_MILLIS, 2 * delayMillis(peer));
+    }
+
+    /** Whether that node should not be given a group that this one leads. */
+    boolean isSlower(int node) {
+        Peer peer = peers.get(node);
+        return peer != null && delayMillis(peer.report) > Math.max(FIT_MILLIS, 1.5 * delayMillis(own));
+    }
+
+    private void hear(int node, LoadReport report) {
+        Peer known = peers.get(node);
+        Samples roundTrips = known == null ? new Samples(ROUND_TRIPS) : known.roundTrips;
+        if (report.hasEchoNanos()) {
+            roundTrips.add(loop.nanoTime() - report.getEchoNanos());
+        }
+        peers.put(node, new Peer(report, loop.nanoTime(), roundTrips));
+    }
+}

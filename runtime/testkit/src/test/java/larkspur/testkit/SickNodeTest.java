@@ -1,0 +1,166 @@
+package larkspur.testkit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.IntStream;
+import larkspur.replication.Assignment;
+import larkspur.replication.GroupId;
+import larkspur.replication.Store;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Three nodes lead four groups each, whose writes take 40% of their time, and following takes 10%. Node 0 falls sick, or gets a hot group. */
+class SickNodeTest {
+    private static final int GROUPS = 12;
+    private static final Duration WRITE_PERIOD = Duration.ofMillis(20);
+    private static final Duration WRITE_COST = Duration.ofMillis(2);
+    private static final Duration LIMIT = Duration.ofMillis(50);
+
+    enum Sickness {
+        STOLEN_CORE,
+        QUARTER_OF_A_CORE,
+        SLOW_LINK
+    }
+
+    private final Simulation simulation = new Simulation(1);
+    private final SimulatedCluster cluster = new SimulatedCluster(simulation, (process, stores) -> IntStream.range(0, GROUPS)
+            .forEach(group -> stores.place(
+                    new GroupId("test", group), Assignment.founding(target(group)), store -> new Writer(process, group, store))));
+    private final List<Integer> leaders = new ArrayList<>(Collections.nCopies(GROUPS, -1));
+    private final int[] slowness = {1, 1, 1};
+    private Duration costOfNodeOnesWrites = WRITE_COST;
+    private int weightOfGroupZero = 1;
+    private boolean stolen;
+    private int terms;
+    private long slowestNanos;
+
+    @BeforeEach
+    void start() {
+        IntStream.range(0, 3).forEach(cluster::start);
+        run(15);
+        assertThat(led()).containsExactly(4, 4, 4);
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void groupsLeaveASickNodeAndReturnWhenItIsWell(Sickness sickness) {
+        set(sickness, true);
+        assertThat(run(5)).isLessThan(Duration.ofSeconds(2));
+        assertThat(led()).containsExactly(0, 6, 6);
+        assertThat(run(10)).isLessThan(LIMIT);
+
+        assertThat(run(60)).isLessThan(LIMIT);
+        assertThat(terms).as("changes of leader").isEqualTo(led().getFirst());
+
+        set(sickness, false);
+        assertThat(run(15)).isLessThan(LIMIT);
+        assertThat(led()).containsExactly(4, 4, 4);
+    }
+
+    @Test
+    void aHotGroupStaysWhereItIsAndTheOthersMoveAway() {
+        weightOfGroupZero = 8;
+        run(10);
+        assertThat(run(60)).isLessThan(LIMIT);
+        assertThat(terms).isZero();
+        assertThat(leaders).startsWith(0).containsOnlyOnce(0);
+    }
+
+    @Test
+    void aStallMovesNothing() {
+        cluster.process(0).spend(Duration.ofMillis(500));
+        run(10);
+        assertThat(terms).isZero();
+    }
+
+    @Test
+    void nothingMovesIfAllNodesAreFull() {
+        IntStream.range(0, 3).forEach(node -> cluster.process(node).setSaturated(true));
+        run(30);
+        assertThat(terms).isZero();
+    }
+
+    @Test
+    void aSlowNodeGivesItsPeersNoMoreThanTheyHaveRoomFor() {
+        costOfNodeOnesWrites = Duration.ofMillis(4);
+        run(5);
+        set(Sickness.SLOW_LINK, true);
+        run(10);
+        assertThat(run(30)).isLessThan(LIMIT);
+        assertThat(led()).containsExactly(0, 4, 8);
+    }
+
+    private void set(Sickness sickness, boolean sick) {
+        switch (sickness) {
+            case STOLEN_CORE -> stolen = sick;
+            case QUARTER_OF_A_CORE -> slowness[0] = sick ? 4 : 1;
+            case SLOW_LINK -> simulation.network().delay(0, Duration.ofMillis(sick ? 50 : 0));
+        }
+    }
+
+    /** Counts the terms that begin, and returns the longest time from a write's falling due to its commit. */
+    private Duration run(int seconds) {
+        terms = 0;
+        slowestNanos = 0;
+        for (int step = 0; step < 100 * seconds; step++) {
+            IntStream.range(0, 3).forEach(node -> cluster.process(node).spend(Duration.ofMillis(slowness[node])));
+            cluster.process(0).spend(Duration.ofMillis(stolen && step % 10 == 0 ? 33 : 0));
+            simulation.runFor(Duration.ofMillis(10));
+        }
+        return Duration.ofNanos(slowestNanos);
+    }
+
+    private List<Integer> led() {
+        return IntStream.range(0, 3).mapToObj(node -> Collections.frequency(leaders, node)).toList();
+    }
+
+    /** A node's groups have its two peers as their heirs in turn. */
+    private static List<Integer> target(int group) {
+        int step = 1 + group / 3 % 2;
+        return List.of(group % 3, (group + step) % 3, (group + 2 * step) % 3);
+    }
+
+    private final class Writer implements Store.Leader {
+        private final SimulatedProcess process;
+        private final int group;
+        private final Store store;
+        private boolean deposed;
+
+        Writer(SimulatedProcess process, int group, Store store) {
+            this.process = process;
+            this.group = group;
+            this.store = store;
+            leaders.set(group, process.node());
+            terms++;
+            process.loop().execute(() -> write(process.loop().nanoTime()));
+        }
+
+        private void write(long dueNanos) {
+            if (deposed) {
+                return;
+            }
+            int weight = group == 0 ? weightOfGroupZero : 1;
+            Duration cost = process.node() == 1 ? costOfNodeOnesWrites : WRITE_COST;
+            process.spend(cost.multipliedBy(weight).multipliedBy(slowness[process.node()]));
+            store.put(ByteString.copyFromUtf8("row"), ByteString.copyFrom(new byte[200 * weight]));
+            store.whenCommitted(() -> slowestNanos = Math.max(slowestNanos, process.loop().nanoTime() - dueNanos));
+            long nextNanos = dueNanos + WRITE_PERIOD.toNanos();
+            process.loop().schedule(Duration.ofNanos(nextNanos - process.loop().nanoTime()), () -> write(nextNanos));
+        }
+
+        @Override
+        public void sealing() {}
+
+        @Override
+        public void deposed() {
+            deposed = true;
+        }
+    }
+}
