@@ -148,6 +148,7 @@ public final class Router implements AutoCloseable {
             int shard = routes.topology().shardOf(customer);
             Sending sending = next.get();
             routes.server(node).send(tokens.addTo(sending.request, shard), sending.timeout, result -> {
+                routes.learnFrom(result, shard);
                 if (tokens.renewFrom(result, shard) && renewals++ < MOST_RENEWALS) {
                     send(node);
                     return;

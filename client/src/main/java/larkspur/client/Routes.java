@@ -1,5 +1,7 @@
 package larkspur.client;
 
+import larkspur.transport.HttpResponse;
+import larkspur.transport.HttpClient;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -14,7 +16,6 @@ import larkspur.transport.Trust;
 /** Chooses a node for each request: by the map, which it keeps fresh, and around nodes that are down. It lives on the loop. */
 final class Routes {
     private static final Duration TURN = Duration.ofMillis(50);
-    /** A node forwards without saying so, so no error tells of a leader that has moved. */
     private static final Duration REFRESH = Duration.ofSeconds(5);
 
     private static final Duration REFRESH_AFTER_ERROR = Duration.ofMillis(300);
@@ -28,6 +29,10 @@ final class Routes {
     private final List<String> seeds;
     private final HttpRequest mapRequest;
     private final Map<String, Server> servers = new HashMap<>();
+
+    /** By shard, the leader that a forwarding node last named. It outlasts a refresh, since a map may come from a node that doesn't know. */
+    private final Map<Integer, String> namedLeaders = new HashMap<>();
+
     private volatile Topology topology;
     private long refreshAtNanos;
     private boolean refreshing;
@@ -72,6 +77,10 @@ final class Routes {
     /** The first of the customer's nodes that is up and not avoided. They learn of a new leader before any stranger does. */
     String choose(String customer, String avoided) {
         List<String> own = topology.nodesOf(customer);
+        String named = namedLeaders.get(topology.shardOf(customer));
+        if (named != null && own.contains(named) && !named.equals(avoided) && usable(named)) {
+            return named;
+        }
         for (String node : own) {
             if (!node.equals(avoided) && usable(node)) {
                 return node;
@@ -81,6 +90,14 @@ final class Routes {
                 .filter(this::usable)
                 .findFirst()
                 .orElseGet(() -> any(usableOf(topology.nodes().stream()), own));
+    }
+
+    /** A node that has forwarded a request names the leader in its answer. */
+    void learnFrom(HttpClient.Result result, int shard) {
+        String leader = result instanceof HttpResponse response ? response.headers().get("larkspur-leader") : null;
+        if (leader != null) {
+            topology.nodeNumbered(leader).ifPresent(node -> namedLeaders.put(shard, node));
+        }
     }
 
     /** However many requests fail, one asks for the map, and not at once. */

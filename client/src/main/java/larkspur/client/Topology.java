@@ -1,5 +1,7 @@
 package larkspur.client;
 
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Collection;
 import java.util.List;
 import java.util.NavigableMap;
@@ -17,9 +19,11 @@ import tools.jackson.databind.json.JsonMapper;
 public final class Topology {
     private final NavigableMap<Integer, List<String>> byFirstBucket;
     private final List<String> nodes;
+    private final Map<String, String> urlsByNumber;
     private final long version;
 
-    private Topology(NavigableMap<Integer, List<String>> byFirstBucket, long version) {
+    private Topology(NavigableMap<Integer, List<String>> byFirstBucket, Map<String, String> urlsByNumber, long version) {
+        this.urlsByNumber = urlsByNumber;
         this.byFirstBucket = byFirstBucket;
         this.nodes =
                 byFirstBucket.values().stream().flatMap(List::stream).distinct().toList();
@@ -34,6 +38,8 @@ public final class Topology {
         try {
             JsonNode map = JsonMapper.shared().readTree(response.body());
             JsonNode nodes = map.required("nodes");
+            Map<String, String> urls = new HashMap<>();
+            nodes.forEach(node -> urls.put(Integer.toString(urls.size()), node.path("url").asString("")));
             NavigableMap<Integer, List<String>> shards = new TreeMap<>();
             for (JsonNode shard : map.required("shards")) {
                 shards.put(
@@ -46,7 +52,7 @@ public final class Topology {
                                 .toList());
             }
             return shards.containsKey(0) && !shards.containsValue(List.of())
-                    ? Optional.of(new Topology(shards, map.path("version").asLong(0)))
+                    ? Optional.of(new Topology(shards, urls, map.path("version").asLong(0)))
                     : Optional.empty();
         } catch (JacksonException | IllegalArgumentException _) {
             return Optional.empty();
@@ -61,6 +67,11 @@ public final class Topology {
     public List<String> nodesOf(String customer) {
         return Objects.requireNonNull(byFirstBucket.floorEntry(Buckets.of(customer)))
                 .getValue();
+    }
+
+    /** The node whose number an answer gives. */
+    Optional<String> nodeNumbered(String number) {
+        return Optional.ofNullable(urlsByNumber.get(number));
     }
 
     /** A shard is known by its first bucket, which never changes. */

@@ -1,5 +1,6 @@
 package larkspur.client;
 
+import java.util.stream.IntStream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static larkspur.client.StubCluster.FIRST;
 import static larkspur.client.StubCluster.SECOND;
@@ -61,6 +62,15 @@ class OrderClientTest {
                 {"lines":[{"sku":"TEAPOT-1","quantity":2,"unit_price":1999}],"currency":"USD","payment_token":"tok_secret",\
                 "ship_to":{"name":"Zoë","line1":"1 High Street","city":"Springfield","postal_code":"12345","country":"US"}}""");
         assertThat(TEAPOT.toString()).doesNotContain("secret");
+    }
+
+    @Test
+    void goesStraightToTheLeaderThatAnAnswerNames() {
+        answer(order(202, 1, "pending").with("larkspur-leader", "1"), order(202, 1, "pending").with("larkspur-leader", "no node"), order(202, 1, "pending"));
+
+        IntStream.range(0, 3).forEach(_ -> place(FIRST));
+
+        assertThat(cluster.nodesSeen()).containsExactly(0, 1, 1);
     }
 
     @Test

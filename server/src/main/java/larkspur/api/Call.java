@@ -1,5 +1,6 @@
 package larkspur.api;
 
+import org.jspecify.annotations.Nullable;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.time.Duration;
@@ -30,6 +31,7 @@ final class Call {
     private Segments path = Segments.NONE;
     private Query query = Query.NONE;
     private boolean abandoned;
+    private @Nullable String leader;
     private boolean operators;
     private long heldNanos;
     private Runnable onAnswered = () -> {};
@@ -156,6 +158,11 @@ final class Call {
         respond(problem.toResponse(random));
     }
 
+    /** Has a successful answer name the node to which the caller had better send this customer's requests. */
+    void nameLeader(int node) {
+        leader = Integer.toString(node);
+    }
+
     void shed(Duration overloadedFor) {
         respond(Problem.overloaded(overloadedFor, random));
     }
@@ -169,7 +176,7 @@ final class Call {
     void respond(int status, Headers headers, BodyBytes body) {
         metrics.record(metricName, status, startNanos);
         onAnswered.run();
-        exchange.respond(status, headers, body);
+        exchange.respond(status, leader == null ? headers : headers.with("larkspur-leader", leader), body);
     }
 
     private static Problem unsupported(String header, String expected, String given) {

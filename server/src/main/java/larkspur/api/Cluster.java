@@ -32,6 +32,9 @@ public interface Cluster {
     /** For how long this node has been turning new orders away, or nothing if it has room for one now. */
     Optional<Duration> overloadedFor();
 
+    /** Whether an overloaded node takes an order all the same, because it has turned this key away before. */
+    boolean makesRoomFor(int keyHash);
+
     /** What clients may make this node hold. */
     MemoryBudget budget();
 
@@ -57,6 +60,9 @@ public interface Cluster {
         default boolean isGone() {
             return false;
         }
+
+        /** Another node leads the shard, and its reply is about to be given. */
+        default void forwardedTo(int leader) {}
 
         /** This reply is likely to be the outcome, but no majority has confirmed it yet. Nothing of it may be sent. */
         default void expect(Reply reply) {}

@@ -108,7 +108,12 @@ final class FencingTokens {
         }
 
         @Override
-        public boolean isGone() {
+    public void forwardedTo(int leader) {
+        then.forwardedTo(leader);
+    }
+
+    @Override
+    public boolean isGone() {
             return then.isGone();
         }
 

@@ -47,7 +47,7 @@ final class OrderEndpoints {
 
     Runnable place(Call call) {
         // Reading the order would double the cost of turning it away.
-        Optional<Duration> spell = shards.overloadedFor();
+        Optional<Duration> spell = shards.overloadedFor(call);
         if (spell.isPresent()) {
             return () -> call.shed(spell.get());
         }
@@ -179,7 +179,12 @@ final class OrderEndpoints {
         }
 
         @Override
-        public boolean isGone() {
+    public void forwardedTo(int leader) {
+        call.nameLeader(leader);
+    }
+
+    @Override
+    public boolean isGone() {
             return call.isAbandoned();
         }
 

@@ -1,5 +1,6 @@
 package larkspur.api;
 
+import java.util.Objects;
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.List;
@@ -27,8 +28,9 @@ final class Shards {
         return cluster.shards();
     }
 
-    Optional<Duration> overloadedFor() {
-        return cluster.overloadedFor();
+    Optional<Duration> overloadedFor(Call order) {
+        Optional<Duration> spell = cluster.overloadedFor();
+        return spell.isEmpty() || cluster.makesRoomFor(Objects.hashCode(order.headers().get("idempotency-key"))) ? Optional.empty() : spell;
     }
 
     int of(String customer) {

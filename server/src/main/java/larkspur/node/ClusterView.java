@@ -65,6 +65,11 @@ record ClusterView(
     }
 
     @Override
+    public boolean makesRoomFor(int keyHash) {
+        return intake.makesRoomFor(keyHash);
+    }
+
+    @Override
     public Optional<Duration> overloadedFor() {
         return intake.overloadedFor();
     }

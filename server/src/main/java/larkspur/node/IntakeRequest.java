@@ -35,6 +35,11 @@ final class IntakeRequest implements Asker<Reply> {
     }
 
     @Override
+    public void forwardedTo(int leader) {
+        callback.forwardedTo(leader);
+    }
+
+    @Override
     public boolean isGone() {
         return callback.isGone();
     }

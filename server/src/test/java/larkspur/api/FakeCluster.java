@@ -142,6 +142,11 @@ final class FakeCluster implements Cluster {
     }
 
     @Override
+    public boolean makesRoomFor(int keyHash) {
+        return false;
+    }
+
+    @Override
     public Optional<Duration> overloadedFor() {
         return overloadedFor;
     }

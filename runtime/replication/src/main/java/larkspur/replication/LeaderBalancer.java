@@ -125,7 +125,7 @@ final class LeaderBalancer {
 
     /** Whether the group is so hot that it would slow the peer down as it does this node. */
     private boolean isTheTrouble(Replica replica, LoadReport peer) {
-        return replica.bytesPerSecond() > (double) peer.getWork()
+        return replica.bytesPerSecond() > peer.getWork() / 2.0
                 && loads.own().getBusyShare() > MOST_BUSY_ON_RETURN
                 && priceAt(loads.own()) < 2 * priceAt(peer);
     }

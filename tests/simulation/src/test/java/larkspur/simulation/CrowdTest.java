@@ -22,9 +22,6 @@ class CrowdTest {
     private final Iterator<String> customers = world.shoppers.customers().iterator();
 
     @Test
-    @ExpectedToFail(
-            value = "An overloaded node turns a shopper's sixth try away as readily as a newcomer's first",
-            withExceptions = KnownFailure.class)
     void aBystanderGetsADecisionWithinTheJavaClientsTries() {
         world.simulation.runFor(Duration.ofSeconds(5));
         world.fleet.setOverloaded(0, true);
@@ -45,7 +42,7 @@ class CrowdTest {
             crowdFor(2);
         }
 
-        KnownFailure.of(() -> assertThat(waiting).isEmpty());
+        assertThat(waiting).isEmpty();
     }
 
     private void crowdFor(int seconds) {

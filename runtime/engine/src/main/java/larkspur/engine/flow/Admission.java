@@ -31,6 +31,11 @@ public final class Admission {
     /** A node that stands still again and again gets its few orders in larger batches. */
     private static final double FLOOR_BURST_SECONDS = 0.25;
 
+    private static final double LEAST_OVERDRAFT = 10;
+
+    /** Ten seconds' worth under heavy overload, in a megabyte. A prime, so that similar keys spread. */
+    private static final int REFUSALS_REMEMBERED = 262_139;
+
     private static final long PEACE_NANOS = 1_000_000_000;
 
     private final Loop loop;
@@ -38,6 +43,7 @@ public final class Admission {
     private final int floorPerSecond;
     private double takenPerSecond;
     private double refusedPerSecond;
+    private int[] refusedKeys = {};
     private double reserve;
     private double credit;
     private long countedAt;
@@ -53,32 +59,55 @@ public final class Admission {
         this.countedAt = loop.nanoTime();
     }
 
-    /** After a no, the caller must turn the work away, since it has been counted as refused. */
+    /** For work that has just come in, before it is read. A no counts as a refusal. */
     public boolean hasRoom() {
-        long now = loop.nanoTime();
-        accrue(now);
-        if (credit > 0) {
-            return true;
-        }
-        refusedPerSecond += 1 / MEMORY_SECONDS;
-        if (!inSpell || refusedPerSecond < takenPerSecond) {
-            inSpell = true;
-            spellBeganAt = now;
-        }
-        refusedAt = now;
-        return false;
+        accrue(loop.nanoTime());
+        return admitsIf(credit > 0);
     }
 
-    /** Follows a yes at once. */
-    public void take() {
-        credit--;
-        reserve--;
-        takenPerSecond += 1 / MEMORY_SECONDS;
+    /** May follow a no. Work that has been turned away before may overdraw the credit, so it goes ahead of newcomers. */
+    public boolean makesRoomFor(int keyHash) {
+        if (refusedKeys.length == 0) {
+            refusedKeys = new int[REFUSALS_REMEMBERED];
+        }
+        int place = Math.floorMod(keyHash, refusedKeys.length);
+        boolean room = refusedKeys[place] == keyHash && credit > -overdraft();
+        refusedKeys[place] = keyHash;
+        refusedPerSecond -= room ? 1 / MEMORY_SECONDS : 0;
+        return room;
+    }
+
+    /** For work that this node or another has let in, and that is about to begin. */
+    public boolean tryTake() {
+        accrue(loop.nanoTime());
+        boolean taken = admitsIf(credit > -overdraft());
+        if (taken) {
+            credit--;
+            reserve--;
+            takenPerSecond += 1 / MEMORY_SECONDS;
+        }
+        return taken;
     }
 
     /** For how long most work has been turned away. While most is taken, those who come back soon add little to the load. */
     public Duration spell() {
         return inSpell ? Duration.ofNanos(refusedAt - spellBeganAt) : Duration.ZERO;
+    }
+
+    private double overdraft() {
+        return Math.max(LEAST_OVERDRAFT, takenPerSecond * BURST_SECONDS);
+    }
+
+    private boolean admitsIf(boolean room) {
+        if (!room) {
+            refusedPerSecond += 1 / MEMORY_SECONDS;
+            if (!inSpell || refusedPerSecond < takenPerSecond) {
+                inSpell = true;
+                spellBeganAt = countedAt;
+            }
+            refusedAt = countedAt;
+        }
+        return room;
     }
 
     private void accrue(long now) {

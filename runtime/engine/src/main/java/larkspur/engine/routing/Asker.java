@@ -29,6 +29,9 @@ public interface Asker<R> {
      */
     default void expect(R reply) {}
 
+    /** Another node leads the shard, and its reply is about to be given. */
+    default void forwardedTo(int leader) {}
+
     void answered(R reply);
 
     void failed(Requests.Failure failure);

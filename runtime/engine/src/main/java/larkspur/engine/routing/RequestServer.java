@@ -122,11 +122,7 @@ public final class RequestServer<Q extends MessageLite, R extends MessageLite> {
         if (!service.isSheddable(request)) {
             return true;
         }
-        boolean room = !backpressure.isBackedUp() && admission.hasRoom();
-        if (room) {
-            admission.take();
-        }
-        return room;
+        return !backpressure.isBackedUp() && admission.tryTake();
     }
 
     private final class Visit implements Runnable {

@@ -121,6 +121,11 @@ public final class Requests<Q extends MessageLite, R extends MessageLite> {
         return admission.hasRoom() ? Optional.empty() : Optional.of(admission.spell());
     }
 
+    /** See {@link Admission#makesRoomFor}. */
+    public boolean makesRoomFor(int keyHash) {
+        return admission.makesRoomFor(keyHash);
+    }
+
     /** See {@link LoadMonitor#recentPause}. */
     public Duration recentPause() {
         return load.recentPause();
@@ -167,6 +172,7 @@ public final class Requests<Q extends MessageLite, R extends MessageLite> {
             return;
         }
         if (response.hasReply()) {
+            pending.asker.forwardedTo(pending.route.leader.node());
             pending.reply(response.getTerm(), Bytes.decode(service.replies(), response.getReply()));
         } else {
             pending.trouble(response.getTrouble());
