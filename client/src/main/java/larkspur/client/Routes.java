@@ -1,7 +1,5 @@
 package larkspur.client;
 
-import larkspur.transport.HttpResponse;
-import larkspur.transport.HttpClient;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -9,7 +7,9 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Stream;
+import larkspur.transport.HttpClient;
 import larkspur.transport.HttpRequest;
+import larkspur.transport.HttpResponse;
 import larkspur.transport.NettyLoop;
 import larkspur.transport.Trust;
 
@@ -94,7 +94,8 @@ final class Routes {
 
     /** A node that has forwarded a request names the leader in its answer. */
     void learnFrom(HttpClient.Result result, int shard) {
-        String leader = result instanceof HttpResponse response ? response.headers().get("larkspur-leader") : null;
+        String leader =
+                result instanceof HttpResponse response ? response.headers().get("larkspur-leader") : null;
         if (leader != null) {
             topology.nodeNumbered(leader).ifPresent(node -> namedLeaders.put(shard, node));
         }

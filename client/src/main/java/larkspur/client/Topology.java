@@ -1,9 +1,9 @@
 package larkspur.client;
 
-import java.util.HashMap;
-import java.util.Map;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
@@ -22,7 +22,8 @@ public final class Topology {
     private final Map<String, String> urlsByNumber;
     private final long version;
 
-    private Topology(NavigableMap<Integer, List<String>> byFirstBucket, Map<String, String> urlsByNumber, long version) {
+    private Topology(
+            NavigableMap<Integer, List<String>> byFirstBucket, Map<String, String> urlsByNumber, long version) {
         this.urlsByNumber = urlsByNumber;
         this.byFirstBucket = byFirstBucket;
         this.nodes =
@@ -39,7 +40,8 @@ public final class Topology {
             JsonNode map = JsonMapper.shared().readTree(response.body());
             JsonNode nodes = map.required("nodes");
             Map<String, String> urls = new HashMap<>();
-            nodes.forEach(node -> urls.put(Integer.toString(urls.size()), node.path("url").asString("")));
+            nodes.forEach(node ->
+                    urls.put(Integer.toString(urls.size()), node.path("url").asString("")));
             NavigableMap<Integer, List<String>> shards = new TreeMap<>();
             for (JsonNode shard : map.required("shards")) {
                 shards.put(

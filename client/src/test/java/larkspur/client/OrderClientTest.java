@@ -1,6 +1,5 @@
 package larkspur.client;
 
-import java.util.stream.IntStream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static larkspur.client.StubCluster.FIRST;
 import static larkspur.client.StubCluster.SECOND;
@@ -23,6 +22,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.IntStream;
 import larkspur.transport.Headers;
 import larkspur.transport.HttpRequest;
 import larkspur.transport.HttpResponse;
@@ -66,7 +66,10 @@ class OrderClientTest {
 
     @Test
     void goesStraightToTheLeaderThatAnAnswerNames() {
-        answer(order(202, 1, "pending").with("larkspur-leader", "1"), order(202, 1, "pending").with("larkspur-leader", "no node"), order(202, 1, "pending"));
+        answer(
+                order(202, 1, "pending").with("larkspur-leader", "1"),
+                order(202, 1, "pending").with("larkspur-leader", "no node"),
+                order(202, 1, "pending"));
 
         IntStream.range(0, 3).forEach(_ -> place(FIRST));
 

@@ -1,6 +1,5 @@
 package larkspur.api;
 
-import org.jspecify.annotations.Nullable;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.time.Duration;
@@ -13,6 +12,7 @@ import larkspur.transport.Exchange;
 import larkspur.transport.Headers;
 import larkspur.transport.HttpRequest;
 import larkspur.transport.HttpResponse;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
 
 /** One request as an endpoint sees it: its input, and the ways to answer it. */

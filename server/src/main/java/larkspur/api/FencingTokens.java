@@ -108,12 +108,12 @@ final class FencingTokens {
         }
 
         @Override
-    public void forwardedTo(int leader) {
-        then.forwardedTo(leader);
-    }
+        public void forwardedTo(int leader) {
+            then.forwardedTo(leader);
+        }
 
-    @Override
-    public boolean isGone() {
+        @Override
+        public boolean isGone() {
             return then.isGone();
         }
 

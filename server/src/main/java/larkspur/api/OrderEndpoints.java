@@ -179,12 +179,12 @@ final class OrderEndpoints {
         }
 
         @Override
-    public void forwardedTo(int leader) {
-        call.nameLeader(leader);
-    }
+        public void forwardedTo(int leader) {
+            call.nameLeader(leader);
+        }
 
-    @Override
-    public boolean isGone() {
+        @Override
+        public boolean isGone() {
             return call.isAbandoned();
         }
 

@@ -1,9 +1,9 @@
 package larkspur.api;
 
-import java.util.Objects;
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -30,7 +30,10 @@ final class Shards {
 
     Optional<Duration> overloadedFor(Call order) {
         Optional<Duration> spell = cluster.overloadedFor();
-        return spell.isEmpty() || cluster.makesRoomFor(Objects.hashCode(order.headers().get("idempotency-key"))) ? Optional.empty() : spell;
+        return spell.isEmpty()
+                        || cluster.makesRoomFor(Objects.hashCode(order.headers().get("idempotency-key")))
+                ? Optional.empty()
+                : spell;
     }
 
     int of(String customer) {

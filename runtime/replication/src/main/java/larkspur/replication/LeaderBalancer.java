@@ -102,7 +102,9 @@ final class LeaderBalancer {
         for (Replica replica : led) {
             for (int node : replica.possibleHeirs()) {
                 LoadReport peer = loads.of(node).filter(loads::isFarSlowerThan).orElse(null);
-                if (peer != null && !isTheTrouble(replica, peer) && peer.getBusyShare() + added.getOrDefault(node, 0.0) + costOf(replica, peer) <= mostBusy) {
+                if (peer != null
+                        && !isTheTrouble(replica, peer)
+                        && peer.getBusyShare() + added.getOrDefault(node, 0.0) + costOf(replica, peer) <= mostBusy) {
                     added.merge(node, costOf(replica, peer), Double::sum);
                     replica.giveWayTo(node);
                     given++;

@@ -1,7 +1,5 @@
 package larkspur.replication;
 
-import java.time.Duration;
-import java.util.Arrays;
 
 /**
  * How long this node would keep each write waiting if it led, for reasons that its load does not show. Replicas tell each other, so

@@ -45,8 +45,7 @@ final class LeaderTerm {
     /** The faster node that is to lead after the next seal. */
     private @Nullable Integer relief;
 
-    LeaderTerm(
-            Group group, Consensus consensus, StartGate gate, GroupLog log, Host host) {
+    LeaderTerm(Group group, Consensus consensus, StartGate gate, GroupLog log, Host host) {
         this.handicap = host.handicap;
         this.loads = host.loads;
         this.group = group;

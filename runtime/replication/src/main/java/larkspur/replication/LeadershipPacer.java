@@ -1,10 +1,10 @@
 package larkspur.replication;
 
-import larkspur.platform.LoadMonitor;
 import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
+import larkspur.platform.LoadMonitor;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,7 +39,10 @@ final class LeadershipPacer {
     }
 
     void onPulse(Collection<Replica> replicas) {
-        List<Replica> due = replicas.stream().filter(Replica::needsTurn).filter(balancer::mayTakeBack).toList();
+        List<Replica> due = replicas.stream()
+                .filter(Replica::needsTurn)
+                .filter(balancer::mayTakeBack)
+                .toList();
         queue.retainAll(due);
         queue.addAll(due);
         if (invited != null && !queue.contains(invited)) {

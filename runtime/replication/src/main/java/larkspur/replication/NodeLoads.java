@@ -61,7 +61,8 @@ final class NodeLoads {
         peers.values().removeIf(peer -> now - peer.heardAt > MEMORY.toNanos());
         own = LoadReport.newBuilder()
                 .setDelayMillis((int) monitor.usualDelay().toMillis())
-                .setLinkMillis(peers.values().stream().mapToInt(Peer::linkMillis).min().orElse(0))
+                .setLinkMillis(
+                        peers.values().stream().mapToInt(Peer::linkMillis).min().orElse(0))
                 .setBusyShare((float) monitor.busyShare())
                 .setWork((float) work)
                 .setSentNanos(now)

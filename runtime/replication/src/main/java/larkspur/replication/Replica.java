@@ -1,7 +1,7 @@
 package larkspur.replication;
 
-import java.util.List;
 import com.google.protobuf.ByteString;
+import java.util.List;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import larkspur.platform.Network;

@@ -1,11 +1,11 @@
 package larkspur.replication;
 
-import larkspur.platform.LoadMonitor;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Queue;
+import larkspur.platform.LoadMonitor;
 import larkspur.replication.v1.Room;
 import larkspur.storage.Corruption;
 import larkspur.storage.Database;

@@ -121,7 +121,10 @@ public final class SimulatedNetwork {
                 return;
             }
             if (random.nextDouble() >= conditions.loss) {
-                long delayNanos = conditions.delay.toNanos() + linkDelays.getOrDefault(link.from, Duration.ZERO).toNanos() + linkDelays.getOrDefault(link.to, Duration.ZERO).toNanos() + random.nextLong(conditions.jitter.toNanos() + 1);
+                long delayNanos = conditions.delay.toNanos()
+                        + linkDelays.getOrDefault(link.from, Duration.ZERO).toNanos()
+                        + linkDelays.getOrDefault(link.to, Duration.ZERO).toNanos()
+                        + random.nextLong(conditions.jitter.toNanos() + 1);
                 simulation.after(delayNanos, () -> arrive(sender, link, packet));
             } else if (packetsSent % LOSSES_PER_REFUSAL == 0) {
                 refuse(link.from, link.to);

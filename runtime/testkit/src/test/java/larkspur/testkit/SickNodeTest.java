@@ -30,9 +30,13 @@ class SickNodeTest {
     }
 
     private final Simulation simulation = new Simulation(1);
-    private final SimulatedCluster cluster = new SimulatedCluster(simulation, (process, stores) -> IntStream.range(0, GROUPS)
-            .forEach(group -> stores.place(
-                    new GroupId("test", group), Assignment.founding(target(group)), store -> new Writer(process, group, store))));
+    private final SimulatedCluster cluster = new SimulatedCluster(
+            simulation,
+            (process, stores) -> IntStream.range(0, GROUPS)
+                    .forEach(group -> stores.place(
+                            new GroupId("test", group),
+                            Assignment.founding(target(group)),
+                            store -> new Writer(process, group, store))));
     private final List<Integer> leaders = new ArrayList<>(Collections.nCopies(GROUPS, -1));
     private final int[] slowness = {1, 1, 1};
     private Duration costOfNodeOnesWrites = WRITE_COST;
@@ -118,7 +122,9 @@ class SickNodeTest {
     }
 
     private List<Integer> led() {
-        return IntStream.range(0, 3).mapToObj(node -> Collections.frequency(leaders, node)).toList();
+        return IntStream.range(0, 3)
+                .mapToObj(node -> Collections.frequency(leaders, node))
+                .toList();
     }
 
     /** A node's groups have its two peers as their heirs in turn. */
@@ -150,7 +156,8 @@ class SickNodeTest {
             Duration cost = process.node() == 1 ? costOfNodeOnesWrites : WRITE_COST;
             process.spend(cost.multipliedBy(weight).multipliedBy(slowness[process.node()]));
             store.put(ByteString.copyFromUtf8("row"), ByteString.copyFrom(new byte[200 * weight]));
-            store.whenCommitted(() -> slowestNanos = Math.max(slowestNanos, process.loop().nanoTime() - dueNanos));
+            store.whenCommitted(
+                    () -> slowestNanos = Math.max(slowestNanos, process.loop().nanoTime() - dueNanos));
             long nextNanos = dueNanos + WRITE_PERIOD.toNanos();
             process.loop().schedule(Duration.ofNanos(nextNanos - process.loop().nanoTime()), () -> write(nextNanos));
         }

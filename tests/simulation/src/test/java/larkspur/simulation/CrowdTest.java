@@ -8,9 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import larkspur.load.v1.Exchange;
-import larkspur.testkit.KnownFailure;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The small form of the scenario {@code mixed} in bench/stress, where floods and a crowd leave the nodes short of CPU. */
 class CrowdTest {
