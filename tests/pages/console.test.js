@@ -248,3 +248,23 @@ test("every reason for a dead letter has a metric and an alert", async () => {
 });
 
 test("no page failed", () => assert.deepEqual(browser.errors, []));
+
+test("a partial refund whose reply is lost is paid once", async () => {
+  const { id } = await cluster.place("returning");
+  const page = await openConsole(browser, cluster, 0, DESKTOP);
+  await page.goto(`${cluster.url(0)}/console#/orders/returning/${id}`);
+  await button(page, "Refund…").click();
+  await page.getByLabel("Amount in USD").fill("12,50");
+  await button(page, "Refund order").click();
+  await sees(page, "with a point before any decimals");
+
+  await page.getByLabel("Amount in USD").fill("12.5");
+  await page.route("**/refunds", (route) => route.fetch().then(() => route.abort()), { times: 1 });
+  await button(page, "Refund order").click();
+  await sees(page, "It may have started.");
+  await inspect(page, "console-refund");
+  await button(page, "Refund order").click();
+
+  await sees(page, "$12.50 has been refunded");
+  assert.deepEqual(await cluster.payments(id), ["authorize", "capture", "refund"]);
+});

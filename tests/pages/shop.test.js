@@ -330,3 +330,25 @@ test("two tabs of a first visit are one guest", async () => {
 });
 
 test("no page failed", () => assert.deepEqual(browser.errors, []));
+
+test("a shopper cancels an order that is under way, and is not charged", async () => {
+  await cluster.setFaults("payment", [{ fault: "hang", operation: "authorize" }]);
+  const { shop, orders } = await openShop();
+  await place(shop);
+  await button(listOf(shop), "Cancel order").click();
+  await sees(listOf(shop), "Your order is cancelled.");
+  await cluster.setFaults("payment", []);
+
+  await until(async () => (await orders())[0].hold === "none");
+  assert.deepEqual(await cluster.payments((await orders())[0].id), []);
+});
+
+test("a shopper who presses twice gets one refund", async () => {
+  const { shop, orders } = await openShop();
+  await place(shop);
+  await button(listOf(shop), "Get a refund").dblclick();
+  await sees(listOf(shop), "has been refunded");
+  await inspect(shop, "shop-refunded");
+
+  assert.deepEqual(await cluster.payments((await orders())[0].id), ["authorize", "capture", "refund"]);
+});

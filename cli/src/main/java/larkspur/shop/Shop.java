@@ -7,6 +7,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.regex.Pattern;
 import larkspur.pages.Site;
 import larkspur.transport.HttpRequest;
@@ -46,9 +47,11 @@ final class Shop {
         return switch (request.method() + " " + request.path()) {
             case "GET /api/products" -> Json.of(200, Till.PRODUCTS);
             case "GET /api/pass" -> guest.isPresent() ? Json.of(200, passes.issue(guest.get())) : welcome();
-            case "POST /api/orders" ->
-                guest.map(known -> till.sell(known, Json.read(request, Till.Basket.class)))
-                        .orElseGet(() -> Json.problem(403, "The shop needs its cookie to know whose order this is."));
+            case "POST /api/orders" -> serve(guest, known -> till.sell(known, Json.read(request, Till.Basket.class)));
+            case "POST /api/cancellations" ->
+                serve(guest, known -> till.cancel(known, Json.read(request, Till.Receipt.class)));
+            case "POST /api/refunds" ->
+                serve(guest, known -> till.refund(known, Json.read(request, Till.Receipt.class)));
             case "GET /api/switches" -> Json.of(200, switches.read());
             case "PUT /api/switches" -> {
                 switches.set(Json.read(request, Switches.Flip.class));
@@ -56,6 +59,11 @@ final class Shop {
             }
             default -> Json.problem(404, "There is no such page. The shop is at /.");
         };
+    }
+
+    private static HttpResponse serve(Optional<String> guest, Function<String, HttpResponse> service) {
+        return guest.map(service)
+                .orElseGet(() -> Json.problem(403, "The shop needs its cookie to know whose order this is."));
     }
 
     /** Only a new guest gets a cookie, or an answer that was on its way would put back one that has just been cleared. */

@@ -3,6 +3,7 @@ package larkspur.shop;
 import java.util.List;
 import java.util.Map;
 import larkspur.client.Address;
+import larkspur.client.Change;
 import larkspur.client.ClientException;
 import larkspur.client.Line;
 import larkspur.client.NewOrder;
@@ -10,7 +11,7 @@ import larkspur.client.OrderClient;
 import larkspur.client.Placement;
 import larkspur.transport.HttpResponse;
 
-/** Prices a basket and places its order. The browser says only what, and how many. */
+/** Prices a basket, and places, cancels or refunds its order. The browser says only what, and how many. */
 record Till(OrderClient orders) {
     static final List<Product> PRODUCTS = List.of(
             new Product("BLUE-TEAPOT", "Blue teapot", 3400),
@@ -24,6 +25,8 @@ record Till(OrderClient orders) {
     record Basket(String key, List<Item> items, String name, boolean declinedCard, boolean undeliverable) {}
 
     record Item(String sku, int quantity) {}
+
+    record Receipt(String order) {}
 
     HttpResponse sell(String customer, Basket basket) {
         var order = new NewOrder(
@@ -67,6 +70,25 @@ record Till(OrderClient orders) {
                 Json.problem(
                         503,
                         "We can't tell yet whether your order was placed. Press the button again: it won't be placed twice.");
+        };
+    }
+
+    HttpResponse cancel(String customer, Receipt receipt) {
+        return answer(orders.cancel(customer, receipt.order()), "Sorry, it is too late to cancel this order.");
+    }
+
+    /** The demo refunds an order once and in full, so one key serves for every press of the button. */
+    HttpResponse refund(String customer, Receipt receipt) {
+        return answer(
+                orders.refundRest(customer, receipt.order(), "return"), "There is nothing to refund on this order.");
+    }
+
+    private static HttpResponse answer(Change<?> change, String ifRefused) {
+        return switch (change) {
+            case Change.Accepted<?> _ -> Json.of(202, Map.of());
+            case Change.Refused<?> _ -> Json.problem(409, ifRefused);
+            case Change.Undecided<?> _ ->
+                Json.problem(503, "We couldn't tell at once whether that worked. It is safe to ask again.");
         };
     }
 

@@ -1,4 +1,6 @@
 // The shopper's page, in a frame, from whichever node answers.
+import { request } from "./http.js";
+
 const RENEW_MS = 60_000;
 
 export class OrderFrame {
@@ -22,8 +24,21 @@ export class OrderFrame {
         [this.showing, this.#loading] = [true, false];
         this.#listed = data.listed ?? this.#listed;
         onChange();
+        if (data.ask) {
+          this.#passOn(data, origin);
+        }
       }
     });
+  }
+
+  /** Takes a shopper's wish to cancel or to be refunded to the shop's server, and tells the page if it was not granted. */
+  async #passOn({ ask, order }, origin) {
+    const path = ask === "cancel" ? "/api/cancellations" : "/api/refunds";
+    const trouble = await request(path, { method: "POST", body: { order } }).then(
+      () => null,
+      (failure) => failure.message,
+    );
+    this.element.contentWindow.postMessage({ order, trouble }, origin);
   }
 
   /** A new fragment hands the page its token without a reload, and makes it look for new orders. The frame must be drawn. */
@@ -33,7 +48,9 @@ export class OrderFrame {
     if (node && (always || failed || outdated)) {
       this.showing &&= node === this.node;
       [this.node, this.#guest, this.#sentAt, this.#loading] = [node, guest, Date.now(), !this.showing];
-      this.element.contentWindow.location.replace(`${node}/orders#token=${token}&orders=${this.#listed}`);
+      this.element.contentWindow.location.replace(
+        `${node}/orders#token=${token}&offer=cancel,refund&orders=${this.#listed}`,
+      );
     }
   }
 }

@@ -28,6 +28,7 @@ public record Order(
         List<Adjustment> adjustments,
         Map<String, String> metadata,
         @Nullable Address shipTo,
+        List<Refund> refunds,
         List<Entry> history) {
 
     /** A stuck order is not final: it moves again if an operator replays or cancels it. */
@@ -65,6 +66,14 @@ public record Order(
 
     /** Something that happened to the order. */
     public record Entry(Step step, String outcome, Instant at) {}
+
+    /** What has gone back to the card. Pending refunds are not in it. */
+    public long amountRefunded() {
+        return refunds.stream()
+                .filter(refund -> refund.status() == Refund.Status.REFUNDED)
+                .mapToLong(Refund::amount)
+                .sum();
+    }
 
     /** Its status will never change again, though its hold and its charge may. */
     public boolean isFinal() {

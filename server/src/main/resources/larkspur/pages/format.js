@@ -7,8 +7,19 @@ const DIGITS = {
   4: "CLF UYW",
 };
 
+function digitsOf(currency) {
+  return Number(Object.keys(DIGITS).find((count) => DIGITS[count].includes(currency)) ?? 2);
+}
+
+/** The minor units in an amount such as 12.50, or null unless it is one. A comma is refused, since it may separate thousands. */
+export function parseMoney(text, currency) {
+  const [, whole, fraction = ""] = /^(\d{1,12})(?:\.(\d+))?$/.exec(text.trim()) ?? [];
+  const digits = digitsOf(currency);
+  return whole && fraction.length <= digits ? Number(whole + fraction.padEnd(digits, "0")) : null;
+}
+
 export function money(minorUnits, currency) {
-  const digits = Number(Object.keys(DIGITS).find((count) => DIGITS[count].includes(currency)) ?? 2);
+  const digits = digitsOf(currency);
   const format = new Intl.NumberFormat(undefined, { style: "currency", currency, minimumFractionDigits: digits });
   // As a string, since dividing would round the largest totals.
   return format.format(`${minorUnits}E-${digits}`);

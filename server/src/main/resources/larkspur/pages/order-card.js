@@ -40,6 +40,15 @@ export function timeline(order, describe = outcome) {
   </ol>`;
 }
 
+function refunds({ refunds = [], currency }) {
+  const words = { pending: "On its way", refunded: "Refunded", failed: "Could not be refunded" };
+  const rows = refunds.map(
+    ({ status, amount }) =>
+      html`<div class="row spread"><span>${words[status]}</span><span>${money(amount, currency)}</span></div>`,
+  );
+  return rows.length > 0 ? html`<dt>Refunds</dt><dd>${rows}</dd>` : "";
+}
+
 export function receipt(order) {
   const { name, line1, line2, city, region, postal_code, country, phone, email } = order.ship_to ?? {};
   const address = [name, line1, line2, city, region, postal_code, country, phone, email].filter(Boolean);
@@ -54,6 +63,7 @@ export function receipt(order) {
   return html`<dl class="facts">
     <dt>Items</dt>
     <dd>${lines.length ? lines : "No longer on record"}${adjustments}${adjustments && row("Total", order.total)}</dd>
+    ${refunds(order)}
     <dt>Ship to</dt>
     <dd>${address.map((part, index) => html`${index ? ", " : ""}<bdi>${part}</bdi>`)}</dd>
     ${order.tracking_number ? html`<dt>Tracking</dt><dd><code>${order.tracking_number}</code></dd>` : ""}

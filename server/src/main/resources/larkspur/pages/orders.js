@@ -4,7 +4,7 @@ import { counted, moment, money } from "./format.js";
 import { pause, request, tabSecret, url } from "./http.js";
 import { html, render } from "./lit-html.js";
 import { message, receipt, steps, timeline } from "./order-card.js";
-import { mayChange, standing } from "./wording.js";
+import { isFinal, mayChange, standing } from "./wording.js";
 
 const PAGE = 10;
 /** A browser opens six connections to a server, and each waiting read holds one. The other open orders are polled. */
@@ -50,6 +50,8 @@ function takeToken() {
       lost: false,
       older: null,
       wanted: Number(fragment.get("orders")),
+      offered: fragment.get("offer")?.split(",") ?? [],
+      shopSaid: new Map(),
     };
   }
   if (account) {
@@ -63,6 +65,25 @@ function takeToken() {
 /** A page that frames this one can't see whether it has loaded, or how far its reader has got. */
 function tellShop() {
   parent.postMessage({ listed: account?.loaded ? account.orders.size : null }, "*");
+}
+
+/** A customer's token only reads, so a cancellation or a refund is asked of the shop that frames this page, if it offers that. */
+function askingShop(order) {
+  const refundable = order.charge === "charged" && order.refunds.length === 0;
+  const [ask, words] = !isFinal(order) ? ["cancel", "Cancel order"] : refundable ? ["refund", "Get a refund"] : [];
+  const said = account.shopSaid.get(order.id);
+  return html`${
+    account.offered.includes(ask)
+      ? html`<div><button @click=${() => parent.postMessage({ ask, order: order.id }, "*")}>${words}</button></div>`
+      : ""
+  }${said ? html`<p class="notice warn" role="alert">${said}</p>` : ""}`;
+}
+
+function hearShop({ source, data }) {
+  if (source === parent && account?.offered.length && account.orders.has(data?.order)) {
+    account.shopSaid.set(data.order, data.trouble);
+    list(account);
+  }
 }
 
 /** The answer about one order or a page of them, or null after noting why there is none. */
@@ -192,6 +213,7 @@ function card(order) {
       <span class="badge ${tone}">${badge}</span>
     </header>
     ${steps(order)}${message(order, account.readAt.get(order.id), isStale(account, order))}
+    ${askingShop(order)}
     <details>
       <summary>Details and history</summary>
       <div class="stack">${receipt(order)}${timeline(order)}</div>
@@ -239,6 +261,7 @@ function draw() {
 }
 
 addEventListener("hashchange", takeToken);
+addEventListener("message", hearShop);
 setInterval(draw, 1000);
 takeToken();
 for (let refreshedAt = Date.now(); ; ) {

@@ -54,7 +54,12 @@ function isFree(order) {
 /** A final order still changes until its money is charged or let go. An operator can replay a charge that failed. */
 export function mayChange(order) {
   const toBePaid = order.status === "confirmed" && !isFree(order);
-  return toBePaid ? order.charge !== "charged" : !isFinal(order) || order.hold !== "none";
+  const unsettled = toBePaid ? order.charge !== "charged" : !isFinal(order) || order.hold !== "none";
+  return unsettled || refundSum(order, "pending") > 0;
+}
+
+export function refundSum({ refunds = [] }, status) {
+  return refunds.filter((refund) => refund.status === status).reduce((sum, refund) => sum + refund.amount, 0);
 }
 
 /** The tone, a word or two for the badge, and what is going on. */
@@ -70,7 +75,7 @@ export function standing(order) {
     case "rejected":
       return { tone: "bad", badge: "Not completed", headline: reason ?? "We couldn't complete your order." };
     case "cancelled":
-      return { tone: "plain", badge: "Cancelled", headline: "We had to cancel your order." };
+      return { tone: "plain", badge: "Cancelled", headline: "Your order is cancelled." };
     case "stuck":
       return { tone: "warn", badge: "Paused", headline: "We've paused your order." };
     default:
@@ -105,7 +110,7 @@ export function aboutMoney(order) {
   const total = money(order.total, order.currency);
   switch (order.charge) {
     case "charged":
-      return `You were charged ${total}.`;
+      return `You were charged ${total}.${aboutRefunds(order)}`;
     case "charging":
       return `We're charging ${total} to your card.`;
     case "failed":
@@ -124,6 +129,14 @@ export function aboutMoneyThen(order, readAtMs) {
   return order.charge === "charged" || isFree(order)
     ? aboutMoney(order)
     : `This was the latest at ${moment(readAtMs)}. We can't tell just now whether your card has been charged.`;
+}
+
+function aboutRefunds(order) {
+  const told = (status, words) => {
+    const sum = refundSum(order, status);
+    return sum > 0 ? ` ${money(sum, order.currency)} ${words}.` : "";
+  };
+  return told("refunded", "has been refunded") + told("pending", "is being refunded");
 }
 
 function aboutHold(order, total) {

@@ -31,7 +31,11 @@ final class Meter {
     /** A request that failed counts too, for as long as its shopper waited: leaving it out would flatter a bad run. */
     synchronized void ended(Exchange lastTry) {
         Tally tally = at(lastTry.getDueMicros());
-        Kind kind = lastTry.hasPlace() ? Kind.ACCEPT : lastTry.hasRead() ? Kind.READ : Kind.LIST;
+        Kind kind = switch (lastTry.getRead().getChangeCase()) {
+            case CANCEL -> Kind.CANCEL;
+            case REFUND -> Kind.REFUND;
+            case CHANGE_NOT_SET -> lastTry.hasPlace() ? Kind.ACCEPT : lastTry.hasRead() ? Kind.READ : Kind.LIST;
+        };
         long took = lastTry.getAnsweredMicros() - lastTry.getDueMicros();
         tally.took(kind, took);
         if (took > tally.slowest().getTookMicros()) {

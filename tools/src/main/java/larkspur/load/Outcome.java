@@ -1,6 +1,7 @@
 package larkspur.load;
 
 import java.time.Duration;
+import java.util.Set;
 import larkspur.client.Problem;
 import larkspur.load.v1.Exchange;
 import larkspur.transport.HttpResponse;
@@ -15,8 +16,13 @@ enum Outcome {
     /** An answer that a correct cluster doesn't give to this load, such as a 400, 404 or 500. */
     ERROR;
 
+    /** These are right answers to a shopper who cancels too late, or has nothing to get back. */
+    private static final Set<String> NOT_IN_THIS_STATE = Set.of("not_cancellable", "not_charged", "refund_too_large");
+
     static Outcome of(Exchange exchange) {
-        if (exchange.getHttpStatus() / 100 == 2 || exchange.getHttpStatus() == HttpResponse.NOT_MODIFIED) {
+        if (exchange.getHttpStatus() / 100 == 2
+                || exchange.getHttpStatus() == HttpResponse.NOT_MODIFIED
+                || NOT_IN_THIS_STATE.contains(exchange.getProblem())) {
             return SUCCEEDED;
         }
         Problem problem = new Problem(exchange.getHttpStatus(), exchange.getProblem(), "", "", Duration.ZERO);

@@ -2,6 +2,7 @@ package larkspur.load;
 
 import java.util.List;
 import java.util.function.Consumer;
+import larkspur.load.v1.AskedRefund;
 import larkspur.load.v1.Exchange;
 import larkspur.load.v1.ListPage;
 import larkspur.load.v1.OpenOrder;
@@ -66,6 +67,7 @@ final class Shopper {
         lane.caller.meter.count(dueMicros, Tally.ACCEPTED);
         open = Fates.accepted(dueMicros, answer);
         String id = open.getId();
+        long total = answer.getOrders(0).getTotal();
         for (int i = 0; i < looks.size(); i++) {
             Visit.Look look = looks.get(i);
             if (look.kind() == Visit.Kind.ORDER_IF_CHANGED) {
@@ -81,6 +83,13 @@ final class Shopper {
                                 request.setRead(Read.newBuilder().setOrderId(id).setKnown(known)),
                                 look.throughOtherNode(),
                                 this::remember);
+                    case CANCEL ->
+                        call(
+                                request.setRead(Read.newBuilder().setOrderId(id).setCancel(true)),
+                                look.throughOtherNode(),
+                                _ -> {});
+                    case PARTIAL_REFUND -> refund(request, id, Math.max(1, total / 2), look);
+                    case REFUND -> refund(request, id, 0, look);
                     case LIST ->
                         walk(request, ListPage.newBuilder().setLimit(PAGE).setWalk(walk), 1, look);
                     case WALK ->
@@ -92,6 +101,12 @@ final class Shopper {
 
     private void remember(Exchange answer) {
         known = answer.getOrdersCount() > 0 ? answer.getOrders(0) : known;
+    }
+
+    private void refund(Exchange.Builder request, String id, long amount, Visit.Look look) {
+        AskedRefund.Builder refund =
+                AskedRefund.newBuilder().setKey("refund-" + amount).setAmount(amount);
+        call(request.setRead(Read.newBuilder().setOrderId(id).setRefund(refund)), look.throughOtherNode(), _ -> {});
     }
 
     private void walk(Exchange.Builder request, ListPage.Builder page, int pages, Visit.Look look) {

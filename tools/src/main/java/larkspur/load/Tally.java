@@ -38,6 +38,8 @@ final class Tally {
         ACCEPT,
         READ,
         LIST,
+        CANCEL,
+        REFUND,
         SETTLE_OVERHEAD,
         SEND_LAG;
 

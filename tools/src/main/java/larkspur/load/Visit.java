@@ -21,6 +21,11 @@ record Visit(String customer, Place place, Optional<Duration> duplicateAfter, Li
         /** The first page of the list. */
         LIST,
         /** Several small pages, by their cursors. */
-        WALK
+        WALK,
+        CANCEL,
+        /** Half of the total. */
+        PARTIAL_REFUND,
+        /** All that is left. */
+        REFUND
     }
 }

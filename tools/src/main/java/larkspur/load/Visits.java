@@ -22,6 +22,9 @@ final class Visits {
 
     static final String UNDELIVERABLE = "00000";
 
+    /** At the latencies of flash, a cancellation within this time can meet any step's call, or come too late. */
+    private static final Duration CANCELLING = Duration.ofSeconds(1);
+
     private static final double WALK_SHARE = 0.1;
     private static final HexFormat HEX = HexFormat.of();
 
@@ -168,6 +171,19 @@ final class Visits {
             }
             Duration after = i == 0 ? Duration.ZERO : i == reads.perOrder() - 1 ? LOOKING : sometime(random);
             looks.add(new Visit.Look(kind, after, random.nextDouble() < reads.otherNodeShare()));
+        }
+        // These draws come last, so that a workload without them has the same orders.
+        if (random.nextDouble() < workload.cancelledShare()) {
+            looks.add(new Visit.Look(
+                    Visit.Kind.CANCEL, Duration.ofMillis(random.nextLong(CANCELLING.toMillis())), false));
+        }
+        if (random.nextDouble() < workload.refundedShare()) {
+            looks.add(new Visit.Look(
+                    random.nextBoolean() ? Visit.Kind.PARTIAL_REFUND : Visit.Kind.REFUND, LOOKING, false));
+            // A second request races the first, under the same key or for the rest.
+            if (random.nextBoolean()) {
+                looks.add(new Visit.Look(Visit.Kind.REFUND, LOOKING, true));
+            }
         }
         return looks;
     }

@@ -23,6 +23,8 @@ record Workload(
         List<Double> lineWeights,
         boolean marketplace,
         double duplicateShare,
+        double cancelledShare,
+        double refundedShare,
         double declinedShare,
         double undeliverableShare,
         Reads reads,

@@ -1,4 +1,4 @@
-// The question that comes before every replay, cancellation and dismissal.
+// The question that comes before every replay, cancellation, dismissal and refund.
 import { html, render } from "../lit-html.js";
 import { notice } from "./parts.js";
 import { acted } from "./session.js";
@@ -20,7 +20,8 @@ export const VERBS = {
     jobs: "/v1/cancellations",
     effect:
       "Each stuck order's hold and stock are released, and it is not charged. Any other order is left alone. This can't be undone.",
-    refusal: "only a stuck order can be cancelled",
+    effectOnOne: "All that was done for it is undone, and it is not charged. This can't be taken back.",
+    refusal: "a job cancels only stuck orders",
   },
   dismiss: {
     word: "Dismiss",
@@ -29,6 +30,11 @@ export const VERBS = {
     effect:
       "Each refused capture or undo is given up, so settle it with the provider first. An order whose capture is dismissed stays unpaid. This can't be undone.",
     refusal: "all of an order's dead letters must be refusals, and must match",
+  },
+  refund: {
+    word: "Refund",
+    tone: "bad",
+    effect: "The money goes back to the card, and the delivery goes ahead. This can't be undone.",
   },
 };
 

@@ -1,9 +1,9 @@
 // A customer's orders, and any one order's timeline.
-import { label, moment, money, number } from "../format.js";
+import { label, moment, money, number, parseMoney } from "../format.js";
 import { Failure, newKey, url } from "../http.js";
 import { html } from "../lit-html.js";
 import { message, receipt, steps, timeline } from "../order-card.js";
-import { standing } from "../wording.js";
+import { isFinal, refundSum, standing } from "../wording.js";
 import { confirm, VERBS } from "./confirm.js";
 import { badge, empty, orderLink, section, table } from "./parts.js";
 import { acted, api } from "./session.js";
@@ -44,7 +44,43 @@ function list(customer, page) {
   );
 }
 
+/** The dialog has one key, so an amount that is changed after a lost answer is refused, and not refunded as well. */
+function proposeRefund(order) {
+  const key = newKey();
+  let typed = "";
+  const onInput = (event) => {
+    typed = event.target.value;
+  };
+  const act = async () => {
+    const amount = typed === "" ? undefined : parseMoney(typed, order.currency);
+    if (amount === null || amount === 0) {
+      throw new Failure(400, `Give an amount of ${order.currency} above zero, with a point before any decimals.`);
+    }
+    await api(`${pathOf([order.customer, order.id])}/refunds`, { method: "POST", key, body: { amount } }).catch(
+      (failure) => {
+        throw failure.code === "key_reused"
+          ? new Failure(422, "The amount that you gave first was accepted.")
+          : failure;
+      },
+    );
+  };
+  return confirm("refund", "Refund this order?", () => ({
+    content: html`${receipt(order)}<label class="field">
+      <span>Amount in ${order.currency}, or empty for all ${money(refundable(order), order.currency)}</span>
+      <input inputmode="decimal" autocomplete="off" @input=${onInput}></label>`,
+    button: "Refund order",
+    act,
+  }));
+}
+
+function refundable(order) {
+  return order.charge === "charged" ? order.total - order.amount_refunded - refundSum(order, "pending") : 0;
+}
+
 function propose(verb, order) {
+  if (verb === "refund") {
+    return proposeRefund(order);
+  }
   const { word } = VERBS[verb];
   const key = newKey();
   const act = async () => {
@@ -57,7 +93,7 @@ function propose(verb, order) {
       throw new Failure(409, `Nothing was replayed: the order is ${after.status}, and has nothing parked.`);
     }
   };
-  const effect = verb === "replay" && order.status !== "stuck" ? VERBS.replay.effectOnRefused : undefined;
+  const effect = verb === "replay" && order.status !== "stuck" ? VERBS.replay.effectOnRefused : VERBS[verb].effectOnOne;
   return confirm(verb, `${word} this order?`, () => ({
     content: receipt(order),
     effect,
@@ -95,7 +131,13 @@ function detail(order) {
   };
   const dismissed = order.charge === "failed" && order.history.some((entry) => entry.outcome === "dismissed");
   const refused = order.charge === "failed" && !dismissed;
-  const verbs = order.status === "stuck" ? ["replay", "cancel"] : refused ? ["replay", "dismiss"] : [];
+  const allowed = {
+    replay: order.status === "stuck" || refused,
+    cancel: !isFinal(order),
+    dismiss: refused,
+    refund: refundable(order) > 0,
+  };
+  const verbs = Object.keys(allowed).filter((verb) => allowed[verb]);
   const actions = verbs.map((verb) => html`<button @click=${() => propose(verb, order)}>${VERBS[verb].word}…</button>`);
   return html`<div class="halves">
     ${section(

@@ -19,6 +19,7 @@ import org.openapitools.client.model.Adjustment;
 import org.openapitools.client.model.JobRequest;
 import org.openapitools.client.model.Line;
 import org.openapitools.client.model.NewOrder;
+import org.openapitools.client.model.NewRefund;
 import org.openapitools.client.model.Order;
 import org.openapitools.client.model.Reason;
 import org.openapitools.client.model.RecoveryRequest;
@@ -93,6 +94,7 @@ final class Calls {
         add("listOrders", api -> api.listOrders(CUSTOMER, 100, null));
         add("readOrder", api -> api.readOrder(CUSTOMER, confirmed, PAST_32_BITS, "10ms"));
         add("replayOrder", api -> api.replayOrder(CUSTOMER, toReplay, "replay", null));
+        add("refundOrder", api -> api.refundOrder(CUSTOMER, confirmed, "refund", new NewRefund().amount(1L)));
         add("cancelOrder", api -> api.cancelOrder(CUSTOMER, toCancel, "cancel"));
         calls.add(new Call("dismissOrder", "not_dismissible", api -> api.dismissOrder(CUSTOMER, confirmed, null)));
     }
