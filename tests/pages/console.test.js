@@ -202,7 +202,14 @@ test("the search shows the customer that it lists, and takes an id of dots calml
   await sees(page, "Timeline");
   assert.equal(await page.getByLabel("Customer").inputValue(), "unpaid");
 
-  await page.getByLabel("Order (optional)").fill(".");
+  const orderField = page.getByRole("textbox", { name: "Order" });
+  const { id } = await cluster.place("known-by-id");
+  await page.getByLabel("Customer").fill("");
+  await orderField.fill(id);
+  await orderField.press("Enter");
+  await sees(page, id);
+
+  await orderField.fill(".");
   await page.keyboard.press("Enter");
   await sees(page, "only dots");
 });

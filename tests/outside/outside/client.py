@@ -57,9 +57,9 @@ class Client:
     async def act(self, verb: str, customer: str, order: str) -> Call:
         return await self._call(verb, "POST", customer, f"/{order}/{verb}", self._operator, order=order)
 
-    async def walk(self, customer: str, limit: int, pages: int, kind: str = "list") -> None:
+    async def walk(self, customer: str, limit: int, pages: int, kind: str = "list") -> list[View]:
         """Lists up to that many pages, each through any node. A try that fails counts as a page."""
-        walk, cursor = next(self._walks), ""
+        walk, cursor, listed = next(self._walks), "", []
         for _ in range(pages):
             node, start = await self._any_node(), time.time()
             path = f"/v1/customers/{quote(customer, safe='')}/orders?limit={limit}&cursor={quote(cursor)}"
@@ -69,10 +69,25 @@ class Client:
             cursor, views = page["next_cursor"], [View.of(order) for order in page["orders"]]
             facts = {"walk": walk, "more": cursor is not None}
             self._recorder.add(Call(kind, node, start, end, reply.status, _code(reply), customer, views, **facts))
+            listed += views
             if cursor is None:
-                return
+                break
             if reply.status != 200:
                 await asyncio.sleep(0.1)
+        return listed
+
+    async def export(self) -> list[dict[str, Any]]:
+        orders, cursor = [], ""
+        while cursor is not None:
+            page = await self.insist(f"/v1/orders?limit=1000&cursor={quote(cursor)}")
+            orders, cursor = orders + page["orders"], page["next_cursor"]
+        return orders
+
+    async def insist(self, path: str) -> Any:
+        while True:
+            if answer := await self.ask(path):
+                return answer
+            await asyncio.sleep(0.1)
 
     async def replay_all(self) -> None:
         node, start = await self._any_node(), time.time()

@@ -62,7 +62,7 @@ def _mistakes(operator_key: str) -> Iterator[Mistake]:
     yield Mistake(415, "unsupported_media_type", headers={"Content-Encoding": "gzip"})
     for customer in ("%2E%2E", "a%0Ab", "M%FCller", "c" * 256):
         yield Mistake(400, "customer", path=f"/v1/customers/{customer}/orders")
-    yield Mistake(404, "not_found", path="/v1/orders")
+    yield Mistake(404, "not_found", path="/v1/baskets")
     yield Mistake(405, "method_not_allowed", method="PUT")
     yield Mistake(403, "forbidden", "GET", "/v1/dead-letters", b"")
     yield Mistake(403, "forbidden", path="/v1/replays", body=b"{}")

@@ -110,13 +110,22 @@ class Trial:
 
     async def _collect(self, folder: Path) -> None:
         customers = iter(self.shoppers.customers)
+        listed: list[str] = []
 
         async def audit() -> None:
             for customer in customers:
-                await self.client.walk(customer, limit=100, pages=1000, kind="audit")
+                views = await self.client.walk(customer, limit=100, pages=1000, kind="audit")
+                listed.extend(view.id for view in views)
 
         async with asyncio.timeout(60):
             await asyncio.gather(*(audit() for _ in range(32)))
+        async with asyncio.timeout(60):
+            exported = await self.client.export()
+            ids = sorted(order["id"] for order in exported)
+            self.recorder.add(Probe("D18", ids == sorted(listed), f"{len(ids)} exported, and {len(listed)} listed"))
+            for order in exported[:: len(exported) // 50 + 1]:
+                found = await self.client.insist(f"/v1/orders/{order['id']}")
+                self.recorder.add(Probe("D18", found == order, f"the id of {order} finds {found}"))
         for stock in await self.providers.count_stock(SCARCE_STOCK):
             self.recorder.add(stock)
         await self.providers.payment.save_ledger(folder / "payment.jsonl")

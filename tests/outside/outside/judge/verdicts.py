@@ -48,11 +48,12 @@ PROMISES = {
     "D15": "Of two processes with one number, one stops and says why, and a lone one never does",
     "D16": "Nothing is reserved or booked on an expired hold, and a replay authorizes again",
     "D17": "A shard that was put back to a copy stays closed until `recover` opens it",
+    "D18": "An export has each listed order once, and an id alone finds it",
     "C1": "The check's own client kept up, so its times can be trusted",
     "C2": "Between a copy and its restore, orders ended in every way, and lost keys were sent again",
 }
 # A busy machine can't break these, since they hold however long anything takes.
-UNTIMED_PROMISES = (*(f"P{number}" for number in (*range(1, 8), *range(14, 21))), "D2", "D4", "D6")
+UNTIMED_PROMISES = (*(f"P{number}" for number in (*range(1, 8), *range(14, 21))), "D2", "D4", "D6", "D18")
 STORIES_KEPT = 5
 
 

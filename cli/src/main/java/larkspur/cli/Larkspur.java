@@ -56,6 +56,7 @@ import picocli.CommandLine.TypeConversionException;
             StatusCommand.class,
             NodesCommand.class,
             DeadLettersCommand.class,
+            ExportCommand.class,
             RestoreCommand.class,
             RecoverCommand.class,
             LoadCommand.class,

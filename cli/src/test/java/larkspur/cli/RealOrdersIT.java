@@ -60,6 +60,16 @@ class RealOrdersIT {
             assertThat(client.list(CUSTOMER, 10, null).orders()).containsExactly(declined, free, longest);
             assertThat(client.place(CUSTOMER, "longest", LONGEST)).isEqualTo(new Placement.Accepted(longest, true));
             assertThat(client.place(CUSTOMER, "free", FREE)).isEqualTo(new Placement.Accepted(free, true));
+            assertThat(client.find(longest.id())).hasValue(longest);
+            assertThat(client.find("ord_" + "0".repeat(20))).isEmpty();
+            assertThat(cluster.run("export", "--accepted-from=" + free.acceptedAt())
+                            .succeeded()
+                            .out()
+                            .lines()
+                            .map(Json.MAPPER::readTree))
+                    .allMatch(order -> order.path("customer").asString().equals(CUSTOMER))
+                    .extracting(order -> order.path("id").asString())
+                    .containsExactlyInAnyOrder(free.id(), declined.id());
         }
     }
 

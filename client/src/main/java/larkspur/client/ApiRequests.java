@@ -54,6 +54,10 @@ public final class ApiRequests {
                 json.getBytes(UTF_8));
     }
 
+    public HttpRequest find(String id) {
+        return HttpRequest.get("/v1/orders/" + segment("order id", id), bearer);
+    }
+
     /** The cursor is empty for the first page. */
     public HttpRequest list(String customer, int limit, String cursor) {
         return HttpRequest.get(

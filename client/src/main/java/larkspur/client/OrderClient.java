@@ -112,14 +112,19 @@ public final class OrderClient implements AutoCloseable {
 
     /** Empty if the customer certainly has no such order. */
     public Optional<Order> read(String customer, String id) {
-        Answer answer = call(customer, requests.read(customer, id));
-        return isNotFound(answer) ? Optional.empty() : Optional.of(order(answer));
+        return orderIfAny(call(customer, requests.read(customer, id)));
     }
 
     /** Like {@link #read}, but an order that has not changed is not sent again, and the given one is returned. */
     public Optional<Order> refresh(Order order) {
         Answer answer = call(order.customer(), requests.reread(order.customer(), order.id(), order.version()));
         return isNotFound(answer) ? Optional.empty() : Optional.of(orderOr(order, answer));
+    }
+
+    /** Reads an order whose customer is not known. That costs the cluster more than {@link #read} does. */
+    public Optional<Order> find(String id) {
+        // Any node answers, and the id only spreads the requests over them.
+        return orderIfAny(call(id, requests.find(id)));
     }
 
     /** The cursor is null for the first page, and then the {@link Page#nextCursor} of the one before. */
@@ -237,6 +242,10 @@ public final class OrderClient implements AutoCloseable {
     /** An error does not say what became of an earlier try, unless that try's content would have met it too. */
     private static boolean leavesDoubt(Problem problem, Answer answer) {
         return problem.undecided() || (answer.earlierTryInDoubt && !CONTENT_FAULTS.contains(problem.code()));
+    }
+
+    private static Optional<Order> orderIfAny(Answer answer) {
+        return isNotFound(answer) ? Optional.empty() : Optional.of(order(answer));
     }
 
     private static Order order(Answer answer) {

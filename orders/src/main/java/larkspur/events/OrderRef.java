@@ -45,8 +45,13 @@ public record OrderRef(ByteString key) {
         if (bucket.isEmpty()) {
             return Optional.empty();
         }
-        OrderRef order = of(customer, HexFormat.fromHexDigitsToLong(id, ID_PREFIX.length(), ID_LENGTH - BUCKET_DIGITS));
+        OrderRef order = of(customer, stampOf(id));
         return order.bucket() == bucket.getAsInt() ? Optional.of(order) : Optional.empty();
+    }
+
+    /** Takes an id that has a {@linkplain #bucketOf bucket}. */
+    public static long stampOf(String id) {
+        return HexFormat.fromHexDigitsToLong(id, ID_PREFIX.length(), ID_LENGTH - BUCKET_DIGITS);
     }
 
     /** Empty if this can't be an order's id. */

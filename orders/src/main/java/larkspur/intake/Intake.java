@@ -28,6 +28,7 @@ import larkspur.intake.orders.DatedKeys;
 import larkspur.intake.orders.DeadLetters;
 import larkspur.intake.orders.KeyEpochs;
 import larkspur.intake.orders.OrderRecovery;
+import larkspur.intake.orders.OrderSearches;
 import larkspur.intake.orders.Progress;
 import larkspur.intake.orders.Refunds;
 import larkspur.intake.orders.StockChecks;
@@ -57,6 +58,7 @@ public final class Intake implements RequestHandler<Request, Reply> {
     private final Progress progress = new Progress(() -> retryBudget, checks);
     private final Backlogs backlogs;
     private final Loans loans;
+    private final int shards;
     private final Consumer<Shortage> onShortage;
     private final Storefront storefront;
 
@@ -84,6 +86,7 @@ public final class Intake implements RequestHandler<Request, Reply> {
             IntFunction<FeedMode> feed) {
         this.backlogs = new Backlogs(backlogLimit, shards);
         this.loans = new Loans(backlogs);
+        this.shards = shards;
         this.onShortage = onShortage;
         this.storefront = new Storefront(backlogs, shortOfDisk, feed, new DatedKeys(() -> this.keyWindow), checks);
 
@@ -199,6 +202,7 @@ public final class Intake implements RequestHandler<Request, Reply> {
             case PLACE -> storefront.place(tx, request.getPlace());
             case READ -> Storefront.read(tx, request.getRead());
             case LIST -> Storefront.list(tx, request.getList());
+            case SEARCH -> OrderSearches.step(tx, request.getSearch(), shards);
             case REPLAY -> OrderActions.answer(tx, Verb.REPLAY, request.getReplay(), request);
             case CANCEL -> OrderActions.answer(tx, Verb.CANCEL, request.getCancel(), request);
             case DISMISS -> OrderActions.answer(tx, Verb.DISMISS, request.getDismiss(), request);

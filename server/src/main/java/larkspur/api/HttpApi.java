@@ -73,6 +73,7 @@ public final class HttpApi implements HttpHandler {
 
         Shards shards = new Shards(loop, cluster);
         OrderEndpoints orders = new OrderEndpoints(loop, shards, tokens, cluster.budget());
+        SearchEndpoints searches = new SearchEndpoints(loop, shards, cluster.budget());
         DeadLetterEndpoints letters = new DeadLetterEndpoints(loop, shards);
         ClusterEndpoints nodes = new ClusterEndpoints(loop, cluster, shards);
         RecoveryEndpoints recovery = new RecoveryEndpoints(shards);
@@ -86,6 +87,8 @@ public final class HttpApi implements HttpHandler {
                 post("/v1/customers/{customer}/orders/{id}/cancel", EITHER_KEY, orders::cancel),
                 post("/v1/customers/{customer}/orders/{id}/refunds", EITHER_KEY, orders::refund),
                 post("/v1/customers/{customer}/orders/{id}/dismiss", OPERATOR, orders::dismiss),
+                get("/v1/orders/{id}", EITHER_KEY, searches::find),
+                get("/v1/orders", OPERATOR, searches::export, "accepted_from", "accepted_before", "limit", "cursor"),
                 get("/v1/dead-letters", OPERATOR, letters::list, "service", "reason", "limit", "cursor"),
                 get("/v1/dead-letters/causes", OPERATOR, letters::causes, "service", "reason"),
                 get("/v1/dead-letters/{id}", OPERATOR, letters::read),

@@ -2,9 +2,11 @@ package larkspur.api;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.ethlo.time.ITU;
 import java.math.BigDecimal;
 import java.net.URLDecoder;
 import java.nio.charset.Charset;
+import java.time.DateTimeException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
@@ -122,6 +124,23 @@ final class Query {
             }
         }
         throw Problem.invalid(name, "must be a time of up to " + max.toSeconds() + "s, such as 20s or 500ms");
+    }
+
+    /** In milliseconds since 1970, rounded up. A date alone is the start of that day in UTC. */
+    long time(String name, long absent) {
+        // An offset's plus that was not percent-encoded has been read as a space.
+        String text = text(name).replaceFirst("(?<=:\\d\\d|\\.\\d{1,9}) (?=\\d\\d:\\d\\d$)", "+");
+        if (text.isEmpty()) {
+            return absent;
+        }
+        try {
+            return ITU.parseDateTime(text.contains(":") ? text : text + "T00:00:00Z")
+                    .toInstant()
+                    .plusNanos(999_999)
+                    .toEpochMilli();
+        } catch (DateTimeException _) {
+            throw Problem.invalid(name, "must be a time like 2027-01-12T09:30:00Z, or a date like 2027-01-12");
+        }
     }
 
     /** A flag that is named without a value is set. */

@@ -9,6 +9,7 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import larkspur.intake.archive.Recalled;
+import larkspur.intake.orders.OrderSearches;
 import larkspur.intake.orders.PageRoom;
 import larkspur.intake.v1.Copy;
 import larkspur.intake.v1.Refusal;
@@ -107,7 +108,7 @@ public final class Archive {
         String customer = Recalled.customerOf(request);
         // What the archive will return is unknown, so the most that it can is set aside.
         int mostBytes =
-                reply.getSerializedSize() + (request.hasList() ? PageRoom.MOST_PAGE_BYTES : PageRoom.MOST_ORDER_BYTES);
+                reply.getSerializedSize() + (reply.hasOrders() ? PageRoom.MOST_PAGE_BYTES : PageRoom.MOST_ORDER_BYTES);
         if (!rate.allows(customer)) {
             then.accept(UNAVAILABLE);
             return;
@@ -117,11 +118,19 @@ public final class Archive {
             then.accept(withoutIt.orElse(UNAVAILABLE));
             return;
         }
+        if (request.hasSearch()) {
+            reader.search(shard, request.getSearch(), reply.getLookup(), found -> {
+                budget.release(customer, mostBytes);
+                then.accept(found.filter(step -> charge(customer, step.copies()))
+                        .map(step -> OrderSearches.complete(request.getSearch(), reply, step.copies(), step.end()))
+                        .orElse(UNAVAILABLE));
+            });
+            return;
+        }
         reader.find(shard, reply.getLookup(), withoutIt.isEmpty(), found -> {
             budget.release(customer, mostBytes);
             List<Copy> copies = found.copies();
-            if (!rate.charge(
-                    customer, copies.stream().mapToInt(Copy::getSerializedSize).sum())) {
+            if (!charge(customer, copies)) {
                 then.accept(UNAVAILABLE);
                 return;
             }
@@ -130,6 +139,11 @@ public final class Archive {
                             ? Recalled.complete(request, reply, copies)
                             : Recalled.beginning(request, reply, copies).orElse(UNAVAILABLE));
         });
+    }
+
+    private boolean charge(String customer, List<Copy> copies) {
+        return rate.charge(
+                customer, copies.stream().mapToInt(Copy::getSerializedSize).sum());
     }
 
     /** On a writer's thread, since a folder that hangs must not keep the node from starting. */

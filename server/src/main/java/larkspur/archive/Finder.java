@@ -9,6 +9,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import larkspur.archive.v1.Entry;
 import larkspur.archive.v1.Index;
 import larkspur.archive.v1.Place;
@@ -16,6 +17,7 @@ import larkspur.archive.v1.Run;
 import larkspur.intake.orders.PageRoom;
 import larkspur.intake.v1.Copy;
 import larkspur.intake.v1.Lookup;
+import larkspur.intake.v1.OrderSearch;
 import larkspur.intake.v1.Slice;
 import larkspur.spi.Bytes;
 import org.jspecify.annotations.Nullable;
@@ -52,7 +54,8 @@ final class Finder {
         // The lookup's limit counts the order beyond the page.
         PageRoom room = new PageRoom(lookup.getLimit() - 1);
         for (Slice slice : lookup.getSlicesList()) {
-            List<Walk> walks = walks(place -> read(indexes, place), slice, lookup);
+            List<Walk> walks =
+                    walks(place -> read(block -> indexes.read(block.getFile(), block), place), slice, lookup);
             Entry entry;
             while ((entry = Walk.next(walks)) != null) {
                 Place place = entry.getPlace();
@@ -78,6 +81,18 @@ final class Finder {
         return new Found(found, true);
     }
 
+    /** Blocks. Any thread may call it. */
+    ArchiveSearch.Step search(int shard, OrderSearch search, Lookup lookup, BooleanSupplier hurried)
+            throws IOException {
+        ShardFiles.Source indexes = new ReadAhead(ShardFiles.indexes(vault, lookup.getArchive(), shard));
+        return new ArchiveSearch(
+                        search,
+                        lookup,
+                        ShardFiles.orders(vault, lookup.getArchive(), shard),
+                        place -> read(indexes, place))
+                .run(hurried);
+    }
+
     /** Whether the remembered blocks alone show that there are no such orders, as for most lists. It never blocks. */
     boolean rulesOut(Lookup lookup) {
         List<Place> missed = new ArrayList<>();
@@ -101,18 +116,18 @@ final class Finder {
     }
 
     private static List<Walk> walks(ShardFiles.Source indexes, Slice slice, Lookup lookup) throws IOException {
+        return walks(indexes, slice, lookup, branch -> CustomerFilter.rulesOut(branch.getFilter(), lookup.getFrom()));
+    }
+
+    static List<Walk> walks(ShardFiles.Source indexes, Slice slice, Lookup lookup, Predicate<Entry> skipped)
+            throws IOException {
         ByteString from = Collections.max(List.of(slice.getFrom(), lookup.getFrom()), Bytes::compare);
         ByteString to = Collections.min(List.of(slice.getTo(), lookup.getTo()), Bytes::compare);
         List<Walk> walks = new ArrayList<>();
         for (Run run : Index.parseFrom(slice.getIndex()).getRunsList()) {
             ShardFiles.Source file = block -> indexes.read(
                     block.toBuilder().setFile(run.getRoot().getFile()).build());
-            walks.add(new Walk(
-                    file.read(run.getRoot()),
-                    file,
-                    from,
-                    to,
-                    branch -> CustomerFilter.rulesOut(branch.getFilter(), lookup.getFrom())));
+            walks.add(new Walk(file.read(run.getRoot()), file, from, to, skipped));
         }
         return walks;
     }
@@ -123,12 +138,12 @@ final class Finder {
         }
     }
 
-    private List<Entry> read(ShardFiles indexes, Place place) throws IOException {
+    private List<Entry> read(ShardFiles.Source indexes, Place place) throws IOException {
         List<Entry> block = remembered(place);
         if (block != null) {
             return block;
         }
-        block = indexes.read(place.getFile(), place);
+        block = indexes.read(place);
         if (block.getFirst().getPlace().getFile().isEmpty()) {
             synchronized (branches) {
                 branches.put(place, block);

@@ -1,11 +1,15 @@
 package larkspur.archive;
 
+import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import larkspur.archive.Finder.Found;
 import larkspur.intake.v1.Lookup;
+import larkspur.intake.v1.OrderSearch;
 import larkspur.platform.Loop;
 
 /** Looks orders up for the loop. However slow the vault is, it answers in time and keeps few lookups waiting. */
@@ -17,6 +21,10 @@ final class Reader {
     private static final Duration HURRY_AFTER = Duration.ofSeconds(2);
 
     private static final int MOST_WAITING = 2048;
+
+    private interface Reading<T> {
+        T run(BooleanSupplier hurried) throws IOException;
+    }
 
     private final Loop loop;
     private final Finder finder;
@@ -39,28 +47,40 @@ final class Reader {
             then.accept(new Found(List.of(), true));
             return;
         }
+        run(
+                needed ? PATIENCE : PATIENCE_WITH_ORDERS_IN_HAND,
+                hurried -> finder.find(shard, lookup, hurried),
+                found -> then.accept(found.orElse(Found.NOTHING_YET)));
+    }
+
+    /** Calls back once, with nothing if the archive could not say. */
+    void search(int shard, OrderSearch search, Lookup lookup, Consumer<Optional<ArchiveSearch.Step>> then) {
+        run(PATIENCE, hurried -> finder.search(shard, search, lookup, hurried), then);
+    }
+
+    private <T> void run(Duration patience, Reading<T> reading, Consumer<Optional<T>> then) {
         if (waiting >= MOST_WAITING) {
             errands.complain(MOST_WAITING + " reads are waiting for it already");
-            then.accept(Found.NOTHING_YET);
+            then.accept(Optional.empty());
             return;
         }
         waiting++;
         AtomicBoolean hurried = new AtomicBoolean();
         AtomicBoolean abandoned = new AtomicBoolean();
         Loop.Timer hurry = loop.schedule(HURRY_AFTER, () -> hurried.set(true));
-        Duration patience = needed ? PATIENCE : PATIENCE_WITH_ORDERS_IN_HAND;
         Loop.Timer deadline = loop.schedule(patience, () -> {
             abandoned.set(true);
             errands.complain("no answer in " + patience.toSeconds() + " s");
-            then.accept(Found.NOTHING_YET);
+            then.accept(Optional.empty());
         });
-        errands.run(() -> abandoned.get() ? Found.NOTHING_YET : finder.find(shard, lookup, hurried::get), found -> {
-            waiting--;
-            hurry.cancel();
-            deadline.cancel();
-            if (!abandoned.get()) {
-                then.accept(found.orElse(Found.NOTHING_YET));
-            }
-        });
+        errands.<Optional<T>>run(
+                () -> abandoned.get() ? Optional.empty() : Optional.of(reading.run(hurried::get)), found -> {
+                    waiting--;
+                    hurry.cancel();
+                    deadline.cancel();
+                    if (!abandoned.get()) {
+                        then.accept(found.flatMap(result -> result));
+                    }
+                });
     }
 }

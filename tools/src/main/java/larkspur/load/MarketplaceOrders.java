@@ -10,6 +10,9 @@ import org.apache.commons.rng.UniformRandomProvider;
 
 /** Gives a plain order what a marketplace's has: sellers, freight, tax, coupons, a phone, and a customer from an identity provider. */
 final class MarketplaceOrders {
+    /** Of all reads. */
+    static final double BY_ID_SHARE = 0.01;
+
     private static final HexFormat HEX = HexFormat.of();
     private static final List<String> ISSUERS =
             List.of("auth0|%s", "google-oauth2|%s", "%s+shop@example.com", "https://id.example/zoë/%s");

@@ -27,6 +27,9 @@ public final class Requests {
             case PLACE -> api.place(customer, exchange.getPlace().getKey(), PlaceJson.of(exchange.getPlace()));
             case READ -> {
                 Read read = exchange.getRead();
+                if (read.getById()) {
+                    yield api.find(read.getOrderId());
+                }
                 yield switch (read.getChangeCase()) {
                     case CANCEL -> api.cancel(customer, read.getOrderId());
                     case REFUND ->

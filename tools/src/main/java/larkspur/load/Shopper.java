@@ -78,6 +78,11 @@ final class Shopper {
                 switch (look.kind()) {
                     case ORDER ->
                         call(request.setRead(Read.newBuilder().setOrderId(id)), look.throughOtherNode(), _ -> {});
+                    case ORDER_BY_ID ->
+                        call(
+                                request.setRead(Read.newBuilder().setOrderId(id).setById(true)),
+                                look.throughOtherNode(),
+                                _ -> {});
                     case ORDER_IF_CHANGED ->
                         call(
                                 request.setRead(Read.newBuilder().setOrderId(id).setKnown(known)),

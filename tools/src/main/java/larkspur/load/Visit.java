@@ -16,6 +16,8 @@ record Visit(String customer, Place place, Optional<Duration> duplicateAfter, Li
 
     enum Kind {
         ORDER,
+        /** By its id alone, as support finds it. */
+        ORDER_BY_ID,
         /** The order, unless it is as the shopper last saw it. */
         ORDER_IF_CHANGED,
         /** The first page of the list. */

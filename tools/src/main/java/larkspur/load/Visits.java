@@ -168,6 +168,8 @@ final class Visits {
                 kind = random.nextDouble() < WALK_SHARE ? Visit.Kind.WALK : Visit.Kind.LIST;
             } else if (draw < reads.listShare() + (1 - reads.listShare()) * reads.etagShare()) {
                 kind = Visit.Kind.ORDER_IF_CHANGED;
+            } else if (workload.marketplace() && draw > 1 - MarketplaceOrders.BY_ID_SHARE) {
+                kind = Visit.Kind.ORDER_BY_ID;
             }
             Duration after = i == 0 ? Duration.ZERO : i == reads.perOrder() - 1 ? LOOKING : sometime(random);
             looks.add(new Visit.Look(kind, after, random.nextDouble() < reads.otherNodeShare()));

@@ -52,10 +52,24 @@ final class ArchiveCatalog {
                 tx,
                 catalog.toBuilder()
                         .setArchive(shelve.getArchive())
+                        .setStampLead(ArchiveLookups.stampLeadIn(catalog))
                         .setEdition(catalog.getEdition() + 1)
                         .setNewestStamp(Math.max(catalog.getNewestStamp(), shelve.getNewestStamp()))
                         .build());
         return true;
+    }
+
+    /** For an order that is leaving the nodes. */
+    static void noteStampLead(Transaction tx, long millis) {
+        Catalog catalog = Tables.CATALOG.get(tx);
+        if (millis > catalog.getStampLead().getMostMillis()) {
+            Tables.CATALOG.set(
+                    tx,
+                    catalog.toBuilder()
+                            .setStampLead(ArchiveLookups.stampLeadIn(catalog).toBuilder()
+                                    .setMostMillis(millis))
+                            .build());
+        }
     }
 
     static Label label(Transaction tx) {

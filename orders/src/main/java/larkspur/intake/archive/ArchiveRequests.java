@@ -69,11 +69,13 @@ public final class ArchiveRequests {
     }
 
     private Gathered.Builder gather(Transaction tx, Gather request) {
-        ByteString from = request.getFrom().isEmpty() ? OrderKeys.startOf(firstBucket(tx.shard())) : request.getFrom();
+        ByteString from = request.getFrom().isEmpty()
+                ? OrderKeys.startOf(Buckets.firstOf(tx.shard(), shards))
+                : request.getFrom();
         Gathered.Builder gathered =
                 Gathered.newBuilder().setEdition(ArchiveCatalog.edition(tx)).setSlice(ArchiveCatalog.sliceOf(tx, from));
         long buckets = Math.ceilDiv(MOST_EVER_STORED * Buckets.COUNT / shards, Backlogs.accepted(tx) + 1);
-        ByteString end = OrderKeys.startOf(firstBucket(tx.shard() + 1));
+        ByteString end = OrderKeys.startOf(Buckets.firstOf(tx.shard() + 1, shards));
         ByteString to = Collections.min(
                 List.of(end, gathered.getSlice().getTo(), OrderKeys.startOf(new OrderRef(from).bucket() + buckets)),
                 Bytes::compare);
@@ -113,12 +115,9 @@ public final class ArchiveRequests {
                     && StoredOrder.isDueForArchive(copy.getKey(), row, Long.MAX_VALUE)
                     && !inSlot) {
                 Tables.ORDERS.delete(tx, copy.getKey());
+                ArchiveCatalog.noteStampLead(tx, row.getStampAheadMillis());
                 ClientKeys.retire(tx, new OrderRef(copy.getKey()), row.getKeyDigest(), shelved.getUsualAgeMillis());
             }
         }
-    }
-
-    private long firstBucket(int shard) {
-        return Math.ceilDiv((long) shard * Buckets.COUNT, shards);
     }
 }

@@ -1,12 +1,10 @@
 package larkspur.intake.archive;
 
-import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.SortedMap;
-import java.util.TreeMap;
 import larkspur.events.OrderRef;
+import larkspur.intake.orders.OrderSearches;
 import larkspur.intake.orders.StoredOrder;
 import larkspur.intake.orders.Storefront;
 import larkspur.intake.v1.Charge;
@@ -17,7 +15,6 @@ import larkspur.intake.v1.Reply;
 import larkspur.intake.v1.Request;
 import larkspur.intake.v1.Restore;
 import larkspur.intake.v1.Status;
-import larkspur.spi.Bytes;
 
 /** Completes a reply that came with a lookup. An archived order is final and has no dead letter, so only a refund changes it. */
 public final class Recalled {
@@ -39,7 +36,7 @@ public final class Recalled {
         long oldestStamp = first.isEmpty()
                 ? reply.getLookup().getNewestStamp() + 1
                 : new OrderRef(first.getLast().getKey()).stamp();
-        List<Order> certain = merged(reply, first).entrySet().stream()
+        List<Order> certain = OrderSearches.merged(reply, first).entrySet().stream()
                 .takeWhile(order -> new OrderRef(order.getKey()).stamp() >= oldestStamp)
                 .map(Map.Entry::getValue)
                 .toList();
@@ -56,7 +53,8 @@ public final class Recalled {
     public static Reply complete(Request request, Reply reply, List<Copy> found) {
         if (request.hasList()) {
             return Storefront.page(
-                            request.getList(), List.copyOf(merged(reply, found).values()))
+                            request.getList(),
+                            List.copyOf(OrderSearches.merged(reply, found).values()))
                     .build();
         }
         if (found.isEmpty()) {
@@ -87,20 +85,5 @@ public final class Recalled {
             whole = Reply.newBuilder().setOrder(order);
         }
         return whole.build();
-    }
-
-    private static SortedMap<ByteString, Order> merged(Reply reply, List<Copy> found) {
-        SortedMap<ByteString, Order> orders = new TreeMap<>(Bytes::compare);
-        found.forEach(copy -> orders.put(
-                copy.getKey(), StoredOrder.view(copy, reply.getLookup().getVersionRange())));
-        // Second, since an order that is on the nodes is at least as new as its copy.
-        for (Order order : reply.getOrders().getOrdersList()) {
-            orders.put(
-                    OrderRef.parse(order.getCustomer(), order.getId())
-                            .orElseThrow()
-                            .key(),
-                    order);
-        }
-        return orders;
     }
 }

@@ -13,6 +13,7 @@ import larkspur.intake.v1.Catalog;
 import larkspur.intake.v1.Lookup;
 import larkspur.intake.v1.ReadOrder;
 import larkspur.intake.v1.Slice;
+import larkspur.intake.v1.StampLead;
 import larkspur.spi.Bytes;
 import larkspur.spi.Transaction;
 
@@ -62,10 +63,19 @@ public final class ArchiveLookups {
                 .setFrom(from)
                 .setTo(to)
                 .setLimit(limit)
+                .setStampLead(stampLeadIn(catalog))
                 .setTimeline(tx.timeline())
                 .setVersionRange(Versions.range(tx))
                 .addAllSlices(overlapping(tx, from, to))
                 .build();
+    }
+
+    public static StampLead stampLeadIn(Catalog catalog) {
+        return catalog.hasStampLead()
+                ? catalog.getStampLead()
+                : StampLead.newBuilder()
+                        .setUnknownThrough(catalog.getNewestStamp())
+                        .build();
     }
 
     public static List<Slice> overlapping(Transaction tx, ByteString from, ByteString to) {

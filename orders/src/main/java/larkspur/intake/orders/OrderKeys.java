@@ -6,7 +6,7 @@ import larkspur.spi.Bytes;
 
 /** Bounds for a scan of orders' keys, which begin with their bucket. */
 public final class OrderKeys {
-    /** After every order's key, whose fifth byte is ASCII. */
+    /** After every order's key, since its fifth byte is of UTF-8 and so is not 0xFF. */
     public static final ByteString END = Bytes.of(-1);
 
     private OrderKeys() {}

@@ -14,6 +14,11 @@ final class Stamps {
         return Math.max(last + 1, wallMillis << FINE_BITS) + random.nextInt(LONGEST_STEP);
     }
 
+    /** No stamp of this time or a later one is lower. */
+    static long firstAt(long millis) {
+        return Math.clamp(millis, 0, Long.MAX_VALUE >>> FINE_BITS) << FINE_BITS;
+    }
+
     static long millis(long stamp) {
         return stamp >>> FINE_BITS;
     }

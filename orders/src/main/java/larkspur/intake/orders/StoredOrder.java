@@ -111,11 +111,15 @@ public final class StoredOrder {
     static List<StoredOrder> newest(Transaction tx, String customer, ByteString from, PageRoom room) {
         List<StoredOrder> orders = new ArrayList<>();
         Tables.ORDERS.scan(tx, OrderRef.prefixOf(customer), from, (key, row) -> {
-            Subject subject = tx.subject(key);
-            orders.add(new StoredOrder(tx, subject, OrderLayout.latest(tx, subject, row)));
-            return room.takes(LostOrders.basketOf(tx, subject));
+            orders.add(scanned(tx, key, row));
+            return room.takes(LostOrders.basketOf(tx, orders.getLast().subject));
         });
         return orders;
+    }
+
+    static StoredOrder scanned(Transaction tx, ByteString key, OrderRow row) {
+        Subject subject = tx.subject(key);
+        return new StoredOrder(tx, subject, OrderLayout.latest(tx, subject, row));
     }
 
     Transaction tx() {
@@ -291,7 +295,7 @@ public final class StoredOrder {
                 && acceptedAt(new OrderRef(key), row.getStampAheadMillis()) <= dueMillis;
     }
 
-    private static long acceptedAt(OrderRef ref, long stampAheadMillis) {
+    static long acceptedAt(OrderRef ref, long stampAheadMillis) {
         return Stamps.millis(ref.stamp()) - stampAheadMillis;
     }
 }

@@ -153,6 +153,9 @@ public final class Storefront {
     }
 
     public static String readerOf(Request request) {
+        if (request.hasSearch()) {
+            return OrderSearches.readerOf(request.getSearch());
+        }
         return request.hasList()
                 ? request.getList().getCustomer()
                 : request.getRead().getOrder().getCustomer();

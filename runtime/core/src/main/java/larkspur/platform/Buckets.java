@@ -22,6 +22,11 @@ public final class Buckets {
         return (int) crc.getValue();
     }
 
+    /** The shard's first bucket, or {@link #COUNT} for the one after the last. */
+    public static int firstOf(int shard, int shards) {
+        return (int) Math.ceilDiv((long) shard * COUNT, shards);
+    }
+
     public static int shardOf(int bucket, int shards) {
         return (int) ((long) bucket * shards / COUNT);
     }

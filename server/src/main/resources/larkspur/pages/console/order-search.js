@@ -11,8 +11,11 @@ import { acted, api } from "./session.js";
 /** The last answer, with the path that it is for. */
 let found = {};
 
-/** The address has the customer, then an order's id, or else nothing and a cursor. */
+/** The address has the customer if known, then an order's id, or else nothing and a cursor. */
 function pathOf([customer, id, cursor = ""]) {
+  if (!customer) {
+    return url`/v1/orders/${id}`;
+  }
   return id ? url`/v1/customers/${customer}/orders/${id}` : url`/v1/customers/${customer}/orders?cursor=${cursor}`;
 }
 
@@ -119,6 +122,7 @@ function metadata(order) {
 function detail(order) {
   const since = (entry) => `+${number((Date.parse(entry.at) - Date.parse(order.accepted_at)) / 1000)} s`;
   const facts = {
+    Customer: html`<bdi>${order.customer}</bdi>`,
     Status: status(order),
     Step: order.step,
     Reason: order.reason && label(order.reason),
@@ -170,7 +174,7 @@ export const orderSearch = {
     if (address.slice(0, 2).some((part) => /^\.\.?$/.test(part))) {
       throw new Error("A browser can't ask for an id that is only dots.");
     }
-    if (address[0]) {
+    if (address[0] || address[1]) {
       const path = pathOf(address);
       // An answer that can't be confirmed any more is dropped, since it may say that a charged order is not.
       const answer = await api(path).catch((failure) => {
@@ -185,11 +189,11 @@ export const orderSearch = {
 
   draw({ silence }, address) {
     const [customer = "", id = ""] = address;
-    const answer = customer && !silence && found.path === pathOf(address) ? found.answer : null;
+    const answer = (customer || id) && !silence && found.path === pathOf(address) ? found.answer : null;
     return html`<form class="card search" role="search" @submit=${search}>
         <label class="field"><span>Customer</span>
-          <input name="customer" value=${customer} required autocomplete="off" autocapitalize="off" spellcheck="false"></label>
-        <label class="field"><span>Order (optional)</span>
+          <input name="customer" value=${customer} autocomplete="off" autocapitalize="off" spellcheck="false"></label>
+        <label class="field"><span>Order</span>
           <input name="order" value=${id} autocomplete="off" autocapitalize="off" spellcheck="false"></label>
         <button class="filled busy">Find</button>
       </form>

@@ -9,6 +9,7 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.Duration;
+import java.time.OffsetDateTime;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
@@ -93,6 +94,10 @@ final class Calls {
         add("placeOrder", Calls::place);
         add("listOrders", api -> api.listOrders(CUSTOMER, 100, null));
         add("readOrder", api -> api.readOrder(CUSTOMER, confirmed, PAST_32_BITS, "10ms"));
+        add("findOrder", api -> api.findOrder(confirmed));
+        add(
+                "exportOrders",
+                api -> api.exportOrders(OffsetDateTime.parse("2020-01-01T00:00:00+01:00"), null, 1000, null));
         add("replayOrder", api -> api.replayOrder(CUSTOMER, toReplay, "replay", null));
         add("refundOrder", api -> api.refundOrder(CUSTOMER, confirmed, "refund", new NewRefund().amount(1L)));
         add("cancelOrder", api -> api.cancelOrder(CUSTOMER, toCancel, "cancel"));

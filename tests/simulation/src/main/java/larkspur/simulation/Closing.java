@@ -185,6 +185,7 @@ final class Closing {
                     })));
         }
         checkBacklog(audit.stream().mapToLong(Exchange::getOrdersCount).sum());
+        failures.addAll(new Searches(world).judge(audit));
         return audit;
     }
 

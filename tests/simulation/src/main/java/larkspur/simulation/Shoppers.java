@@ -179,6 +179,11 @@ final class Shoppers {
         switch (dice.below(10)) {
             case 0 -> walk(known.getCustomer(), dice.between(2, 20), pages -> again.accept(pages.getLast()));
             case 1, 2, 3, 4 -> clients.awaitChange(known, dice.millis(10, 3000), again);
+            case 9 -> {
+                Exchange.Builder byId = Clients.reading(known);
+                byId.getReadBuilder().setById(true);
+                clients.shop(byId, again);
+            }
             default -> clients.shop(Clients.reading(known), again);
         }
     }

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -32,6 +33,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.databind.JsonNode;
 
 /** The archive as a shop meets it. Half of the seeds of {@link SeedsTest} have one too, under every other fault. */
 class ArchiveTest {
@@ -634,6 +636,49 @@ class ArchiveTest {
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+    }
+
+    @Test
+    void anExportHasEachOrderOnceAlthoughOrdersAreArchivedBetweenItsPages() {
+        Shop.run(shop -> {
+            List<String> ids = idsOf(shop.place(60));
+            shop.awaitRest();
+            JsonNode first = shop.get("/v1/orders?limit=25");
+            archiveAfter(shop, Optional.of(AGE));
+            awaitOrdersOnNodes(shop, 0);
+
+            List<JsonNode> all = new Searches(shop.world)
+                    .export("limit=1", first.get("next_cursor").asString());
+            first.get("orders").forEach(all::add);
+
+            assertThat(Searches.ids(all)).isEqualTo(ids);
+        });
+    }
+
+    @Test
+    void anExportFindsArchivedOrdersThatWereAcceptedAfterTheClockWasSetBack() {
+        Shop.run(shop -> {
+            shop.world.plan.founders().forEach(node -> shop.world.fleet.stepClock(node, 1));
+            placeOrders(shop, 3);
+            shop.world.plan.founders().forEach(node -> shop.world.fleet.stepClock(node, -1));
+            List<String> ids = idsOf(placeOrders(shop, 3));
+            Instant acceptedAt = Instant.parse(
+                    shop.get("/v1/orders/" + ids.getLast()).get("accepted_at").asString());
+            shop.awaitRest();
+            archiveAfter(shop, Optional.of(AGE));
+            awaitOrdersOnNodes(shop, 3);
+
+            assertThat(Searches.ids(
+                            new Searches(shop.world).export("accepted_before=" + acceptedAt.plusSeconds(1), "")))
+                    .isEqualTo(ids);
+        });
+    }
+
+    private static List<String> idsOf(List<Exchange> placings) {
+        return placings.stream()
+                .map(placing -> placing.getOrders(0).getId())
+                .sorted()
+                .toList();
     }
 
     private static void archiveAfter(Shop shop, Optional<Duration> age) {
