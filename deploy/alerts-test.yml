@@ -24,6 +24,9 @@ tests:
       - {series: larkspur_groups_closed, values: 0x78 1 0}
       - {series: larkspur_fences_awaited, values: 8 8 0x78}
       - {series: larkspur_fences_lost, values: 0x80}
+      - {series: larkspur_backup_on, values: 1x80}
+      - {series: larkspur_backup_lag_seconds, values: 1x77 40 55 1}
+      - {series: larkspur_backup_failing, values: 0x80}
       - {series: 'larkspur_feed_on{instance="a", shard="0"}', values: 1x80}
       - {series: 'larkspur_feed_on{instance="c", shard="0"}', values: 0x80}
       - {series: 'larkspur_feed_lag_seconds{instance="a", shard="0"}', values: 0.2x78 20 0.2}
@@ -56,6 +59,9 @@ tests:
       - {series: larkspur_groups_closed, values: 3x80}
       - {series: larkspur_fences_awaited, values: 3x80}
       - {series: larkspur_fences_lost, values: 3x80}
+      - {series: larkspur_backup_on, values: 0x80}
+      - {series: larkspur_backup_lag_seconds, values: 0+15x80}
+      - {series: larkspur_backup_failing, values: 1x80}
       - {series: 'larkspur_http_requests_seconds_count{method="POST", route="/v1/customers/{customer}/orders", status="202"}', values: 0+15000x80}
       - {series: 'larkspur_http_requests_seconds_count{method="POST", route="/v1/customers/{customer}/orders", status="503"}', values: 0+500x80}
       - {series: 'larkspur_http_requests_seconds_bucket{method="POST", route="/v1/customers/{customer}/orders", status="202", le="0.05"}', values: 0+10000x80}
@@ -90,6 +96,9 @@ tests:
           - {labels: '{alertname="LarkspurDiskFilling"}', value: 1}
           - {labels: '{alertname="LarkspurCertificateExpiring"}', value: 1}
           - {labels: '{alertname="LarkspurArchiveFailing"}', value: 1}
+          - {labels: '{alertname="LarkspurNoBackup"}', value: 1}
+          - {labels: '{alertname="LarkspurBackupBehind"}', value: 1}
+          - {labels: '{alertname="LarkspurBackupFailing"}', value: 1}
           - {labels: '{alertname="LarkspurFeedBehind"}', value: 1}
           - {labels: '{alertname="LarkspurFeedPartlyOn"}', value: 1}
 

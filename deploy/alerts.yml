@@ -179,6 +179,29 @@ groups:
           summary: "{{ $labels.instance }} fails to {{ $labels.of }} archived orders"
           runbook: docs/runbook.md#archive-failing
 
+      - alert: LarkspurNoBackup
+        expr: max(larkspur_backup_on) == 0
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The cluster has no backup, so its nodes' disks have the only copies of its orders"
+          runbook: docs/backup.md#turning-the-backup-on
+
+      - alert: LarkspurBackupBehind
+        expr: max(larkspur_backup_lag_seconds) > 30
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: "A restore would lose the last {{ $value | humanizeDuration }} or more"
+          runbook: docs/runbook.md#backup-behind
+
+      - alert: LarkspurBackupFailing
+        expr: max_over_time(larkspur_backup_failing[15m]) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} has failed to use the backup's store, or has found damage there"
+          runbook: docs/runbook.md#backup-behind
+
       - alert: LarkspurFeedBehind
         expr: max(larkspur_feed_lag_seconds) > 60
         for: 1m

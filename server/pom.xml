@@ -7,7 +7,7 @@
     <version>0.3.0</version>
   </parent>
   <artifactId>server</artifactId>
-  <description>One node: its HTTP API, provider clients, archive, feed, pages and wiring</description>
+  <description>One node: its HTTP API, provider clients, archive, backup, feed, pages and wiring</description>
   <properties>
     <aws.version>2.59.7</aws.version>
   </properties>

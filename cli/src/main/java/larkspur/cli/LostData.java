@@ -29,7 +29,7 @@ final class LostData {
         if (cluster.isFounded()) {
             throw new Failure(
                     ("%s describes a cluster that has run, but the data folders of all its nodes are empty. Put"
-                                    + " them back from a backup. To give its orders up and found a new cluster, use another"
+                                    + " them back from a backup, or run `larkspur restore --from`. To give its orders up and found a new cluster, use another"
                                     + " --dir, and an empty folder for any --archive")
                             .formatted(ClusterFile.in(dir)));
         }

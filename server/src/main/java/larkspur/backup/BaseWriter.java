@@ -9,6 +9,7 @@ import larkspur.archive.StoreWorker;
 import larkspur.backup.v1.BaseManifest;
 import larkspur.backup.v1.BaseRef;
 import larkspur.backup.v1.ChainState;
+import larkspur.platform.LoadMonitor;
 import larkspur.replication.LogTail;
 import larkspur.replication.StoreExport;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +24,9 @@ final class BaseWriter {
 
     private static final long SMALL_LOG_BYTES = 64 << 20;
     private static final Duration RETRY = Duration.ofSeconds(1);
+
+    /** Between parts. A base never stops altogether, since a restore may have no other. */
+    private static final Duration PAUSE_UNDER_LOAD = Duration.ofSeconds(2);
 
     /** The export keeps files that merges have replaced, so it must not outlast a long outage. */
     private static final int MOST_TRIES = 30;
@@ -135,7 +139,11 @@ final class BaseWriter {
             } else {
                 to.bulk().attempt(writing(export, number), written -> {
                     if (written) {
-                        upload(export, number + 1, 1);
+                        boolean pressed = to.loop().load().headroom(LoadMonitor.Priority.UPKEEP) < 1;
+                        to.loop()
+                                .schedule(
+                                        pressed ? PAUSE_UNDER_LOAD : Duration.ZERO,
+                                        () -> upload(export, number + 1, 1));
                     } else {
                         to.loop().schedule(RETRY, () -> upload(export, number, tries + 1));
                     }
