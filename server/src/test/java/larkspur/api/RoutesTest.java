@@ -99,7 +99,7 @@ class RoutesTest {
 
     @Test
     void tellsAnUnknownPathFromAnUnknownMethod() {
-        for (String path : List.of("/", "", "*", "/v1/orders", "/v1/customers/alice/orders/o1/x")) {
+        for (String path : List.of("/", "", "*", "/v1/baskets", "/v1/customers/alice/orders/o1/x")) {
             assertProblem(rig.get(path), 404, "not_found");
         }
         HttpResponse response = rig.send(HttpRequest.of("DELETE", Rig.ORDERS, Rig.OPERATOR, new byte[0]));
