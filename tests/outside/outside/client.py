@@ -8,7 +8,7 @@ import time
 from typing import Any, Protocol
 from urllib.parse import quote
 
-from .record import Call, Intent, Letter, Recorder, View
+from .record import Call, Intent, Letter, Recorder, Refund, View
 from .tokens import token
 from .wire import Reply, Server
 
@@ -56,6 +56,15 @@ class Client:
 
     async def act(self, verb: str, customer: str, order: str) -> Call:
         return await self._call(verb, "POST", customer, f"/{order}/{verb}", self._operator, order=order)
+
+    async def cancel(self, customer: str, order: str) -> Call:
+        return await self._call("cancel", "POST", customer, f"/{order}/cancel", self._storefront, order=order)
+
+    async def refund(self, customer: str, order: str, key: str, amount: int | None) -> Call:
+        body = json.dumps({"amount": amount} if amount else {}).encode()
+        headers = self._storefront | {"Idempotency-Key": key}
+        facts = {"order": order, "refund_key": key, "amount": amount}
+        return await self._call("refund", "POST", customer, f"/{order}/refunds", headers, body, **facts)
 
     async def walk(self, customer: str, limit: int, pages: int, kind: str = "list") -> list[View]:
         """Lists up to that many pages, each through any node. A try that fails counts as a page."""
@@ -132,7 +141,9 @@ class Client:
         path = f"/v1/customers/{quote(customer, safe='')}/orders{path}"
         reply = await self._nodes[node].send(method, path, headers, body, 3 + facts.get("wait_s", 0))
         end = time.time()
-        views = [View.of(reply.json())] if reply.status in (200, 202) else []
+        if kind == "refund" and reply.status == 202:
+            facts["refund"] = Refund(**reply.json())
+        views = [View.of(reply.json())] if reply.status in (200, 202) and kind != "refund" else []
         facts["replayed"] = reply.headers.get("idempotent-replayed") == "true"
         call = Call(kind, node, start, end, reply.status, _code(reply), customer, views, **facts)
         self._recorder.add(call)

@@ -14,7 +14,7 @@ from pathlib import Path
 from typing import Any, NamedTuple, Self
 
 FORMAT = 2
-CONTENTS = ("customer", "amount", "currency", "payment_token", "lines", "ship_to", "close", "of", "reason")
+CONTENTS = ("customer", "amount", "currency", "payment_token", "lines", "ship_to", "close", "of", "reason", "refund")
 DETAILS = ("adjustments", "metadata")
 NOT_RECORDED = ""  # the recorder of a fleet leaves these fields out
 NO_INTENT = -1  # of an order that shows no basket
@@ -51,6 +51,12 @@ def digest(body: dict[str, Any]) -> int:
     return zlib.crc32(_canonical([body["lines"], body["currency"], body["ship_to"], *details(body).values()]).encode())
 
 
+class Refund(NamedTuple):
+    id: str
+    amount: int
+    status: str
+
+
 class View(NamedTuple):
     """An order as one answer showed it."""
 
@@ -72,18 +78,21 @@ class View(NamedTuple):
     digest: int
     payment_reference: str | None = NOT_RECORDED
     decline_code: str | None = NOT_RECORDED
+    refunds: tuple[Refund, ...] = ()
+    amount_refunded: int = 0
 
     @classmethod
     def of(cls, order: dict[str, Any]) -> Self:
         intent = int(order["ship_to"]["line1"].split()[0]) if order["ship_to"] else NO_INTENT
-        order = order | {"intent": intent, "digest": digest(order)}
+        refunds = tuple(Refund(**refund) for refund in order["refunds"])
+        order = order | {"intent": intent, "digest": digest(order), "refunds": refunds}
         return cls(*(order[name] for name in cls._fields))
 
 
 class Call(NamedTuple):
     """One request and its answer. `status` is 0 if none came."""
 
-    kind: str  # place, read, wait, foreign, forbidden, list, audit, replay, cancel or replay_all
+    kind: str  # place, read, wait, foreign, forbidden, list, audit, replay, cancel, refund or replay_all
     node: int
     start: float
     end: float
@@ -98,6 +107,9 @@ class Call(NamedTuple):
     more: bool = False
     after_version: int = 0
     wait_s: float = 0
+    refund_key: str | None = None
+    amount: int | None = None  # None for all that is left
+    refund: Refund | None = None
 
 
 class Fault(NamedTuple):
@@ -267,7 +279,9 @@ def read_facts(folder: Path) -> Iterator[Fact]:
     for kind, *values in lines:
         fact = KINDS[kind](*_shared(values))
         if kind == "Call":
-            fact.views[:] = (View._make(_shared(view)) for view in fact.views)
+            views = (View(*_shared(view)) for view in fact.views)
+            fact.views[:] = (view._replace(refunds=tuple(map(Refund._make, view.refunds))) for view in views)
+            fact = fact._replace(refund=Refund._make(fact.refund)) if fact.refund else fact
         yield fact
 
 

@@ -97,6 +97,7 @@ async def _restore(trial: Trial, providers_down_s: float, marked: bool) -> None:
         trial.recorder.add(Probe("D17", whole, f"`recover` did not recover every shard: {report}"))
         await looks
     await _each(accepted, client.place)
+    await _each(trial.shoppers.refunds[-1000:], client.refund)
     await asyncio.sleep(ENDING_S)
     await _each(stuck + waiting, client.read)
 

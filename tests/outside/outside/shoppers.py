@@ -22,6 +22,7 @@ class Shoppers:
         self.customers: set[str] = set()
         self.recent: deque[View] = deque(maxlen=1000)
         self.accepted: deque[Intent] = deque(maxlen=1000)
+        self.refunds: list[tuple[str, str, str, int | None]] = []  # as `Client.refund` takes them
         self.most_late_s = 0.0
         self._client = client
         self._recorder = recorder
@@ -66,7 +67,30 @@ class Shoppers:
         if view := await self._place(intent, tries=1 if dice.random() < 0.1 else 6):
             self.recent.append(view)
             self.accepted.append(intent)
+            tasks.create_task(self._regret(random.Random(f"{self._seed}/{number}/regret"), view))
             await self._look(dice, view)
+
+    async def await_refunds(self, limit_s: float) -> None:
+        """The cluster's counts don't show a pending refund, so this reads the orders that may have one."""
+        deadline = time.monotonic() + limit_s
+        for order in dict.fromkeys(refund[:2] for refund in self.refunds):
+            while time.monotonic() < deadline:
+                views = (await self._client.read(*order)).views
+                if not any(refund.status == "pending" for view in views for refund in view.refunds):
+                    break
+                await asyncio.sleep(0.5)
+
+    async def _regret(self, dice: random.Random, view: View) -> None:
+        """Some cancel at once. Others later race requests for their money, under one key and under several."""
+        if (regret := dice.random()) < 0.03:
+            await self._pause(dice.uniform(0, 0.3))
+            await self._client.cancel(view.customer, view.id)
+        elif regret < 0.08:
+            await self._pause(dice.uniform(0, self._linger_s))
+            amounts = {"part": view.total // 3 + 1, "most": 2 * view.total // 3 + 1, "rest": None}
+            asked = [(view.customer, view.id, *each) for each in dice.choices([*amounts.items()], k=3)]
+            self.refunds += asked
+            await asyncio.gather(*(self._client.refund(*each) for each in asked))
 
     async def _place(self, intent: Intent, respelled: bool = False, delay_s: float = 0, tries: int = 6) -> View | None:
         if delay_s:
@@ -117,6 +141,7 @@ class Shoppers:
         if dice.random() < 0.15:
             skus.append(dice.choice(list(SCARCE_STOCK)))
         token = dice.choices(("tok_ok", "tok_decline", JINXED_TOKEN), (90, 8, 2))[0]
+        token = "tok_norefund" if token == "tok_ok" and number % 11 == 0 else token
         body = {
             "lines": [
                 {"sku": sku, "quantity": dice.randint(1, 3), "unit_price": dice.randint(1, 9999)} for sku in skus

@@ -24,7 +24,7 @@ CAPACITY_LIMITS = {"capacity": CAPACITY, "collapse": {"over_ratio": 1.5, "for_s"
 SETTLING_S = 90
 BROKER_PORT = 50  # above the cluster's first, in a gap that it leaves
 LATENCY_MS = {"p50": 40, "p99": 400}
-OPERATIONS = ("authorize", "capture", "void", "reserve", "release", "book", "unbook", "lookup")
+OPERATIONS = ("authorize", "capture", "void", "refund", "reserve", "release", "book", "unbook", "lookup")
 
 
 @dataclass(frozen=True)
@@ -87,6 +87,7 @@ class Trial:
         late_s = self.shoppers.most_late_s
         self.recorder.add(Probe("C1", late_s < 1, f"the client ran {late_s:.1f} s late, so give it more CPU"))
         await settle(self.client, self.providers, self.recorder, SETTLING_S, self._scenario.balances)
+        await self.shoppers.await_refunds(SETTLING_S)
         trouble = await self.cluster.await_ready(patience_s=20)
         self.recorder.add(Probe("D1", not trouble, f"at the end: {trouble}"))
         await self._collect(folder)

@@ -4,12 +4,12 @@
 """
 
 from ..record import Record
-from . import answers, effects, feed, holds, outages, service
+from . import answers, effects, feed, holds, outages, refunds, service
 from .evidence import Evidence
 from .restores import cut_short
 from .verdicts import Verdicts
 
-CHECKS = (*answers.CHECKS, *effects.CHECKS, *feed.CHECKS, *holds.CHECKS, *outages.CHECKS, *service.CHECKS)
+CHECKS = tuple(check for part in (answers, effects, feed, holds, outages, refunds, service) for check in part.CHECKS)
 NEEDING_NO_AUDIT = (
     answers.no_read_denies_an_order,
     answers.status_moves_forward,

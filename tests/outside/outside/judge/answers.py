@@ -20,6 +20,7 @@ DOCUMENTED = {
     "replay": {(202, None)},
     "replay_all": {(202, None)},
     "cancel": {(202, None), (409, "not_cancellable")},
+    "refund": {(202, None), (409, "not_charged"), (409, "refund_too_large")},
 }
 UNDECIDED = {(0, None), (503, "unavailable"), (503, "overloaded")}
 LACKING = "a listing lacks an order that was shown before it began"
@@ -177,6 +178,8 @@ def orders_are_as_sent(evidence: Evidence, verdicts: Verdicts) -> None:
 
 def operators_are_obeyed(evidence: Evidence, verdicts: Verdicts) -> None:
     for call in evidence.calls["replay"] + evidence.calls["cancel"]:
+        if call.code == "not_cancellable" and (end := evidence.orders[call.order].audited):
+            verdicts.expect("P13", end.status in ("confirmed", "rejected"), "a cancellation was refused", call, end)
         if not call.views:
             continue
         order = evidence.orders[call.order]
@@ -261,7 +264,9 @@ def unavailable_has_a_cause(evidence: Evidence, verdicts: Verdicts) -> None:
 
 
 def _awaits_a_note(evidence: Evidence, call: Call) -> bool:
-    """Only a cancellation needs a provider for its answer. While it waits, its order can't be replayed."""
+    """A refund or a cancellation needs a provider for its answer. A replay waits behind the latter."""
+    if call.kind == "refund":
+        return call.end - call.start >= NOTE_WAIT_S
     if call.kind not in ("cancel", "replay"):
         return False
     order = evidence.orders[call.order]

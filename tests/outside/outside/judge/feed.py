@@ -11,6 +11,11 @@ from .verdicts import Verdicts
 STEPS = ["order.placed", "payment.authorized", "stock.reserved"]
 PAUSES = ("order.stuck", "order.replayed")
 REACHED = {"payment_declined": 1, "out_of_stock": 2, "undeliverable": 3}
+REFUND_COURSES = {
+    "pending": ["refund.accepted"],
+    "refunded": ["refund.accepted", "refund.paid"],
+    "failed": ["refund.accepted", "refund.failed"],
+}
 EFFECTS = {"payment.authorized": "authorize", "stock.reserved": "reserve", "payment.captured": "capture"}
 
 
@@ -37,6 +42,8 @@ def _type(event: dict[str, Any]) -> str:
 
 
 def _id(order: str, event: dict[str, Any]) -> str:
+    if "refund" in event["data"]:
+        return f"{order}.{_type(event).replace('.', '_')}.{event['data']['refund']}"
     repeatable = _type(event) in (*PAUSES, "payment.capture_failed")
     return f"{order}.{event['ordersequence'] if repeatable else _type(event).replace('.', '_')}"
 
@@ -63,10 +70,12 @@ def _flaws_of_content(order: Order, final: View, events: list[Event]) -> list[st
     if order.is_free():
         courses = [[kind for kind in course if not kind.startswith("payment.")] for course in courses]
     return _failed(
-        course=[kind for kind in types if kind not in PAUSES] in courses,
+        course=[kind for kind in types if kind not in PAUSES and not kind.startswith("refund.")] in courses,
+        refunds=_refunds_told(firsts)
+        == {(each.id, each.amount): REFUND_COURSES[each.status] for each in final.refunds},
         replays=0 <= final.replays - types.count("order.replayed") <= types.count("payment.capture_failed"),
         refused="payment.capture_failed" not in types or order.first("no_hold") < math.inf,
-        stuck="order.stuck" in types or all(seen.view.status not in ("stuck", "cancelled") for seen in order.sightings),
+        stuck="order.stuck" in types or all(seen.view.status != "stuck" for seen in order.sightings),
         placed=(placed | details(body)).items() <= data.get("order.placed", {}).items(),
         declined=data.get("order.rejected", {}).get("decline_code") == (final.decline_code or None),
         tracking=data.get("order.confirmed", {}).get("tracking_number") == final.tracking_number,
@@ -74,6 +83,12 @@ def _flaws_of_content(order: Order, final: View, events: list[Event]) -> list[st
         effects=all(order.effects[operation] for kind, operation in EFFECTS.items() if kind in types),
         version=firsts[-1]["data"]["version"] <= final.version,
     )
+
+
+def _refunds_told(events: list[dict[str, Any]]) -> dict[tuple[str, int], list[str]]:
+    about = (event for event in events if "refund" in event["data"])
+    by_refund = group(about, lambda event: (event["data"]["refund"], event["data"]["amount"]))
+    return {refund: [*map(_type, told)] for refund, told in by_refund.items()}
 
 
 def _courses(order: Order, final: View) -> list[list[str]]:

@@ -20,7 +20,7 @@ PROMISES = {
     "P10": "A waiting order shows its attempt and reason",
     "P11": "After the budget it reads stuck, and not before",
     "P12": "Stuck means uncharged",
-    "P13": "Replays and cancellations take effect, and only on stuck orders",
+    "P13": "Replays and cancellations take effect, and only when asked for",
     "P14": "Every order settles",
     "P15": "Status is honest",
     "P16": "All or nothing",
@@ -49,11 +49,12 @@ PROMISES = {
     "D16": "Nothing is reserved or booked on an expired hold, and a replay authorizes again",
     "D17": "A shard that was put back to a copy stays closed until `recover` opens it",
     "D18": "An export has each listed order once, and an id alone finds it",
+    "D19": "One key makes one refund, which is paid once and within the total",
     "C1": "The check's own client kept up, so its times can be trusted",
     "C2": "Between a copy and its restore, orders ended in every way, and lost keys were sent again",
 }
 # A busy machine can't break these, since they hold however long anything takes.
-UNTIMED_PROMISES = (*(f"P{number}" for number in (*range(1, 8), *range(14, 21))), "D2", "D4", "D6", "D18")
+UNTIMED_PROMISES = (*(f"P{number}" for number in (*range(1, 8), *range(14, 21))), "D2", "D4", "D6", "D19")
 STORIES_KEPT = 5
 
 
