@@ -10,6 +10,6 @@ That is what the design asks for, and four other orders of the same run went the
 
 The judge told which request had made an order by its basket or its card. Nobody ever saw either for this order, so it had no request.
 
-**Fix.** The judge also follows the key digest on an order's calls, to the request of another order with that digest. What it allows is unchanged: a key's second order must be called off, have had no effect, and not be what the key returns.
+**Fix.** The judge also finds a request by the key digest and the total on an order's calls. A first version borrowed the request of another order with that digest, and seed 9500518 soon had a lost order with no such twin. What it allows is unchanged: a key's second order must be called off, have had no effect, and not be what the key returns.
 
 **Test.** `RecoveryTest.aKeysSecondOrderThatNobodyWasToldOfComesBackCancelledAfterAnotherRestore`.

@@ -91,6 +91,15 @@ public final class ClientKeys {
         return name.substring(Short.BYTES);
     }
 
+    /** What providers are told of this key. */
+    public static ByteString digestOf(String customer, String key) {
+        return digestOf(keyOf(PlaceOrder.newBuilder()
+                        .setCustomer(customer)
+                        .setIdempotencyKey(key)
+                        .build())
+                .row());
+    }
+
     static ByteString nameOf(ByteString order, ByteString digest) {
         return order.substring(0, Short.BYTES).concat(digest);
     }

@@ -6,16 +6,19 @@ import static java.util.stream.Collectors.toSet;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
+import larkspur.intake.orders.ClientKeys;
 import larkspur.load.history.OrderJson;
 import larkspur.load.v1.Contents;
 import larkspur.load.v1.Exchange;
 import larkspur.load.v1.Place;
 import larkspur.load.v1.SeenOrder;
 import larkspur.simulators.v1.Call;
+import larkspur.verify.evidence.Requests;
 
 /**
  * The evidence for {@code verify}, which knows only one history. It keeps the current answers, and the whole ledger of every order
@@ -80,6 +83,11 @@ final class Recollection {
             placings.putIfAbsent(OrderJson.digest(placing.getPlace().getContents()), placing);
             placings.putIfAbsent(placing.getPlace().getPaymentToken(), placing);
             placings.putIfAbsent(Map.copyOf(placing.getPlace().getContents().getMetadataMap()), placing);
+            placings.putIfAbsent(
+                    List.of(
+                            keyDigestOf(placing),
+                            Requests.total(placing.getPlace().getContents())),
+                    placing);
         });
         placings.remove("");
         placings.remove(Map.of());
@@ -89,14 +97,16 @@ final class Recollection {
         calls.forEach(call -> requests.computeIfAbsent(call.getOrder(), _ -> placings.get(call.getPaymentToken())));
         calls.forEach(call ->
                 requests.computeIfAbsent(call.getOrder(), _ -> placings.get(Map.copyOf(call.getMetadataMap()))));
-        // An order whose 202 was lost and that was called off before its first call shows neither. Its note names its
-        // key.
-        Map<String, Exchange> byDigest = new HashMap<>();
-        List<Call> keyed = calls.stream()
-                .filter(call -> !call.getClientKeyDigest().isEmpty())
-                .toList();
-        keyed.forEach(call -> byDigest.computeIfAbsent(call.getClientKeyDigest(), _ -> requests.get(call.getOrder())));
-        keyed.forEach(call -> requests.computeIfAbsent(call.getOrder(), _ -> byDigest.get(call.getClientKeyDigest())));
+        // A check or a note may be all that is known of an order whose 202 was lost. Each names its key and its total.
+        calls.forEach(call -> requests.computeIfAbsent(
+                call.getOrder(), _ -> placings.get(List.of(call.getClientKeyDigest(), call.getAmount()))));
+    }
+
+    private static String keyDigestOf(Exchange placing) {
+        return HexFormat.of()
+                .formatHex(ClientKeys.digestOf(
+                                placing.getCustomer(), placing.getPlace().getKey())
+                        .toByteArray());
     }
 
     /** Only an order that the copy lacks may have lost its basket. The copy has all that a provider had been asked about by then. */
