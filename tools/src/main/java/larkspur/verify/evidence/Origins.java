@@ -1,5 +1,6 @@
 package larkspur.verify.evidence;
 
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -18,12 +19,16 @@ import larkspur.simulators.v1.Call;
  * known by its contents, and by the card that the ledger has for it.
  */
 final class Origins {
-    private final Collection<Intent> intents;
+    private final List<Intent> intents;
+
+    /** The intents' places in their list, by the digest of their contents and by their card. Filled once an order lacks a 202. */
+    private final Map<Object, List<Integer>> byClue = new HashMap<>();
+
     private final Map<String, Origin> byOrder = new HashMap<>();
     private final Set<String> answeredKeys = new HashSet<>();
 
     private Origins(Collection<Intent> intents) {
-        this.intents = intents;
+        this.intents = List.copyOf(intents);
     }
 
     /** By order id. An order that is left out resembles no request in the history. */
@@ -53,7 +58,7 @@ final class Origins {
             if (byOrder.containsKey(order.id())) {
                 continue;
             }
-            for (Intent intent : intents) {
+            for (Intent intent : resembling(order)) {
                 boolean answered = answeredKeys.contains(intent.key());
                 if (unanswered && answered) {
                     continue;
@@ -72,9 +77,42 @@ final class Origins {
         }
     }
 
+    /** Those that share its contents or its card, in order. One customer may have millions of intents. */
+    private List<Intent> resembling(OrderEvidence order) {
+        if (byClue.isEmpty()) {
+            indexIntents();
+        }
+        List<Object> clues = new ArrayList<>();
+        order.calls("authorize").forEach(call -> clues.add(call.getPaymentToken()));
+        if (clues.isEmpty() && showsNoBasket(order)) {
+            return intents;
+        }
+        order.sightings().stream().limit(1).forEach(first -> clues.add(first.order().getContentsDigest()));
+        return clues.stream()
+                .flatMap(clue -> byClue.getOrDefault(clue, List.of()).stream())
+                .distinct()
+                .sorted()
+                .map(intents::get)
+                .toList();
+    }
+
+    private void indexIntents() {
+        for (int place = 0; place < intents.size(); place++) {
+            for (Exchange sent : intents.get(place).tries()) {
+                Place request = sent.getPlace();
+                for (Object clue : List.of(OrderJson.digest(request.getContents()), request.getPaymentToken())) {
+                    byClue.computeIfAbsent(clue, _ -> new ArrayList<>(1)).add(place);
+                }
+            }
+        }
+    }
+
+    private static boolean showsNoBasket(OrderEvidence order) {
+        return order.sightings().isEmpty() || order.sightings().getFirst().order().getBasketLost();
+    }
+
     private static boolean isSame(OrderEvidence order, Place request) {
-        boolean showsNoBasket = order.sightings().isEmpty()
-                || order.sightings().getFirst().order().getBasketLost();
+        boolean showsNoBasket = showsNoBasket(order);
         if (showsNoBasket && order.calls("authorize").isEmpty()) {
             // A free order has no card, so only its reservation tells whose it is.
             Contents asked = request.getContents();
