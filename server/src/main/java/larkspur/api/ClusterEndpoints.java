@@ -13,9 +13,11 @@ final class ClusterEndpoints {
     private final Loop loop;
     private final Cluster cluster;
     private final Shards shards;
+    private final Departure departure;
     private boolean hasBeenReady;
 
-    ClusterEndpoints(Loop loop, Cluster cluster, Shards shards) {
+    ClusterEndpoints(Loop loop, Cluster cluster, Shards shards, Departure departure) {
+        this.departure = departure;
         this.loop = loop;
         this.cluster = cluster;
         this.shards = shards;
@@ -36,6 +38,8 @@ final class ClusterEndpoints {
     }
 
     Runnable health(Call call) {
+        departure.noteCheck();
+        departure.failIfBegun();
         return () -> cluster.whyUseless().ifPresentOrElse(why -> call.fail(Problem.unavailable(why)), liveness(call));
     }
 
@@ -44,6 +48,7 @@ final class ClusterEndpoints {
     }
 
     Runnable readiness(Call call) {
+        departure.failIfBegun();
         return () -> cluster.report(cluster.self(), report -> answerReadiness(call, report));
     }
 

@@ -47,6 +47,7 @@ public final class HttpApi implements HttpHandler {
     private final Router router;
     private final LateWrites lateWrites;
     private final KeyWait keyWait;
+    private final Departure departure;
     private final FencingTokens tokens;
 
     /** The random generator draws job ids and {@code Retry-After}, so each node's must be seeded differently. */
@@ -63,6 +64,7 @@ public final class HttpApi implements HttpHandler {
         this.random = random;
         this.metrics = new RequestMetrics(loop, registry);
         this.lateWrites = new LateWrites(loop, cluster);
+        this.departure = new Departure(loop);
         this.keyWait = new KeyWait(loop, cluster);
         this.tokens = new FencingTokens(loop, cluster);
         LastCalls lastCalls = new LastCalls(loop);
@@ -75,7 +77,7 @@ public final class HttpApi implements HttpHandler {
         OrderEndpoints orders = new OrderEndpoints(loop, shards, tokens, cluster.budget());
         SearchEndpoints searches = new SearchEndpoints(loop, shards, cluster.budget());
         DeadLetterEndpoints letters = new DeadLetterEndpoints(loop, shards);
-        ClusterEndpoints nodes = new ClusterEndpoints(loop, cluster, shards);
+        ClusterEndpoints nodes = new ClusterEndpoints(loop, cluster, shards, departure);
         RecoveryEndpoints recovery = new RecoveryEndpoints(shards);
         NodeEndpoints fleet = new NodeEndpoints(cluster);
         HttpResponse openApi = HttpResponse.of(200, "application/json", resource("openapi.json"));
@@ -127,6 +129,11 @@ public final class HttpApi implements HttpHandler {
     /** Sets whether an order without a Fencing-Token is refused. It is not at first. Call it on the loop. */
     public void requireFencingTokens(boolean required) {
         tokens.require(required);
+    }
+
+    /** Fails all later health checks, and returns for how long the port should stay open so that a load balancer sees that. */
+    public Duration announceStop() {
+        return departure.begin();
     }
 
     @Override

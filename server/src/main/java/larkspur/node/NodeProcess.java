@@ -64,6 +64,7 @@ final class NodeProcess {
             Node node,
             Disk disk,
             Optional<JoinedAddresses> addresses,
+            HttpApi api,
             JoinEndpoint reception,
             AtomicReference<@Nullable HttpServer> server,
             AtomicBoolean warmingUp) {}
@@ -252,7 +253,7 @@ final class NodeProcess {
         Optional<JoinedAddresses> addresses =
                 admission.map(given -> new JoinedAddresses(given.welcome(), node, network, providers, reception));
         Running running =
-                new Running(node, folder.disk(), addresses, reception, new AtomicReference<>(), new AtomicBoolean());
+                new Running(node, folder.disk(), addresses, api, reception, new AtomicReference<>(), new AtomicBoolean());
         node.cluster().addToReports(report -> {
             if (running.warmingUp.get()) {
                 report.setDoubt(WARMING_UP);
@@ -300,8 +301,12 @@ final class NodeProcess {
 
     private static void stop(NettyLoop loop, Running running) {
         CountDownLatch drained = new CountDownLatch(1);
-        loop.execute(() -> running.node.leave(() -> Optional.ofNullable(running.server.get())
-                .ifPresentOrElse(server -> server.drain(drained::countDown), drained::countDown)));
+        loop.execute(() -> {
+            long closeAt = loop.nanoTime() + running.api.announceStop().toNanos();
+            Runnable close = () -> Optional.ofNullable(running.server.get())
+                    .ifPresentOrElse(server -> server.drain(drained::countDown), drained::countDown);
+            running.node.leave(() -> loop.schedule(Duration.ofNanos(closeAt - loop.nanoTime()), close));
+        });
         try {
             boolean orderly = drained.await(LONGEST_STOP.toMillis(), TimeUnit.MILLISECONDS);
             LOG.info(orderly ? "Stopped" : "Stopped with requests still open");

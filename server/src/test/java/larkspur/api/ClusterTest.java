@@ -153,6 +153,21 @@ class ClusterTest {
     }
 
     @Test
+    void aStoppingNodeFailsThreeChecksOfItsBalancerWhileItStillServes() {
+        rig.get("/healthz");
+        assertThat(rig.api.announceStop()).isGreaterThan(Duration.ofSeconds(6));
+        assertProblem(rig.get("/healthz"), 503, "unavailable");
+        assertThat(rig.get("/readyz").text()).contains("stopping");
+        assertThat(rig.get("/livez").status()).isEqualTo(200);
+        assertThat(rig.post(Rig.ORDERS, Rig.PLACING, Rig.ORDER).status()).isEqualTo(202);
+    }
+
+    @Test
+    void aNodeThatNobodyChecksStopsAtOnce() {
+        assertThat(rig.api.announceStop()).isZero();
+    }
+
+    @Test
     void isHealthyBeforeItIsReady() {
         rig.cluster.reports.put(0, WAITING);
         assertThat(rig.get("/healthz").status()).isEqualTo(200);
