@@ -252,8 +252,8 @@ final class NodeProcess {
                 settings, admission.isEmpty(), regions.regions(), list, node.directory(), pace, new Pages(api));
         Optional<JoinedAddresses> addresses =
                 admission.map(given -> new JoinedAddresses(given.welcome(), node, network, providers, reception));
-        Running running =
-                new Running(node, folder.disk(), addresses, api, reception, new AtomicReference<>(), new AtomicBoolean());
+        Running running = new Running(
+                node, folder.disk(), addresses, api, reception, new AtomicReference<>(), new AtomicBoolean());
         node.cluster().addToReports(report -> {
             if (running.warmingUp.get()) {
                 report.setDoubt(WARMING_UP);

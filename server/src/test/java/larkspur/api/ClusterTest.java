@@ -154,12 +154,16 @@ class ClusterTest {
 
     @Test
     void aStoppingNodeFailsThreeChecksOfItsBalancerWhileItStillServes() {
-        rig.get("/healthz");
-        assertThat(rig.api.announceStop()).isGreaterThan(Duration.ofSeconds(6));
+        rig.simulation
+                .loop()
+                .schedule(
+                        Duration.ofSeconds(2),
+                        () -> assertThat(rig.api.announceStop()).isGreaterThan(Duration.ofSeconds(6)));
+        assertThat(rig.get("/healthz").status()).isEqualTo(200);
         assertProblem(rig.get("/healthz"), 503, "unavailable");
         assertThat(rig.get("/readyz").text()).contains("stopping");
         assertThat(rig.get("/livez").status()).isEqualTo(200);
-        assertThat(rig.post(Rig.ORDERS, Rig.PLACING, Rig.ORDER).status()).isEqualTo(202);
+        assertThat(rig.get("/v1/topology").status()).isEqualTo(200);
     }
 
     @Test

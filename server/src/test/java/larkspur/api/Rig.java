@@ -33,7 +33,7 @@ final class Rig {
             {"lines": [{"sku": "TEAPOT-1", "quantity": 2, "unit_price": 1999}], "currency": "USD", "payment_token": "tok_123",
              "ship_to": {"name": "Zoë 🌸", "line1": "1 High Street", "city": "Springfield", "postal_code": "12345", "country": "US"}}""";
 
-    private final Simulation simulation = new Simulation(1);
+    final Simulation simulation = new Simulation(1);
     final FakeCluster cluster = new FakeCluster(simulation.loop());
     final HttpApi api = newApi(simulation.loop(), cluster);
     Duration took = Duration.ZERO;

@@ -328,6 +328,14 @@ public final class Directory {
         }
         for (Stores.ReplicaStatus replica : replicas) {
             GroupPlacement berth = atlas.berth(replica.id());
+            Stores.Leadership leader = replica.leadership();
+            if (leader != null && leader.node() == self.node()) {
+                heartbeat
+                        .addLoadsBuilder()
+                        .setService(replica.id().name())
+                        .setShard(replica.id().shard())
+                        .setBytesPerSecond(stores.loggedBytesPerSecond(replica.id()));
+            }
             boolean started = replica.commitIndex() > 0 && !replica.id().equals(GROUP);
             Optional<LogPosition> coldStart = coldStarts.unrecorded(berth);
             if (Memberships.isLater(replica.members(), berth.getRecorded())

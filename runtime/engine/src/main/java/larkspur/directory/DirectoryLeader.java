@@ -60,6 +60,7 @@ final class DirectoryLeader implements Store.Leader {
     private final Supplier<Duration> repairAfter;
     private final Map<Integer, Heard> heard = new HashMap<>();
     private final Set<Integer> shortOfDisk = new HashSet<>();
+    private final HotGroups hot = new HotGroups();
     private final List<Runnable> verdicts = new ArrayList<>();
     /** The requests to declare a node gone, which its next heartbeat refuses. */
     private final Map<Integer, List<Consumer<String>>> awaitingSilence = new HashMap<>();
@@ -110,6 +111,9 @@ final class DirectoryLeader implements Store.Leader {
                 .setProfile(heartbeat.getProfile())
                 .setState(seat.getState() == NodeRecord.State.LOST ? NodeRecord.State.ACTIVE : seat.getState())
                 .build());
+        heartbeat
+                .getLoadsList()
+                .forEach(load -> hot.hear(new GroupId(load.getService(), load.getShard()), load.getBytesPerSecond()));
         for (Heartbeat.Report report : heartbeat.getReportsList()) {
             GroupPlacement berth = atlas.berth(new GroupId(report.getService(), report.getShard()));
             GroupPlacement.Builder reported = berth.toBuilder().setStarted(berth.getStarted() || report.getStarted());
@@ -200,11 +204,16 @@ final class DirectoryLeader implements Store.Leader {
         review++;
         callTheRoll();
         callOnTheSilent();
+        // The first time, every node has reported, and nothing has been moved yet.
+        if (review % QUIET_REVIEWS == 0) {
+            planIsOld |= hot.review(
+                    atlas.berths().stream().map(GroupPlacements::idOf).toList());
+        }
         Set<Integer> draining = findStillDraining();
         if (planIsOld || !draining.equals(stillDraining)) {
             planIsOld = false;
             stillDraining = draining;
-            goals = Planner.goals(atlas, shortOfDisk, stillDraining);
+            goals = Planner.goals(atlas, shortOfDisk, stillDraining, hot.weights());
             List.copyOf(atlas.berths()).forEach(berth -> aim(berth, berth.getTargetList()));
         }
         new Mover(atlas, this::isPresent, this::isOverdue, shortOfDisk)

@@ -23,8 +23,10 @@ final class Planner {
      * Each service is made even by itself. Then the nodes' totals are, by moves that leave each service as even as it is.
      *
      * @param stillDraining live nodes that have yet to give up their last replica
+     * @param hot see {@link HotGroups#weights}
      */
-    static Map<GroupId, List<Integer>> goals(ClusterMap atlas, Set<Integer> shortOfDisk, Set<Integer> stillDraining) {
+    static Map<GroupId, List<Integer>> goals(
+            ClusterMap atlas, Set<Integer> shortOfDisk, Set<Integer> stillDraining, Map<GroupId, Integer> hot) {
         // The directory is the cheapest to move, so it comes first.
         List<List<GroupPlacement>> services = List.copyOf(atlas.berths().stream()
                 .collect(groupingBy(GroupPlacement::getService, LinkedHashMap::new, toList()))
@@ -34,6 +36,9 @@ final class Planner {
                 .map(berths -> ReplicaSpread.plan(
                         berths.stream()
                                 .map(berth -> GroupPlacements.targetWithRoom(berth, shortOfDisk))
+                                .toList(),
+                        berths.stream()
+                                .map(berth -> hot.getOrDefault(GroupPlacements.idOf(berth), 1))
                                 .toList(),
                         hosts(atlas, berths.getFirst().getService(), shortOfDisk, stillDraining),
                         held))

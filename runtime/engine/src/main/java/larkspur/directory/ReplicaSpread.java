@@ -4,6 +4,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -43,17 +44,19 @@ final class ReplicaSpread {
 
     private final List<Host> hosts;
     private final List<List<Host>> groups = new ArrayList<>();
+    private final IdentityHashMap<List<Host>, Integer> weights = new IdentityHashMap<>();
     private final int[] totals;
     private final int least;
     private final int most;
 
-    private ReplicaSpread(List<List<Integer>> current, List<Host> hosts, int[] totals) {
+    private ReplicaSpread(List<List<Integer>> current, List<Integer> weights, List<Host> hosts, int[] totals) {
         this.hosts = hosts;
         this.totals = totals;
         Map<Integer, Host> byNode = new HashMap<>();
         hosts.forEach(host -> byNode.put(host.node, host));
         for (List<Integer> nodes : current) {
             List<Host> group = new ArrayList<>();
+            this.weights.put(group, weights.get(groups.size()));
             nodes.stream().map(byNode::get).filter(Objects::nonNull).forEach(host -> add(group, host));
             groups.add(group);
         }
@@ -62,9 +65,12 @@ final class ReplicaSpread {
         most = Math.ceilDiv(replicas, Math.max(1, hosts.size()));
     }
 
-    /** @param totals the replicas of all services, by node, to which it adds its own */
-    static ReplicaSpread plan(List<List<Integer>> current, List<Host> hosts, int[] totals) {
-        ReplicaSpread spread = new ReplicaSpread(current, hosts, totals);
+    /**
+     * @param weights how many each group counts as. One that counts as several moves only to be repaired, and the others make way
+     * @param totals the replicas of all services, by node, to which it adds its own
+     */
+    static ReplicaSpread plan(List<List<Integer>> current, List<Integer> weights, List<Host> hosts, int[] totals) {
+        ReplicaSpread spread = new ReplicaSpread(current, weights, hosts, totals);
         spread.groups.forEach(spread::fill);
         spread.groups.forEach(spread::separateZones);
         spread.shift(from -> from.load > spread.most, (_, to) -> to.load < spread.most);
@@ -152,7 +158,7 @@ final class ReplicaSpread {
         for (int number : held.getOrDefault(from, List.of())) {
             List<Host> group = groups.get(number);
             int crowd = crowding(group, from, from);
-            if (before == null || !before.uses(number)) {
+            if (weightOf(group) == 1 && (before == null || !before.uses(number))) {
                 unreached.removeIf(to -> crowding(group, from, to) <= crowd
                         && !group.contains(to)
                         && links.add(new Link(number, from, to, before)));
@@ -166,7 +172,7 @@ final class ReplicaSpread {
         boolean moved = false;
         for (List<Host> group : groups.reversed()) {
             for (Host from : List.copyOf(group).reversed()) {
-                if (heavy.test(from)) {
+                if (weightOf(group) == 1 && heavy.test(from)) {
                     int crowd = crowding(group, from, from);
                     moved |= replace(group, from, worthwhile.and((_, to) -> crowding(group, from, to) <= crowd));
                 }
@@ -223,14 +229,18 @@ final class ReplicaSpread {
         return count;
     }
 
+    private int weightOf(List<Host> group) {
+        return weights.getOrDefault(group, 1);
+    }
+
     private void add(List<Host> group, Host host) {
         count(group, host, 1);
         group.add(host);
     }
 
     private void count(List<Host> others, Host host, int change) {
-        host.load += change;
-        totals[host.node] += change;
+        host.load += change * weightOf(others);
+        totals[host.node] += change * weightOf(others);
         for (Host other : others) {
             other.shared.merge(host, change, Integer::sum);
             host.shared.merge(other, change, Integer::sum);

@@ -14,6 +14,7 @@ import java.util.stream.IntStream;
 import larkspur.directory.v1.GroupPlacement;
 import larkspur.directory.v1.NodeRecord;
 import larkspur.directory.v1.Profile;
+import larkspur.replication.GroupId;
 import org.junit.jupiter.api.Test;
 
 class PlannerTest {
@@ -34,8 +35,12 @@ class PlannerTest {
 
     /** Moves everything to its goal, and returns how many replicas that copied. */
     private static long settle(ClusterMap atlas) {
+        return settle(atlas, Map.of());
+    }
+
+    private static long settle(ClusterMap atlas, Map<GroupId, Integer> hot) {
         long copies = 0;
-        for (var goal : Planner.goals(atlas, Set.of(), Set.of()).entrySet()) {
+        for (var goal : Planner.goals(atlas, Set.of(), Set.of(), hot).entrySet()) {
             GroupPlacement berth = atlas.berth(goal.getKey());
             if (!goal.getKey().equals(Directory.GROUP)) {
                 copies += goal.getValue().stream()
@@ -148,10 +153,27 @@ class PlannerTest {
     }
 
     @Test
+    void aHotGroupStaysAndGetsItsNodesToItselfUntilItCools() {
+        ClusterMap atlas = founded(12, 24);
+        settle(atlas);
+        Map<GroupId, Integer> hot = Map.of(new GroupId("orders", 0), 16);
+        List<Integer> nodes = targets(atlas).getFirst();
+
+        assertThat(settle(atlas, hot)).isEqualTo(5 * 3);
+
+        assertThat(targets(atlas))
+                .filteredOn(target -> !Collections.disjoint(target, nodes))
+                .containsExactly(nodes);
+        assertThat(settle(atlas, hot)).isZero();
+        settle(atlas);
+        assertEven(atlas);
+    }
+
+    @Test
     void aNodeThatIsShortOfDiskIsGivenNothing() {
         ClusterMap atlas = founded(3, 24);
         seat(atlas, 3, 5, NodeRecord.State.ACTIVE, _ -> "");
-        assertThat(Planner.goals(atlas, Set.of(3), Set.of()).values())
+        assertThat(Planner.goals(atlas, Set.of(3), Set.of(), Map.of()).values())
                 .noneMatch(nodes -> nodes.contains(3))
                 .anyMatch(nodes -> nodes.contains(4));
     }

@@ -31,8 +31,8 @@ final class LeaderBalancer {
 
     private static final double MOST_BUSY_HEIR_IF_GRAVE = 0.95;
 
-    /** A node takes a group back if that leaves it no busier than this, or than the present leader. */
-    private static final double MOST_BUSY_ON_RETURN = 0.6;
+    /** A loop that is no busier than this is not slow because of its load. */
+    private static final double AT_EASE = 0.6;
 
     /** Two more reports from each peer, which show whether the same trouble has hit them all. */
     private static final Duration DOUBT = Duration.ofMillis(600);
@@ -65,7 +65,7 @@ final class LeaderBalancer {
         double work = 0;
         for (Replica replica : replicas) {
             peers.addAll(replica.group().members().getVotersList());
-            work += replica.bytesPerSecond() * (replica.leads() ? 1 : FOLLOWERS_PART);
+            work += replica.rate().bytesPerSecond() * (replica.leads() ? 1 : FOLLOWERS_PART);
         }
         peers.remove(self);
         loads.report(work, peers);
@@ -85,17 +85,15 @@ final class LeaderBalancer {
         }
         LoadReport leaders = loads.of(leader.node()).orElse(loads.own());
         return loop.nanoTime() - gaveAt >= restNanos
-                && loads.own().getBusyShare() + costOf(replica, leaders)
-                        <= Math.max(MOST_BUSY_ON_RETURN, leaders.getBusyShare());
+                && loads.own().getBusyShare() + costOf(replica, leaders) <= Math.max(AT_EASE, leaders.getBusyShare());
     }
 
     /** The lightest go first, so that a hot group ends up alone on its node. */
     private void giveAway(Collection<Replica> replicas) {
         int delayMillis = NodeLoads.delayMillis(loads.own());
-        double mostBusy = delayMillis >= GRAVE_MILLIS ? MOST_BUSY_HEIR_IF_GRAVE : MOST_BUSY_HEIR;
         List<Replica> led = replicas.stream()
-                .filter(replica -> replica.leads() && replica.bytesPerSecond() > 0)
-                .sorted(Comparator.comparingLong(Replica::bytesPerSecond))
+                .filter(replica -> replica.leads() && replica.rate().bytesPerSecond() > 0)
+                .sorted(Comparator.comparingLong(replica -> replica.rate().bytesPerSecond()))
                 .toList();
         Map<Integer, Double> added = new HashMap<>();
         int given = 0;
@@ -104,7 +102,8 @@ final class LeaderBalancer {
                 LoadReport peer = loads.of(node).filter(loads::isFarSlowerThan).orElse(null);
                 if (peer != null
                         && !isTheTrouble(replica, peer)
-                        && peer.getBusyShare() + added.getOrDefault(node, 0.0) + costOf(replica, peer) <= mostBusy) {
+                        && peer.getBusyShare() + added.getOrDefault(node, 0.0) + costOf(replica, peer)
+                                <= mostBusy(peer)) {
                     added.merge(node, costOf(replica, peer), Double::sum);
                     replica.giveWayTo(node);
                     given++;
@@ -125,10 +124,18 @@ final class LeaderBalancer {
         }
     }
 
+    /** A peer that is slow itself may have room only because it is shedding orders. */
+    private double mostBusy(LoadReport heir) {
+        if (NodeLoads.delayMillis(heir) > NodeLoads.SLOW_MILLIS) {
+            return AT_EASE;
+        }
+        return NodeLoads.delayMillis(loads.own()) >= GRAVE_MILLIS ? MOST_BUSY_HEIR_IF_GRAVE : MOST_BUSY_HEIR;
+    }
+
     /** Whether the group is so hot that it would slow the peer down as it does this node. */
     private boolean isTheTrouble(Replica replica, LoadReport peer) {
-        return replica.bytesPerSecond() > peer.getWork() / 2.0
-                && loads.own().getBusyShare() > MOST_BUSY_ON_RETURN
+        return replica.rate().bytesPerSecond() > peer.getWork() / 2.0
+                && loads.own().getBusyShare() > AT_EASE
                 && priceAt(loads.own()) < 2 * priceAt(peer);
     }
 
@@ -143,7 +150,7 @@ final class LeaderBalancer {
 
     /** The share of a loop that leading the group adds. The cheaper node sets the price, since an idle or a starved one overstates it. */
     private double costOf(Replica replica, LoadReport peer) {
-        return (1 - FOLLOWERS_PART) * replica.bytesPerSecond() * Math.min(priceAt(loads.own()), priceAt(peer));
+        return (1 - FOLLOWERS_PART) * replica.rate().bytesPerSecond() * Math.min(priceAt(loads.own()), priceAt(peer));
     }
 
     private static double priceAt(LoadReport node) {

@@ -104,7 +104,9 @@ final class LeaderTerm {
     /** The nodes that could take over now, in the target's order. */
     List<Integer> possibleHeirs() {
         return group.assignment().target().stream()
-                .filter(node -> isFree() && group.members().getVotersList().contains(node))
+                .filter(node -> isFree()
+                        && store != null
+                        && group.members().getVotersList().contains(node))
                 .filter(node -> followers.isCaughtUp(node) && isFit(node))
                 .toList();
     }

@@ -9,11 +9,15 @@ final class LogRate {
     /** As long as the memory of a loop's busy share, with which it is compared. */
     private static final Duration MEMORY = Duration.ofMillis(500);
 
+    /** Long enough that a load is worth copying replicas for. */
+    private static final Duration LONG_MEMORY = Duration.ofMinutes(2);
+
     private final Loop loop;
     private final GroupLog log;
     private long readAt;
     private long bytesThen;
     private long bytesPerSecond;
+    private long lastingBytesPerSecond;
 
     LogRate(Loop loop, GroupLog log) {
         this.loop = loop;
@@ -24,13 +28,22 @@ final class LogRate {
 
     void update() {
         long elapsedNanos = loop.nanoTime() - readAt;
-        double excess = 1e9 * (log.appendedBytes() - bytesThen) - (double) bytesPerSecond * elapsedNanos;
-        bytesPerSecond = (long) (bytesPerSecond + excess / Math.max(elapsedNanos, MEMORY.toNanos()));
+        bytesPerSecond = next(bytesPerSecond, elapsedNanos, MEMORY);
+        lastingBytesPerSecond = next(lastingBytesPerSecond, elapsedNanos, LONG_MEMORY);
         readAt += elapsedNanos;
         bytesThen = log.appendedBytes();
     }
 
     long bytesPerSecond() {
         return bytesPerSecond;
+    }
+
+    long lastingBytesPerSecond() {
+        return lastingBytesPerSecond;
+    }
+
+    private long next(long rate, long elapsedNanos, Duration memory) {
+        double excess = 1e9 * (log.appendedBytes() - bytesThen) - (double) rate * elapsedNanos;
+        return (long) (rate + excess / Math.max(elapsedNanos, memory.toNanos()));
     }
 }

@@ -19,12 +19,15 @@ import larkspur.replication.v1.LoadReport;
  */
 final class NodeLoads {
     /** With a tick and a commit on top, a longer delay breaks the limit of 50 ms. */
-    private static final int SLOW_MILLIS = 30;
+    static final int SLOW_MILLIS = 30;
 
     /** Well under that, so that the lead does not go to and fro. */
     private static final int FIT_MILLIS = 20;
 
     private static final Duration MEMORY = Duration.ofSeconds(3);
+
+    /** Idle nodes send nothing, and so count as fit. */
+    private static final Duration IDLE_AFTER = Duration.ofMinutes(1);
 
     /** The shortest of a second's round trips counts, since each also includes a wait for two loops. */
     private static final int ROUND_TRIPS = 4;
@@ -41,12 +44,14 @@ final class NodeLoads {
     private final LoadMonitor monitor;
     private final Network network;
     private final Map<Integer, Peer> peers = new HashMap<>();
+    private long idleFrom;
     private LoadReport own = LoadReport.getDefaultInstance();
 
     NodeLoads(Machine machine) {
         this.loop = machine.loop();
         this.monitor = loop.load();
         this.network = machine.network();
+        this.idleFrom = loop.nanoTime();
         network.listen(Network.Topic.LOAD, (from, bytes) -> hear(from, LoadReport.parseFrom(bytes)));
     }
 
@@ -63,10 +68,14 @@ final class NodeLoads {
                 .setDelayMillis((int) monitor.usualDelay().toMillis())
                 .setLinkMillis(
                         peers.values().stream().mapToInt(Peer::linkMillis).min().orElse(0))
-                .setBusyShare((float) monitor.busyShare())
+                .setBusyShare(monitor.isSaturated() ? 1 : (float) monitor.busyShare())
                 .setWork((float) work)
                 .setSentNanos(now)
                 .build();
+        idleFrom = work > 0 ? now + IDLE_AFTER.toNanos() : idleFrom;
+        if (now - idleFrom >= 0) {
+            return;
+        }
         for (int node : nodes) {
             LoadReport.Builder report = own.toBuilder();
             Peer peer = peers.get(node);

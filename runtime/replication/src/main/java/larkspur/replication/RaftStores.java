@@ -269,6 +269,12 @@ public final class RaftStores implements Stores {
     }
 
     @Override
+    public long loggedBytesPerSecond(GroupId id) {
+        Replica replica = replicas.get(id);
+        return replica == null ? 0 : replica.rate().lastingBytesPerSecond();
+    }
+
+    @Override
     public boolean refusesNewStores() {
         return fetcher.refusesNewStores();
     }

@@ -572,9 +572,8 @@ final class Replica {
         return busy && outranksLeader() && isReady() && isVoter();
     }
 
-    /** See {@link LogRate}. */
-    long bytesPerSecond() {
-        return rate.bytesPerSecond();
+    LogRate rate() {
+        return rate;
     }
 
     boolean leads() {

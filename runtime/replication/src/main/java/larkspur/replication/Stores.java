@@ -55,6 +55,9 @@ public interface Stores {
 
     List<ReplicaStatus> status();
 
+    /** How fast the group's log has grown over the last few minutes, or 0 if this node has no such replica. */
+    long loggedBytesPerSecond(GroupId id);
+
     /** Whether a store that it was last given would leave the node short of disk, and so has not been fetched. */
     boolean refusesNewStores();
 

@@ -71,6 +71,11 @@ public abstract class TappedStores implements Stores {
     }
 
     @Override
+    public long loggedBytesPerSecond(GroupId id) {
+        return real.loggedBytesPerSecond(id);
+    }
+
+    @Override
     public boolean refusesNewStores() {
         return real.refusesNewStores();
     }

@@ -55,7 +55,8 @@ class LargeSnapshotTest {
         Loop loop = machine.loop();
         long[] freeAtNanos = {loop.nanoTime()};
         return (to, topic, message) -> {
-            chunkBytes += ((Envelope) message).getChunk().getData().size();
+            chunkBytes +=
+                    message instanceof Envelope sent ? sent.getChunk().getData().size() : 0;
             if (linkBytes == 0 || to != 2) {
                 return message;
             }

@@ -303,6 +303,8 @@ class LeadershipTest {
                     office.cluster.process(1),
                     Duration.ofMillis(60),
                     office.simulation.newRandom());
+            // Otherwise the slow node would rightly pass the group on to this one.
+            office.cluster.stores(2).setWarmingUp(true);
             office.cluster.stores(0).handOver(() -> {});
             office.run(5);
             assertThat(office.cluster.stores(1).leadership(BUSY))

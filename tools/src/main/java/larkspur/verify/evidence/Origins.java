@@ -87,7 +87,9 @@ final class Origins {
         if (clues.isEmpty() && showsNoBasket(order)) {
             return intents;
         }
-        order.sightings().stream().limit(1).forEach(first -> clues.add(first.order().getContentsDigest()));
+        order.sightings().stream()
+                .limit(1)
+                .forEach(first -> clues.add(first.order().getContentsDigest()));
         return clues.stream()
                 .flatMap(clue -> byClue.getOrDefault(clue, List.of()).stream())
                 .distinct()
@@ -108,7 +110,8 @@ final class Origins {
     }
 
     private static boolean showsNoBasket(OrderEvidence order) {
-        return order.sightings().isEmpty() || order.sightings().getFirst().order().getBasketLost();
+        return order.sightings().isEmpty()
+                || order.sightings().getFirst().order().getBasketLost();
     }
 
     private static boolean isSame(OrderEvidence order, Place request) {
