@@ -31,6 +31,8 @@ Each bug that was fixed has its story in [bugs](bugs/).
 - [Telling other systems about orders](feed.md)
 - [Getting finished orders off the nodes](archive.md)
 - [Where finished orders are kept](finished-orders.md)
+- [Cancelling an order that is still moving](cancelling.md)
+- [Refunds](refunds.md)
 
 ## Restarts and restores
 

@@ -72,6 +72,12 @@ final class Clients {
                 .setRead(Read.newBuilder().setOrderId(order.getId()));
     }
 
+    static Exchange.Builder refunding(SeenOrder order, String key, long amount) {
+        Exchange.Builder request = reading(order);
+        request.getReadBuilder().getRefundBuilder().setKey(key).setAmount(amount);
+        return request;
+    }
+
     static boolean askedTheTwin(Exchange exchange) {
         return exchange.getNode().startsWith(TWIN);
     }
@@ -125,7 +131,11 @@ final class Clients {
                 story.micros(),
                 () -> (headers.equals(OPERATOR) ? "an operator" : "a shopper") + " asks to " + verb + " "
                         + order.getId());
-        record(reading(order), HttpRequest.post(pathOf(order) + "/" + verb, headers, new byte[0]), answered -> {
+        Exchange.Builder request = reading(order);
+        if (verb.equals("cancel")) {
+            request.getReadBuilder().setCancel(true);
+        }
+        record(request, HttpRequest.post(pathOf(order) + "/" + verb, headers, new byte[0]), answered -> {
             if (answered.getHttpStatus() != 0) {
                 story.count(verb + " answered " + answered.getHttpStatus() + " " + answered.getProblem(), 1);
             }

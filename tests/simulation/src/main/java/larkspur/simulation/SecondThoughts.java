@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
-import larkspur.load.v1.AskedRefund;
 import larkspur.load.v1.Exchange;
 import larkspur.load.v1.SeenOrder;
 import larkspur.platform.Loop;
@@ -39,11 +38,8 @@ final class SecondThoughts {
         }
         if (dice.chance(refundingShare)) {
             for (int key = dice.between(1, 3); key > 0; key--) {
-                AskedRefund.Builder asked = AskedRefund.newBuilder()
-                        .setKey("refund-" + key)
-                        .setAmount(dice.chance(0.3) ? 0 : 1 + order.getTotal() * dice.below(70) / 100);
-                Exchange.Builder request = Clients.reading(order);
-                request.getReadBuilder().setRefund(asked);
+                long amount = dice.chance(0.3) ? 0 : 1 + order.getTotal() * dice.below(70) / 100;
+                Exchange.Builder request = Clients.refunding(order, "refund-" + key, amount);
                 refunds.add(request);
                 refund(request, 0);
             }

@@ -116,6 +116,41 @@ class ArchiveTest {
     }
 
     @Test
+    void anArchivedOrderIsRefundedAndArchivedAgainWithItsRefund() {
+        withArchivedOrder((shop, placed) -> {
+            SeenOrder order = placed.getOrders(0);
+            String id = shop.refund(order, "return", 0).getRefund().getId();
+            awaitOrdersOnNodes(shop, 0);
+
+            assertThat(shop.read(order).getAmountRefunded()).isEqualTo(order.getTotal());
+            assertThat(shop.refund(order, "return", 0).getRefund().getId()).isEqualTo(id);
+            assertThat(shop.refund(order, "other", 1).getProblem()).isEqualTo("refund_too_large");
+        });
+    }
+
+    @Test
+    void aRefundOfAnOrderThatTheBackupHadArchivedComesBack() {
+        withArchivedOrder((shop, placed) -> {
+            SeenOrder order = placed.getOrders(0);
+            Backups.Copy copy = shop.world.backups.take();
+            shop.refund(order, "return", 0);
+            awaitOrdersOnNodes(shop, 0);
+
+            shop.world.backups.restore(copy, shop::heal);
+            for (int polls = 0; polls < 1000 && shop.readOnce(order).getHttpStatus() == 503; polls++) {
+                shop.world.simulation.runFor(Duration.ofMillis(100));
+            }
+
+            assertThat(shop.read(order).getAmountRefunded())
+                    .as("in the first answer")
+                    .isEqualTo(order.getTotal());
+            assertThat(shop.refund(order, "other", 1).getProblem()).isEqualTo("refund_too_large");
+            assertThat(shop.refund(order, "return", 0).getReplayed()).isTrue();
+            assertThat(shop.executed()).containsOnlyOnce("refund");
+        });
+    }
+
+    @Test
     void noPaymentTokenOrKeyIsInItsFiles() {
         Shop.run(shop -> {
             List<Exchange> placed = new ArrayList<>(placeOrders(shop, 10));

@@ -198,6 +198,16 @@ final class Shop {
         return ask(Exchange.newBuilder().setCustomer(placing.getCustomer()).setPlace(placing.getPlace()));
     }
 
+    /** Asks for a refund until that is decided. An amount of 0 is all that is left. */
+    Exchange refund(SeenOrder order, String key, long amount) {
+        return world.insist(
+                "a refund",
+                then -> world.clients.shop(
+                        Clients.refunding(order, key, amount),
+                        answer -> then.accept(
+                                answer.getHttpStatus() == 0 || answer.getHttpStatus() == 503 ? null : answer)));
+    }
+
     /** Replays or cancels an order, and returns the first answer. */
     Exchange intervene(String verb, SeenOrder order) {
         return intervene(verb, order, "action-" + world.clients.history().size());

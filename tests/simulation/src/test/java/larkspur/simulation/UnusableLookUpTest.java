@@ -89,6 +89,28 @@ class UnusableLookUpTest {
     }
 
     @Test
+    void aRefundOfUnknownOutcomeIsParkedAndGetsNoNewKey() {
+        FaultyAdapter adapter = new FaultyAdapter(response -> new HttpResponse(409, response.headers(), new byte[0]));
+        Shop.run(Shop.small(Duration.ofSeconds(20), Duration.ofSeconds(1), 2), adapter, shop -> {
+            SeenOrder order = shop.placeHeldUpBy("lose_reply refund");
+            shop.awaitRest();
+            shop.refund(order, "return", 0);
+            shop.idle(420);
+
+            assertThat(shop.get(Operators.DEAD_LETTERS).get("dead_letters")).hasSize(1);
+            assertThat(shop.read(order).getRefunds(0).getStatus()).isEqualTo("pending");
+            assertThat(shop.refund(order, "other", 1).getProblem()).isEqualTo("refund_too_large");
+
+            adapter.fixed = true;
+            shop.heal();
+            shop.intervene("replay", order);
+            shop.idle(70);
+            assertThat(shop.read(order).getAmountRefunded()).isEqualTo(order.getTotal());
+            assertThat(shop.world.providers.calls()).map(Call::getOperation).containsOnlyOnce("refund");
+        });
+    }
+
+    @Test
     void twoUnusableAnswersFarApartParkNothing() {
         Deque<Integer> statuses = new ArrayDeque<>(List.of(404));
         FaultyAdapter adapter = new FaultyAdapter(response ->

@@ -1,0 +1,86 @@
+package larkspur.simulation;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.time.Duration;
+import larkspur.load.v1.SeenOrder;
+import larkspur.load.v1.SeenRefund;
+import larkspur.platform.Loop;
+import larkspur.transport.HttpClient;
+import larkspur.transport.HttpResponse;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Orders that change after checkout, through outages and restores. */
+class CancelAndRefundTest {
+    private static final Duration BUDGET = Duration.ofMinutes(15);
+
+    @ParameterizedTest
+    @CsvSource({"authorize, false", "reserve, false", "book, false", "authorize, true", "reserve, true", "book, true"})
+    void aCallThatWaitsForItsProviderIsNotSentAfterTheCancellation(String operation, boolean servicesApart) {
+        Shop.run(plan(servicesApart), Plant.NONE, shop -> {
+            SeenOrder order = shop.placeHeldUpBy("refuse " + operation);
+            shop.idle(3);
+            assertThat(shop.intervene("cancel", order).getHttpStatus()).isEqualTo(202);
+
+            shop.heal();
+            shop.awaitRest();
+
+            assertThat(shop.executed()).doesNotContain(operation, "capture");
+            assertThat(shop.read(order).getHold()).isEqualTo("none");
+        });
+    }
+
+    @ParameterizedTest
+    @CsvSource({"refuse, false", "lose_reply, false", "late, false", "refuse, true", "lose_reply, true"})
+    void aRefundFromAfterTheBackupIsPaidOnce(String fault, boolean servicesApart) {
+        Shop.run(plan(servicesApart), Plant.NONE, shop -> {
+            SeenOrder order = shop.placeHeldUpBy(fault + " refund", "refuse lookup");
+            shop.awaitRest();
+            Backups.Copy copy = shop.world.backups.take();
+            SeenRefund refund = shop.refund(order, "return", 0).getRefund();
+            shop.idle(1);
+
+            shop.restore(copy);
+            shop.idle(10);
+
+            SeenRefund paid = refund.toBuilder().setStatus("refunded").build();
+            assertThat(shop.read(order).getRefundsList()).containsExactly(paid);
+            assertThat(shop.refund(order, "return", 0).getRefund()).isEqualTo(paid);
+            assertThat(shop.executed()).containsOnlyOnce("refund");
+        });
+    }
+
+    @Test
+    void theJudgeCatchesARefundThatIsSentAgainUnderANewKey() {
+        Plant sendsTwice = new Plant() {
+            @Override
+            public HttpClient providerClient(HttpClient client, Loop loop) {
+                // The adapter denies the first call, so the node uses another key.
+                return (request, timeout, callback) -> client.send(
+                        request,
+                        timeout,
+                        answer -> callback.accept(
+                                request.path().equals("/v1/lookup") && answer instanceof HttpResponse response
+                                        ? new HttpResponse(200, response.headers(), "{\"verdicts\":[]}".getBytes(UTF_8))
+                                        : answer));
+            }
+        };
+
+        assertThatThrownBy(() -> Shop.run(plan(false), sendsTwice, shop -> {
+                    SeenOrder order = shop.placeHeldUpBy("lose_reply refund");
+                    shop.awaitRest();
+                    shop.refund(order, "return", 1);
+                    shop.idle(5);
+                    shop.heal();
+                }))
+                .hasMessageContaining("a refund was paid twice");
+    }
+
+    private static Plan plan(boolean servicesApart) {
+        return servicesApart ? Shop.apart(BUDGET) : Shop.small(BUDGET, Duration.ofSeconds(1), 2);
+    }
+}
