@@ -63,9 +63,17 @@ final class Api {
 
     /** @param doubt is added to a failure if a try may have reached a node, and brought no decision back */
     JsonNode post(String path, String body, String doubt) throws InterruptedException {
+        return change("POST", path, body, doubt);
+    }
+
+    JsonNode patch(String path, String body) throws InterruptedException {
+        return change("PATCH", path, body, "The change may have been made all the same");
+    }
+
+    private JsonNode change(String method, String path, String body, String doubt) throws InterruptedException {
         var answerLost = new AtomicBoolean();
         try {
-            return result(call("POST", path, body, () -> answerLost.set(true)));
+            return result(call(method, path, body, () -> answerLost.set(true)));
         } catch (Failure e) {
             throw answerLost.get() ? new Failure(e.getMessage() + ". " + doubt) : e;
         }

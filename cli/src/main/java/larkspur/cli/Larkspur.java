@@ -57,6 +57,7 @@ import picocli.CommandLine.TypeConversionException;
             NodesCommand.class,
             DeadLettersCommand.class,
             ExportCommand.class,
+            SettingsCommand.class,
             RestoreCommand.class,
             RecoverCommand.class,
             LoadCommand.class,

@@ -49,6 +49,8 @@ public interface Cluster {
 
     Topology topology();
 
+    SettingsAccess settingsAccess();
+
     /** Has the directory act on a node, which must be in the topology. */
     void act(int node, Topology.Action action, Consumer<Topology.Result> callback);
 

@@ -79,6 +79,7 @@ public final class HttpApi implements HttpHandler {
         DeadLetterEndpoints letters = new DeadLetterEndpoints(loop, shards);
         ClusterEndpoints nodes = new ClusterEndpoints(loop, cluster, shards, departure);
         RecoveryEndpoints recovery = new RecoveryEndpoints(shards);
+        SettingsEndpoints settings = new SettingsEndpoints(cluster);
         NodeEndpoints fleet = new NodeEndpoints(cluster);
         HttpResponse openApi = HttpResponse.of(200, "application/json", resource("openapi.json"));
         List<Route> routes = new ArrayList<>(List.of(
@@ -94,7 +95,7 @@ public final class HttpApi implements HttpHandler {
                 get("/v1/dead-letters", OPERATOR, letters::list, "service", "reason", "limit", "cursor"),
                 get("/v1/dead-letters/causes", OPERATOR, letters::causes, "service", "reason"),
                 get("/v1/dead-letters/{id}", OPERATOR, letters::read),
-                get("/v1/actions", OPERATOR, new ActionEndpoints(shards)::list, "limit"),
+                get("/v1/actions", OPERATOR, new ActionEndpoints(shards, cluster)::list, "limit"),
                 get("/v1/cluster", OPERATOR, nodes::status, "cursor"),
                 get("/v1/nodes", OPERATOR, fleet::list),
                 post("/v1/nodes/{id}/drain", OPERATOR, fleet.acting(Topology.Action.DRAIN)),
@@ -102,6 +103,8 @@ public final class HttpApi implements HttpHandler {
                 post("/v1/nodes/{id}/gone", OPERATOR, fleet.acting(Topology.Action.DECLARE_GONE)),
                 post(RecoveryEndpoints.PATH, OPERATOR, recovery::start),
                 get(RecoveryEndpoints.PATH, OPERATOR, recovery::read),
+                get(SettingsEndpoints.PATH, OPERATOR, settings::read),
+                Route.patch(SettingsEndpoints.PATH, OPERATOR, settings::change),
                 get("/v1/topology", EITHER_KEY, nodes::topology),
                 get("/livez", ANYONE, nodes::liveness),
                 get("/healthz", ANYONE, nodes::health),

@@ -44,6 +44,10 @@ final class Route {
         return new Route("GET", template, access, endpoint, parameters);
     }
 
+    static Route patch(String template, Access access, Endpoint endpoint) {
+        return new Route("PATCH", template, access, endpoint);
+    }
+
     static Route post(String template, Access access, Endpoint endpoint, String... parameters) {
         return new Route("POST", template, access, endpoint, parameters);
     }

@@ -2,7 +2,7 @@ package larkspur.archive;
 
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
-import static java.nio.file.StandardOpenOption.SYNC;
+import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.IOException;
 import java.io.InputStream;
@@ -37,7 +37,11 @@ public record FolderObjectStore(Path root) implements ObjectStore {
         }
         Path partial = root.resolve(name + PARTIAL);
         try {
-            Files.move(Files.write(partial, bytes, CREATE_NEW, SYNC), root.resolve(name), ATOMIC_MOVE);
+            try (FileChannel file = FileChannel.open(partial, CREATE_NEW, WRITE)) {
+                Channels.newOutputStream(file).write(bytes);
+                file.force(true);
+            }
+            Files.move(partial, root.resolve(name), ATOMIC_MOVE);
         } finally {
             Files.deleteIfExists(partial);
         }

@@ -1,5 +1,6 @@
 package larkspur.backup;
 
+import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.time.Duration;
@@ -7,11 +8,13 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import larkspur.api.v1.NodeReport;
@@ -131,6 +134,20 @@ public final class Backup {
         } else if (shipper != null) {
             shipper.whenStored(task);
         }
+    }
+
+    /** Lists a store that is about to be used, and calls back with why that failed, if it did. */
+    public void probe(StoreAddress address, Consumer<Optional<String>> then) {
+        segments.<Optional<String>>run(
+                () -> {
+                    try {
+                        var _ = setup.open().apply(address).children("");
+                        return Optional.empty();
+                    } catch (IOException e) {
+                        return Optional.of(String.valueOf(e.getMessage()));
+                    }
+                },
+                outcome -> then.accept(outcome.orElse(Optional.of("it can't be opened"))));
     }
 
     /** Ships what has committed, and runs the task soon whether or not that succeeds. */

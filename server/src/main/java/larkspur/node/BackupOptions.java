@@ -45,12 +45,18 @@ final class BackupOptions {
     BackupBucketOptions bucket = new BackupBucketOptions();
 
     BackupSettings settings(Path dataDir) {
+        return checked(
+                place.strip().equals("off")
+                        ? StoreAddress.NONE
+                        : bucket.flagsOver(Map.of()).addressOutside(dataDir, place),
+                keep,
+                waits);
+    }
+
+    static BackupSettings checked(StoreAddress store, Duration keep, boolean waits) {
         require(
                 keep.compareTo(SHORTEST_KEEP) >= 0 && keep.compareTo(LONGEST_KEEP) <= 0,
                 "--backup-keep must be from a minute to ten years");
-        StoreAddress store = place.strip().equals("off")
-                ? StoreAddress.NONE
-                : bucket.flagsOver(Map.of()).addressOutside(dataDir, place);
         BackupSettings settings = new BackupSettings(store, keep, waits);
         require(settings.isOn() || !waits, "--backup-wait needs --backup");
         return settings;

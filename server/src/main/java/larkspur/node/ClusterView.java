@@ -6,6 +6,7 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import larkspur.api.Cluster;
+import larkspur.api.SettingsAccess;
 import larkspur.api.Topology;
 import larkspur.api.v1.NodeReport;
 import larkspur.archive.Archive;
@@ -27,6 +28,7 @@ record ClusterView(
         Loop loop,
         Directory directory,
         LiveSettings settings,
+        SettingsAccess settingsAccess,
         ShardProbe probe,
         Topologies topologies,
         Placement placement,

@@ -18,7 +18,7 @@ import picocli.CommandLine.Option;
 /** The options that describe the whole cluster. Its founders are given them. A node that joins needs none. */
 final class FounderOptions {
     /** Not a space alone, which would turn a passphrase into several short keys. */
-    private static final String COMMA = "\\s*,\\s*";
+    static final String COMMA = "\\s*,\\s*";
 
     private static final Pattern PLACEMENT = Pattern.compile("(\\w+)=(\\d{1,9}(?:\\+\\d{1,9})*)");
 

@@ -142,7 +142,7 @@ public final class LiveSettings {
             return Optional.of("Node %d has started, and checks no key until it has its peers' settings.%s"
                     .formatted(own.id(), awaited.isEmpty() ? "" : " It waits for nodes " + awaited + "."));
         }
-        if (texts.size() < ClusterOption.values().length) {
+        if (!hasAll()) {
             return Optional.of("The cluster has no keys yet that this node can read, as after an upgrade or a change of"
                     + " --cluster-secret. Start the founders.");
         }
@@ -235,7 +235,12 @@ public final class LiveSettings {
         loggedDiffering = differing;
     }
 
-    private String text(ClusterOption option) {
+    /** Whether it can read every setting. */
+    boolean hasAll() {
+        return texts.size() == ClusterOption.values().length;
+    }
+
+    String text(ClusterOption option) {
         return texts.getOrDefault(option, "");
     }
 

@@ -179,6 +179,7 @@ public record Node(
                 world.loop(),
                 directory,
                 live,
+                new SettingsEditor(own, live, directory, backup, world.wallClock()),
                 new ShardProbe(world, stores, elections, placement, reports),
                 new Topologies(directory.atlas()),
                 placement,

@@ -8,6 +8,7 @@ import java.util.EnumSet;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.Set;
+import larkspur.api.Keys;
 import larkspur.directory.v1.Profile;
 
 /**
@@ -34,8 +35,12 @@ public record NodeSettings(
     public NodeSettings {
         require(!listen.isBlank(), "--listen must name an address, such as 127.0.0.1 or 0.0.0.0");
         Checks.requireSecret("--cluster-secret", clusterSecret);
+        requireOtherThanKeys(clusterSecret, cluster.keys());
+    }
+
+    static void requireOtherThanKeys(String clusterSecret, Keys keys) {
         require(
-                !cluster.keys().contains(clusterSecret),
+                !keys.contains(clusterSecret),
                 "--cluster-secret and the keys must differ, since each grants other rights");
     }
 

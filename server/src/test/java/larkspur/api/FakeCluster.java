@@ -11,6 +11,8 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import larkspur.api.Cluster.Answered;
+import larkspur.api.Cluster.Undecided;
 import larkspur.api.v1.NodeReport;
 import larkspur.events.PackedBasket;
 import larkspur.intake.v1.Order;
@@ -113,6 +115,31 @@ final class FakeCluster implements Cluster {
     @Override
     public Optional<String> whyUseless() {
         return Optional.empty();
+    }
+
+    @Override
+    public SettingsAccess settingsAccess() {
+        return new SettingsAccess() {
+            @Override
+            public long number() {
+                return 1;
+            }
+
+            @Override
+            public Map<String, SettingsAccess.Value> values() {
+                return Map.of();
+            }
+
+            @Override
+            public List<SettingsAccess.Change> changes() {
+                return List.of();
+            }
+
+            @Override
+            public void change(Map<String, String> texts, Consumer<Topology.Result> then) {
+                then.accept(new Topology.NoAnswer());
+            }
+        };
     }
 
     @Override

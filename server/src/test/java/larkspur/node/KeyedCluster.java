@@ -1,5 +1,6 @@
 package larkspur.node;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.micrometer.prometheusmetrics.PrometheusConfig;
@@ -135,8 +136,22 @@ final class KeyedCluster {
         return statuses;
     }
 
+    HttpResponse changeSettings(int node, String json) {
+        return await(send(
+                node,
+                HttpRequest.of(
+                        "PATCH",
+                        "/v1/settings",
+                        Headers.of("authorization", "Bearer " + OPERATOR_KEY),
+                        json.replace('\'', '"').getBytes(UTF_8))));
+    }
+
     private RecordedExchange send(int node, String path, String key) {
-        var exchange = new RecordedExchange(HttpRequest.get(path, Headers.of("authorization", "Bearer " + key)));
+        return send(node, HttpRequest.get(path, Headers.of("authorization", "Bearer " + key)));
+    }
+
+    private RecordedExchange send(int node, HttpRequest request) {
+        var exchange = new RecordedExchange(request);
         cluster.process(node).loop().execute(() -> apis.get(node).handle(exchange));
         return exchange;
     }

@@ -1,58 +1,18 @@
 package larkspur.load;
 
-import java.math.BigDecimal;
 import java.time.Duration;
-import java.time.format.DateTimeParseException;
-import java.util.Locale;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
+import larkspur.platform.Durations;
 import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.TypeConversionException;
 
-/** Durations as people type them: 60s, 5m, 1h30m, 1.5 hours, 500ms, PT1M, or a bare number of seconds. */
+/** See {@link Durations}. */
 public final class DurationConverter implements ITypeConverter<Duration> {
-    private static final Pattern SECONDS = Pattern.compile("\\d*\\.?\\d+");
-    private static final Pattern PART = Pattern.compile("\\G(\\d*\\.?\\d+)\\s*([a-z]+)\\s*");
-
     @Override
     public Duration convert(String typed) {
-        String text = typed.strip().toLowerCase(Locale.ROOT);
         try {
-            Duration duration = text.startsWith("p")
-                    ? Duration.parse(text)
-                    : sum(SECONDS.matcher(text).matches() ? text + "s" : text, typed);
-            if (duration.toNanos() < 0) {
-                throw refusal(typed);
-            }
-            return duration;
-        } catch (DateTimeParseException _) {
-            throw refusal(typed);
-        } catch (ArithmeticException _) {
-            throw new TypeConversionException("'" + typed + "' is too long a duration");
+            return Durations.parse(typed);
+        } catch (IllegalArgumentException e) {
+            throw new TypeConversionException(e.getMessage());
         }
-    }
-
-    private static Duration sum(String text, String typed) {
-        BigDecimal nanos = BigDecimal.ZERO;
-        int end = 0;
-        for (Matcher part = PART.matcher(text); part.find(); end = part.end()) {
-            Duration unit = switch (part.group(2)) {
-                case "ms", "millisecond", "milliseconds" -> Duration.ofMillis(1);
-                case "s", "sec", "secs", "second", "seconds" -> Duration.ofSeconds(1);
-                case "m", "min", "mins", "minute", "minutes" -> Duration.ofMinutes(1);
-                case "h", "hr", "hrs", "hour", "hours" -> Duration.ofHours(1);
-                case "d", "day", "days" -> Duration.ofDays(1);
-                default -> throw refusal(typed);
-            };
-            nanos = nanos.add(new BigDecimal(part.group(1)).multiply(BigDecimal.valueOf(unit.toNanos())));
-        }
-        if (end == 0 || end < text.length()) {
-            throw refusal(typed);
-        }
-        return Duration.ofNanos(nanos.toBigInteger().longValueExact());
-    }
-
-    private static TypeConversionException refusal(String typed) {
-        return new TypeConversionException("'" + typed + "' is not a duration; write it like 500ms, 60s, 5m or 1h30m");
     }
 }

@@ -3,11 +3,14 @@ package larkspur.directory;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
+import larkspur.directory.v1.ChangeSettings;
 import larkspur.directory.v1.Command;
 import larkspur.directory.v1.GroupPlacement;
 import larkspur.directory.v1.NodeRecord;
 import larkspur.directory.v1.Profile;
 import larkspur.directory.v1.Setting;
+import larkspur.directory.v1.Settings;
 
 /** What each command does to the map, or why it is refused. */
 final class Commands {
@@ -22,6 +25,9 @@ final class Commands {
     /** A node's options are recorded in its seat, and these settings get new values. Either may change nothing. */
     record Declared(NodeRecord seat, Map<String, Setting> changed) implements Ruling {}
 
+    /** An operator gives these settings new values. There may be none. */
+    record Changed(Map<String, Setting> settings, long atMillis) implements Ruling {}
+
     record Refused(String reason) implements Ruling {}
 
     private Commands() {}
@@ -35,8 +41,20 @@ final class Commands {
             case DECLARE_GONE -> change(atlas, command.getDeclareGone(), NodeRecord.State.GONE);
             case REFRESH -> new Granted(atlas.seats().getFirst());
             case DECLARE -> SettingsVote.judge(atlas, command.getDeclare(), version);
+            case CHANGE_SETTINGS -> changeSettings(atlas.settings(), command.getChangeSettings());
             case KIND_NOT_SET -> new Refused("The directory's leader doesn't know this command. Upgrade it first.");
         };
+    }
+
+    private static Ruling changeSettings(Settings current, ChangeSettings asked) {
+        Map<String, Setting> changed = new TreeMap<>(asked.getByNameMap());
+        changed.entrySet()
+                .removeIf(setting -> current.containsByName(setting.getKey())
+                        && current.getByNameOrThrow(setting.getKey()).getDigest()
+                                == setting.getValue().getDigest());
+        return changed.isEmpty() || asked.getNumber() == current.getNumber()
+                ? new Changed(changed, asked.getAtMillis())
+                : new Refused("The settings have just changed.");
     }
 
     private static Ruling join(ClusterMap atlas, Profile profile) {

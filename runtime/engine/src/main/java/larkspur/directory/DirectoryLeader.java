@@ -149,6 +149,13 @@ final class DirectoryLeader implements Store.Leader {
                 }
                 verdicts.add(() -> answer.accept(""));
             }
+            case Commands.Changed(Map<String, Setting> changed, long atMillis) -> {
+                if (!changed.isEmpty()) {
+                    LOG.info("An operator has set {}", changed.keySet());
+                    ledger.changeAndRecord(changed, atMillis);
+                }
+                verdicts.add(() -> answer.accept(""));
+            }
             case Commands.Declared(NodeRecord seat, Map<String, Setting> changed) -> {
                 if (!seat.equals(atlas.seats().get(seat.getNode()))) {
                     ledger.put(seat.toBuilder());

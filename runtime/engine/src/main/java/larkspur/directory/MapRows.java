@@ -30,6 +30,8 @@ final class MapRows {
     /** One row: news with only the cluster's id and its eras. */
     private static final char HISTORY = 'h';
 
+    private static final int MOST_RECORDED_CHANGES = 100;
+
     private final Store store;
     private final ClusterMap atlas;
     private final Set<Integer> concerned = new LinkedHashSet<>();
@@ -110,8 +112,21 @@ final class MapRows {
 
     /** Gives these settings new values, under the next number. Every node is told at once. */
     void change(Map<String, Setting> changed) {
-        Settings.Builder next = atlas.settings().toBuilder().setVersion(nextVersion());
-        next.setNumber(next.getNumber() + 1);
+        change(changed, atlas.settings().toBuilder());
+    }
+
+    /** The same for an operator, whose change is recorded. */
+    void changeAndRecord(Map<String, Setting> changed, long atMillis) {
+        Settings.Builder next = atlas.settings().toBuilder();
+        long earliest = next.getChangesCount() == 0
+                ? 0
+                : next.getChangesList().getLast().getAtMillis() + 1;
+        next.addChangesBuilder().setAtMillis(Math.max(earliest, atMillis)).addAllNames(changed.keySet());
+        change(changed, next.getChangesCount() > MOST_RECORDED_CHANGES ? next.removeChanges(0) : next);
+    }
+
+    private void change(Map<String, Setting> changed, Settings.Builder next) {
+        next.setVersion(nextVersion()).setNumber(next.getNumber() + 1);
         changed.forEach((name, setting) -> next.putByName(
                 name, setting.toBuilder().setVersion(nextVersion()).build()));
         Settings settings = next.build();

@@ -25,6 +25,7 @@ import org.openapitools.client.model.Order;
 import org.openapitools.client.model.Reason;
 import org.openapitools.client.model.RecoveryRequest;
 import org.openapitools.client.model.Service;
+import org.openapitools.client.model.SettingsChange;
 
 /** At least one call of every operation, and the orders and jobs that those calls need. A new route needs a line here. */
 final class Calls {
@@ -135,6 +136,8 @@ final class Calls {
         add("resumeNode", api -> api.resumeNode("2"));
         add("startRecovery", api -> api.startRecovery(new RecoveryRequest().takeOver(false)));
         add("readRecovery", DefaultApi::readRecovery);
+        add("readSettings", DefaultApi::readSettings);
+        add("changeSettings", api -> api.changeSettings(new SettingsChange().keyWindow("25h")));
         add("readTopology", DefaultApi::readTopology);
         add("liveness", DefaultApi::liveness);
         add("health", DefaultApi::health);

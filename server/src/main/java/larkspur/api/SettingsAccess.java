@@ -1,0 +1,34 @@
+package larkspur.api;
+
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/** The cluster's settings, as an operator reads and changes them. Each is named after its option, as in {@code backlog_limit}. Use it on the loop. */
+public interface SettingsAccess {
+    /** A setting's value. */
+    sealed interface Value {}
+
+    record Count(long number) implements Value {}
+
+    record Flag(boolean on) implements Value {}
+
+    record Text(String text) implements Value {}
+
+    /** A text that is never shown. */
+    record Secret() implements Value {}
+
+    record Change(long atMillis, List<String> names) {}
+
+    /** It rises with each change. */
+    long number();
+
+    /** As this node goes by them. */
+    Map<String, Value> values();
+
+    /** The latest that operators have made. */
+    List<Change> changes();
+
+    /** Gives all of these their new values, or none. A refusal means that a value is bad. Its reason begins with the setting's name, if one is at fault. */
+    void change(Map<String, String> texts, Consumer<Topology.Result> then);
+}

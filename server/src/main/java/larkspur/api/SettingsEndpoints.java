@@ -1,0 +1,58 @@
+package larkspur.api;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.LinkedHashMap;
+import java.util.Map;
+import tools.jackson.core.JsonGenerator;
+
+/** Shows and changes the cluster's settings. */
+record SettingsEndpoints(Cluster cluster) {
+    static final String PATH = "/v1/settings";
+
+    Runnable read(Call call) {
+        return () -> call.ok(this::write);
+    }
+
+    Runnable change(Call call) {
+        Map<String, SettingsAccess.Value> current = cluster.settingsAccess().values();
+        Map<String, String> texts = new LinkedHashMap<>();
+        JsonInput in = call.json();
+        in.document(
+                JsonInput.Shape.requiring().allowing(current.keySet().toArray(String[]::new)),
+                name -> texts.put(
+                        name,
+                        switch (requireNonNull(current.get(name))) {
+                            case SettingsAccess.Count _ -> Long.toString(in.integer(0, JsonInput.MAX_SAFE_INTEGER));
+                            case SettingsAccess.Flag _ -> Boolean.toString(in.flag());
+                            case SettingsAccess.Text _, SettingsAccess.Secret _ -> in.textOrEmpty();
+                        }));
+        return () -> cluster.settingsAccess().change(texts, result -> {
+            switch (result) {
+                case Topology.Done _ -> call.ok(this::write);
+                case Topology.Refused(String reason) -> {
+                    String[] nameAndCause = reason.split(" ", 2);
+                    call.fail(
+                            current.containsKey(nameAndCause[0])
+                                    ? Problem.invalid(nameAndCause[0], nameAndCause[1])
+                                    : Problem.invalid("body", "is refused: " + reason));
+                }
+                case Topology.NoAnswer _ ->
+                    call.fail(Problem.unavailable(
+                            "The directory did not confirm the change, and may have made it. Send the request again."));
+            }
+        });
+    }
+
+    private void write(JsonGenerator json) {
+        json.writeNumberProperty("number", cluster.settingsAccess().number());
+        cluster.settingsAccess().values().forEach((name, value) -> {
+            switch (value) {
+                case SettingsAccess.Count(long number) -> json.writeNumberProperty(name, number);
+                case SettingsAccess.Flag(boolean on) -> json.writeBooleanProperty(name, on);
+                case SettingsAccess.Text(String text) -> Json.text(json, name, text);
+                case SettingsAccess.Secret _ -> {}
+            }
+        });
+    }
+}

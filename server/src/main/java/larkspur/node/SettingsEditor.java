@@ -1,0 +1,179 @@
+package larkspur.node;
+
+import static larkspur.node.ClusterOption.BACKLOG_LIMIT;
+import static larkspur.node.ClusterOption.BACKUP;
+import static larkspur.node.ClusterOption.BACKUP_ACCESS_KEY;
+import static larkspur.node.ClusterOption.BACKUP_ENDPOINT;
+import static larkspur.node.ClusterOption.BACKUP_KEEP;
+import static larkspur.node.ClusterOption.BACKUP_REGION;
+import static larkspur.node.ClusterOption.BACKUP_SECRET_KEY;
+import static larkspur.node.ClusterOption.BACKUP_WAIT;
+import static larkspur.node.ClusterOption.CALL_TIMEOUT;
+import static larkspur.node.ClusterOption.KEY_WINDOW;
+import static larkspur.node.ClusterOption.OPERATOR_KEY;
+import static larkspur.node.ClusterOption.REPAIR_AFTER;
+import static larkspur.node.ClusterOption.REQUIRE_FENCING_TOKEN;
+import static larkspur.node.ClusterOption.RETRY_BUDGET;
+import static larkspur.node.ClusterOption.STOREFRONT_KEY;
+import static larkspur.node.ClusterOption.TOKEN_KEY;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.InstantSource;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import larkspur.api.Keys;
+import larkspur.api.SettingsAccess;
+import larkspur.api.Topology;
+import larkspur.archive.StoreAddress;
+import larkspur.backup.Backup;
+import larkspur.directory.Directory;
+import larkspur.directory.v1.ChangeSettings;
+import larkspur.directory.v1.Command;
+import larkspur.platform.Durations;
+
+/** Lets an operator change the {@link LiveSettings}. New values must pass the same checks as a starting node's options. */
+record SettingsEditor(NodeSettings own, LiveSettings live, Directory directory, Backup backup, InstantSource clock)
+        implements SettingsAccess {
+    @Override
+    public long number() {
+        return live.number();
+    }
+
+    @Override
+    public Map<String, SettingsAccess.Value> values() {
+        Map<String, SettingsAccess.Value> values = new LinkedHashMap<>();
+        for (ClusterOption option : ClusterOption.values()) {
+            String text = live.text(option);
+            values.put(
+                    named(option.flag),
+                    switch (option) {
+                        case BACKLOG_LIMIT -> new SettingsAccess.Count(Long.parseLong(text));
+                        case REQUIRE_FENCING_TOKEN, BACKUP_WAIT -> new SettingsAccess.Flag(Boolean.parseBoolean(text));
+                        case RETRY_BUDGET, KEY_WINDOW, CALL_TIMEOUT, REPAIR_AFTER, BACKUP_KEEP ->
+                            new SettingsAccess.Text(Durations.text(Duration.parse(text)));
+                        case BACKUP, BACKUP_ENDPOINT, BACKUP_REGION -> new SettingsAccess.Text(text);
+                        case STOREFRONT_KEY, OPERATOR_KEY, TOKEN_KEY, BACKUP_ACCESS_KEY, BACKUP_SECRET_KEY ->
+                            new SettingsAccess.Secret();
+                    });
+        }
+        return values;
+    }
+
+    @Override
+    public List<SettingsAccess.Change> changes() {
+        return directory.atlas().settings().getChangesList().stream()
+                .map(change -> new SettingsAccess.Change(
+                        change.getAtMillis(),
+                        change.getNamesList().stream()
+                                .map(SettingsEditor::named)
+                                .toList()))
+                .toList();
+    }
+
+    @Override
+    public void change(Map<String, String> texts, Consumer<Topology.Result> then) {
+        directory.refresh(current -> {
+            if (current && live.hasAll()) {
+                check(texts, then);
+            } else {
+                then.accept(new Topology.NoAnswer());
+            }
+        });
+    }
+
+    private void check(Map<String, String> texts, Consumer<Topology.Result> then) {
+        ClusterSettings next;
+        try {
+            next = parse(option ->
+                    texts.getOrDefault(named(option.flag), live.text(option)).strip());
+        } catch (IllegalArgumentException e) {
+            then.accept(new Topology.Refused(named(String.valueOf(e.getMessage()))));
+            return;
+        }
+        ChangeSettings.Builder command =
+                ChangeSettings.newBuilder().setNumber(live.number()).setAtMillis(clock.millis());
+        for (ClusterOption option : ClusterOption.values()) {
+            if (!option.textIn(next).equals(live.text(option))) {
+                command.putByName(
+                        option.flag, new SettingCodec(own.clusterSecret()).encode(option, option.textIn(next)));
+            }
+        }
+        Runnable submit = () -> directory.submit(
+                Command.newBuilder().setChangeSettings(command),
+                outcome ->
+                        then.accept(outcome instanceof Directory.Done ? new Topology.Done() : new Topology.NoAnswer()));
+        if (next.backup().isOn() && !next.backup().store().equals(live.backup().store())) {
+            backup.probe(
+                    next.backup().store(),
+                    trouble -> trouble.ifPresentOrElse(
+                            cause -> then.accept(new Topology.Refused("backup can't be used: " + cause)), submit));
+        } else {
+            submit.run();
+        }
+    }
+
+    private ClusterSettings parse(Function<ClusterOption, String> text) {
+        Function<ClusterOption, List<String>> keys =
+                option -> text.apply(option).equals(live.text(option))
+                                || text.apply(option).isEmpty()
+                        ? ClusterOption.keysIn(text.apply(option))
+                        : List.of(text.apply(option).split(FounderOptions.COMMA, -1));
+        Function<ClusterOption, Duration> time = option -> {
+            try {
+                return Durations.parse(text.apply(option));
+            } catch (IllegalArgumentException e) {
+                throw new IllegalArgumentException(
+                        option.flag + " must be a duration, like 500ms, 60s, 5m or 1h30m", e);
+            }
+        };
+        ClusterSettings fixed = own.cluster();
+        ClusterSettings next = new ClusterSettings(
+                fixed.nodes(),
+                fixed.peers(),
+                fixed.shards(),
+                fixed.serviceNodes(),
+                fixed.paymentUrls(),
+                fixed.warehouseUrls(),
+                new Keys(keys.apply(STOREFRONT_KEY), keys.apply(OPERATOR_KEY), keys.apply(TOKEN_KEY)),
+                Long.parseLong(text.apply(BACKLOG_LIMIT)),
+                time.apply(RETRY_BUDGET),
+                time.apply(KEY_WINDOW),
+                time.apply(CALL_TIMEOUT),
+                time.apply(REPAIR_AFTER),
+                Boolean.parseBoolean(text.apply(REQUIRE_FENCING_TOKEN)),
+                BackupOptions.checked(
+                        backupStore(text), time.apply(BACKUP_KEEP), Boolean.parseBoolean(text.apply(BACKUP_WAIT))));
+        NodeSettings.requireOtherThanKeys(own.clusterSecret(), next.keys());
+        return next;
+    }
+
+    /** A bucket's other settings go when the backup leaves it for a folder. */
+    private StoreAddress backupStore(Function<ClusterOption, String> text) {
+        String place = text.apply(BACKUP);
+        if (place.isEmpty() || place.equals("off")) {
+            return StoreAddress.NONE;
+        }
+        Checks.require(
+                place.contains("://") || Path.of(place).isAbsolute(),
+                "--backup must be an absolute path, s3://BUCKET/PREFIX or off");
+        return new BackupBucketOptions()
+                .flagsOver(Stream.of(BACKUP_ENDPOINT, BACKUP_REGION, BACKUP_ACCESS_KEY, BACKUP_SECRET_KEY)
+                        .filter(option -> !text.apply(option).isEmpty())
+                        .collect(Collectors.toMap(option -> option.flag, text)))
+                .addressOutside(own.dataDir(), place);
+    }
+
+    /** The text with each option's flag replaced by its name in the API. */
+    private static String named(String text) {
+        return Pattern.compile("(?<!\\S)--([a-z-]+)")
+                .matcher(text)
+                .replaceAll(flag -> flag.group(1).replace('-', '_'));
+    }
+}

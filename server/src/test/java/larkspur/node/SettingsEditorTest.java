@@ -1,0 +1,80 @@
+package larkspur.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import larkspur.transport.HttpResponse;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/** An operator's changes of the settings through the API. */
+class SettingsEditorTest {
+    private static final String NEW_KEY = "second-storefront-key";
+
+    private final KeyedCluster cluster = new KeyedCluster(3);
+
+    @Test
+    void aChangeReachesEveryNodeInASecondAndOutlastsRestartsWithTheOldOptions() {
+        cluster.join(3);
+        List<Integer> all = List.of(0, 1, 2, 3);
+
+        HttpResponse answer = cluster.changeSettings(
+                3, "{'backlog_limit': 9000, 'retry_budget': '90 min', 'storefront_key': '" + NEW_KEY + ", third-key'}");
+
+        assertThat(answer.status()).isEqualTo(200);
+        assertThat(answer.text()).doesNotContain(NEW_KEY);
+        Runnable assertChanged = () -> {
+            assertThat(all).map(node -> read(node, "/v1/settings")).containsOnly(json(answer));
+            assertThat(cluster.statuses(all, NEW_KEY)).containsOnly(200);
+            assertThat(cluster.statuses(all, KeyedCluster.FIRST_KEY)).containsOnly(401);
+        };
+        cluster.run(1);
+        assertChanged.run();
+        List.of(0, 1, 2).forEach(founder -> cluster.start(founder, KeyedCluster.FIRST_KEY));
+        cluster.run(20);
+        assertChanged.run();
+        assertThat(json(answer).path("retry_budget").asString()).isEqualTo("1h30m");
+        assertThat(read(0, "/v1/cluster").at("/backlog/configured_limit").asLong())
+                .isEqualTo(9000);
+        assertThat(read(0, "/v1/cluster").at("/nodes/0/differing_options"))
+                .map(JsonNode::asString)
+                .containsExactly("--backlog-limit", "--retry-budget", "--storefront-key");
+        assertThat(read(1, "/v1/actions").at("/actions/0/settings").asString())
+                .isEqualTo("backlog_limit,retry_budget,storefront_key");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+        'backlog_limit': 5                  | backlog_limit must be at least 6
+        'backlog_limit': '9000'             | backlog_limit must be a whole number
+        'retry_budget': 'soon'              | retry_budget must be a duration
+        'call_timeout': '0s'                | call_timeout must be more than zero
+        'operator_key': ''                  | must both be set
+        'storefront_key': 'two words'       | storefront_key must be visible ASCII
+        'storefront_key': 'secret'          | must differ
+        'backup': 'relative'                | backup must be an absolute path
+        'backup': 's3://bucket'             | needs backup_endpoint
+        'backup_wait': true                 | backup_wait needs backup
+        'shards': 12                        | shards is not a known field
+        """)
+    void aBadValueIsRefusedAndChangesNothing(String field, String cause) {
+        JsonNode before = read(0, "/v1/settings");
+
+        HttpResponse answer = cluster.changeSettings(0, "{'key_window': '5h', " + field + "}");
+
+        assertThat(answer.status()).isEqualTo(400);
+        assertThat(json(answer).path("detail").asString()).contains(cause);
+        assertThat(read(0, "/v1/settings")).isEqualTo(before);
+    }
+
+    private JsonNode read(int node, String path) {
+        return json(cluster.get(node, path, KeyedCluster.OPERATOR_KEY));
+    }
+
+    private static JsonNode json(HttpResponse response) {
+        return JsonMapper.shared().readTree(response.text());
+    }
+}
