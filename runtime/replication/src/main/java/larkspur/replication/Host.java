@@ -75,11 +75,6 @@ final class Host {
         return limits.recentRowsBytes() / Math.max(8, replicas);
     }
 
-    /** What a follower stores at a stretch. At most 512 KiB, which takes about a millisecond. */
-    long batchBytes() {
-        return recentRowsBytes() / 32;
-    }
-
     /** The node is about to stop, and so takes no more leaderships. */
     boolean isLeaving() {
         return leaving;

@@ -432,7 +432,7 @@ final class Replica {
             } else {
                 ByteString effects = log.read(entry.index());
                 bytes += effects.size();
-                rows.apply(effects, entry, host.batchBytes());
+                rows.apply(effects, entry);
             }
         }
         if (store == null) {

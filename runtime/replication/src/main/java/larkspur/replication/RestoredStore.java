@@ -22,7 +22,6 @@ import org.jspecify.annotations.Nullable;
 /** Builds a replica from a {@link StoreExport}'s files and the entries that followed, in a folder on which no node runs. All methods block. */
 public final class RestoredStore implements AutoCloseable {
     private static final int MOST_HEAP_BYTES = 32 << 20;
-    private static final int BATCH_BYTES = 512 << 10;
     private static final int COPIED_BYTES = 4 << 20;
 
     private final Disk disk;
@@ -83,7 +82,7 @@ public final class RestoredStore implements AutoCloseable {
         if (rows.recentBytes() > MOST_HEAP_BYTES) {
             rows.checkpointNow();
         }
-        rows.apply(next.bytes(), next.position(), BATCH_BYTES);
+        rows.apply(next.bytes(), next.position());
     }
 
     /** Makes it durable, with one row replaced. It forgets its members, since it will have those of a new cluster. */

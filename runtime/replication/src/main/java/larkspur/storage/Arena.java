@@ -21,14 +21,6 @@ final class Arena {
     /** Enough for the misses to overlap, and few enough to stay in the core's first cache. */
     static final int PREFETCHED_ROWS = 64;
 
-    private static final VarHandle INT = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.nativeOrder());
-
-    // A block's fields. The key's length shares its word with the kind, and the value follows the key.
-    private static final int KEY_LENGTH = 0;
-    private static final int VALUE_LENGTH = 4;
-    private static final int KEY = 8;
-    private static final int KIND_BITS = 3;
-
     // A row's number is its block's, and two flags. With those, a row under a short key is replaced without being read.
     private static final int NEW = 1;
     private static final int SHORT_KEY = 2;
@@ -63,17 +55,14 @@ final class Arena {
     @SuppressWarnings("unused")
     private int prefetched;
 
-    /** Copies the reader's current effect. */
+    /** Copies the reader's current effect as it is encoded, which is also how a sorted file holds it. */
     int store(Kind kind, EffectReader effect) {
         int keyLength = effect.keyEnd - effect.keyAt;
-        int valueLength = effect.valueEnd - effect.valueAt;
-        int row = allocate(KEY + keyLength + valueLength);
+        int length = effect.valueEnd - effect.effectAt;
+        int row = allocate(length);
         byte[] slab = slab(row);
-        int at = offset(row);
-        INT.set(slab, at + KEY_LENGTH, keyLength << KIND_BITS | kind.number);
-        INT.set(slab, at + VALUE_LENGTH, valueLength);
-        System.arraycopy(effect.bytes, effect.keyAt, slab, at + KEY, keyLength);
-        System.arraycopy(effect.bytes, effect.valueAt, slab, at + KEY + keyLength, valueLength);
+        System.arraycopy(effect.bytes, effect.effectAt, slab, offset(row), length);
+        slab[offset(row)] = kind.number;
         return row | (kind == Kind.INSERT ? NEW : 0) | (keyLength == Key.SHORT_BYTES ? SHORT_KEY : 0);
     }
 
@@ -97,7 +86,11 @@ final class Arena {
     }
 
     Kind kind(int row) {
-        return Kind.of(field(row, KEY_LENGTH) & ((1 << KIND_BITS) - 1));
+        return Kind.of(firstByte(row));
+    }
+
+    byte firstByte(int row) {
+        return slab(row)[offset(row)];
     }
 
     /** Whether its kind is {@link Kind#INSERT}. */
@@ -110,34 +103,36 @@ final class Arena {
         if ((row & SHORT_KEY) != 0) {
             return key.keyEnd - key.keyAt == Key.SHORT_BYTES;
         }
-        int at = offset(row) + KEY;
+        int at = keyAt(row);
         return Arrays.equals(slab(row), at, at + keyLength(row), key.bytes, key.keyAt, key.keyEnd);
     }
 
     int keyLength(int row) {
-        return field(row, KEY_LENGTH) >>> KIND_BITS;
+        return lengthAt(slab(row), offset(row) + 1);
     }
 
     int prefixHash(int row) {
-        return Key.prefixHash(slab(row), offset(row) + KEY, keyLength(row));
+        return Key.prefixHash(slab(row), keyAt(row), keyLength(row));
     }
 
     int keyByte(int row, int index) {
-        return Byte.toUnsignedInt(slab(row)[offset(row) + KEY + index]);
+        return Byte.toUnsignedInt(slab(row)[keyAt(row) + index]);
     }
 
     Key key(int row) {
-        int at = offset(row) + KEY;
+        int at = keyAt(row);
         return new Key(Arrays.copyOfRange(slab(row), at, at + keyLength(row)));
     }
 
     ByteString value(int row) {
-        return ByteString.copyFrom(slab(row), offset(row) + KEY + keyLength(row), field(row, VALUE_LENGTH));
+        int keyEnd = keyAt(row) + keyLength(row);
+        return ByteString.copyFrom(slab(row), afterLength(slab(row), keyEnd), lengthAt(slab(row), keyEnd));
     }
 
-    /** The value where it lies, which is good until the row is freed. */
-    ByteString valueInPlace(int row) {
-        return UnsafeByteOperations.unsafeWrap(slab(row), offset(row) + KEY + keyLength(row), field(row, VALUE_LENGTH));
+    /** Puts the reader at the row where it lies, which is good until the row is freed. */
+    EffectReader read(int row, EffectReader reader) {
+        reader.over(slab(row), offset(row), slab(row).length).nextWithoutHash();
+        return reader;
     }
 
     /**
@@ -165,8 +160,24 @@ final class Arena {
         return classOfPage[(row >>> FLAG_BITS) / STEPS_IN_PAGE];
     }
 
-    private int field(int row, int field) {
-        return (int) INT.get(slab(row), offset(row) + field);
+    private int keyAt(int row) {
+        return afterLength(slab(row), offset(row) + 1);
+    }
+
+    private static int lengthAt(byte[] slab, int start) {
+        int length = slab[start] & 0x7F;
+        for (int at = start; slab[at] < 0; at++) {
+            length |= (slab[at + 1] & 0x7F) << (7 * (at + 1 - start));
+        }
+        return length;
+    }
+
+    private static int afterLength(byte[] slab, int start) {
+        int at = start;
+        while (slab[at] < 0) {
+            at++;
+        }
+        return at + 1;
     }
 
     private byte[] slab(int row) {

@@ -22,10 +22,10 @@ public interface Database extends AutoCloseable {
     Position checkpoint();
 
     /**
-     * Applies the effects, which are deleted ranges and then rows in order, and moves the checkpoint. All of it is durable on
-     * return. A crash keeps all or none, and {@link DiskFull} none. The values are only lent.
+     * Applies the effects, and moves the checkpoint. All of it is durable on
+     * return. A crash keeps all or none, and {@link DiskFull} none.
      */
-    void write(Stream<Effect> effects, Position checkpoint);
+    void write(SortedEffects effects, Position checkpoint);
 
     /** Starts a merge that had to be put off, if it can be done now. It does not block. */
     void retryMerges();

@@ -19,7 +19,7 @@ final class DeadRows {
         this.writer = writer;
     }
 
-    void count(Effect effect) {
+    void count(EffectReader effect) {
         if (effect.kind() == Effect.Kind.INSERT) {
             return;
         }
@@ -28,11 +28,11 @@ final class DeadRows {
             if (effect.kind() == Effect.Kind.DELETE_RANGE) {
                 Key to = Key.of(effect.value());
                 for (SortedFile file : newestFirst) {
-                    writer.countHidden(file.rowsBetween(effect.key(), to));
-                    writer.countDead(file.bytesBetween(effect.key(), to));
+                    writer.countHidden(file.rowsBetween(effect.toKey(), to));
+                    writer.countDead(file.bytesBetween(effect.toKey(), to));
                 }
             } else {
-                writer.countDead(bytesUnder(effect.key(), newestFirst));
+                writer.countDead(bytesUnder(effect.toKey(), newestFirst));
             }
         } finally {
             files.release();

@@ -10,45 +10,44 @@ final class EffectBuffer {
     private static final int MOST_FRAMING_BYTES = 11;
     private static final int MOST_KEPT_BYTES = 1 << 20;
 
-    private final EffectReader latest = new EffectReader();
+    private final EffectReader reader = new EffectReader();
     private byte[] bytes = {VERSION};
     private int end = HEADER_BYTES;
-
-    /** Reads an entry, which must not be empty. */
-    static EffectReader read(ByteString entry) {
-        requireVersion(entry);
-        return new EffectReader().over(entry.toByteArray(), HEADER_BYTES, entry.size());
-    }
-
-    private static void requireVersion(ByteString entry) {
-        Versions.require("log entry", entry.byteAt(0), VERSION);
-    }
 
     int sizeBytes() {
         return end - HEADER_BYTES;
     }
 
-    /** Returns a reader of this one effect, which is good until the next is added. */
-    EffectReader add(Effect.Kind kind, ByteString key, ByteString value) {
+    void add(Effect.Kind kind, ByteString key, ByteString value) {
         reserve(MOST_FRAMING_BYTES + key.size() + value.size());
-        int start = end;
         bytes[end++] = kind.number;
         addLength(key.size());
         copy(key);
         addLength(value.size());
         copy(value);
-        return latest.over(bytes, start, end);
     }
 
-    /** Adds the effects of an entry, which must not be empty. */
-    void addAll(ByteString entry) {
-        requireVersion(entry);
+    /** Holds this effect alone, and returns a reader that is at it. */
+    EffectReader only(Effect effect) {
+        clear();
+        add(effect.kind(), effect.key().toByteString(), effect.value());
+        readAfter(0).next();
+        return reader;
+    }
+
+    /** Holds this entry alone, which must not be empty, and returns a reader of it. */
+    EffectReader load(ByteString entry) {
+        Versions.require("log entry", entry.byteAt(0), VERSION);
+        clear();
+        end = 0;
         reserve(entry.size());
-        copy(entry.substring(HEADER_BYTES));
+        copy(entry);
+        return readAfter(0);
     }
 
-    EffectReader read() {
-        return new EffectReader().over(bytes, HEADER_BYTES, end);
+    /** Reads what has been added since the buffer had this size. The reader is good until the buffer is next used. */
+    EffectReader readAfter(int sizeBytes) {
+        return reader.over(bytes, HEADER_BYTES + sizeBytes, end);
     }
 
     ByteString toEntry() {
@@ -59,6 +58,7 @@ final class EffectBuffer {
         end = HEADER_BYTES;
         if (bytes.length > MOST_KEPT_BYTES) {
             bytes = new byte[] {VERSION};
+            readAfter(0);
         }
     }
 

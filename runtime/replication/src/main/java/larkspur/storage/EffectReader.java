@@ -5,7 +5,7 @@ import larkspur.platform.StorageFailure;
 import larkspur.storage.Effect.Kind;
 
 /** Steps through encoded effects where they lie, and says where the current one's key and value are. */
-final class EffectReader extends KeyView {
+public final class EffectReader extends KeyView {
     private int end;
 
     private byte kindNumber;
@@ -22,6 +22,10 @@ final class EffectReader extends KeyView {
         this.valueEnd = from;
         this.end = to;
         return this;
+    }
+
+    void overRestOf(EffectReader other) {
+        over(other.bytes, other.valueEnd, other.end);
     }
 
     boolean next() {
@@ -65,7 +69,7 @@ final class EffectReader extends KeyView {
     }
 
     /** A copy, so that it does not keep its whole entry in the heap. */
-    Effect effect() {
+    public Effect effect() {
         return new Effect(kind(), toKey(), value());
     }
 

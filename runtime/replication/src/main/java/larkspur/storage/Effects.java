@@ -18,7 +18,7 @@ public final class Effects {
 
     public static List<Effect> decode(ByteString entry) {
         List<Effect> effects = new ArrayList<>();
-        for (EffectReader reader = EffectBuffer.read(entry); reader.next(); ) {
+        for (EffectReader reader = new EffectBuffer().load(entry); reader.next(); ) {
             effects.add(reader.effect());
         }
         return effects;

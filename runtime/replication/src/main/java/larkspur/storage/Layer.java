@@ -127,7 +127,7 @@ final class Layer {
         }
     }
 
-    private RowMap table(int number) {
+    RowMap table(int number) {
         RowMap table = tables[number];
         if (table == null) {
             table = new RowMap(arena);
@@ -136,14 +136,17 @@ final class Layer {
         return table;
     }
 
-    /** What makes the layer below look like this one: ranges first, then rows in order. The values are good until the layer changes. May run off the loop. */
-    Stream<Effect> effects() {
-        return Stream.concat(
-                ranges.stream().map(Range::effect),
-                Arrays.stream(tables)
-                        .filter(Objects::nonNull)
-                        .flatMapToInt(RowMap::inOrder)
-                        .mapToObj(row -> new Effect(arena.kind(row), arena.key(row), arena.valueInPlace(row))));
+    /** What makes the layer below look like this one. It is good until the layer changes, and may be read off the loop. */
+    SortedEffects effects() {
+        return action -> {
+            SortedEffects.of(ranges.stream().map(Range::effect)).forEach(action);
+            EffectReader reader = new EffectReader();
+            for (RowMap table : tables) {
+                if (table != null) {
+                    table.inOrder().forEach(row -> action.accept(arena.read(row, reader)));
+                }
+            }
+        };
     }
 
     /** Walks one table of this layer and of those below it, as one. */

@@ -21,7 +21,7 @@ record LostDatabase(Position checkpoint) implements Database {
     }
 
     @Override
-    public void write(Stream<Effect> effects, Position position) {
+    public void write(SortedEffects effects, Position position) {
         throw used();
     }
 

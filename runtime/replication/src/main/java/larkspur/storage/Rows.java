@@ -23,7 +23,8 @@ public final class Rows {
     }
 
     private final Database database;
-    private final EffectBuffer batch = new EffectBuffer();
+    private final EffectBuffer incoming = new EffectBuffer();
+    private final RowPrefetch prefetch = new RowPrefetch();
     private @Nullable Draft draft;
     private Layer recent = new Layer();
     private Layer frozen = new Layer();
@@ -70,7 +71,7 @@ public final class Rows {
 
     /** The heap taken by what has been applied since the last freeze. */
     public long recentBytes() {
-        return draft == null ? recent.heapBytes() + batch.sizeBytes() : draft.committedRecentBytes();
+        return draft == null ? recent.heapBytes() : draft.committedRecentBytes();
     }
 
     /** The heap taken by what the checkpoint that is under way will write. */
@@ -80,19 +81,9 @@ public final class Rows {
 
     /** Applies a committed entry that no draft made. */
     public void apply(ByteString effects, Position entry) {
-        apply(effects, entry, 0);
-    }
-
-    /**
-     * The same, but effects may gather up to a size before they are stored. A follower reads nothing, and in a large batch most
-     * rows are written again or deleted while they are still in the CPU's cache.
-     */
-    public void apply(ByteString effects, Position entry, long batchBytes) {
         if (!effects.isEmpty()) {
-            batch.addAll(effects);
-        }
-        if (draft != null || batch.sizeBytes() >= batchBytes) {
-            withCommittedRows(() -> {});
+            withCommittedRows(() -> store(incoming.load(effects), null));
+            incoming.clear();
         }
         applied = entry;
     }
@@ -142,15 +133,10 @@ public final class Rows {
 
     /** Runs the action while the layers hold every committed effect, and no other. */
     private void withCommittedRows(Runnable action) {
-        Runnable step = () -> {
-            store(batch.read(), null);
-            batch.clear();
-            action.run();
-        };
         if (draft == null) {
-            step.run();
+            action.run();
         } else {
-            draft.beneath(step);
+            draft.beneath(action);
         }
     }
 
@@ -165,7 +151,7 @@ public final class Rows {
         if (draft != null) {
             throw new IllegalStateException("The rows already have a draft");
         }
-        withCommittedRows(() -> draft = next);
+        draft = next;
     }
 
     void detach(Draft discarded) {
@@ -184,11 +170,15 @@ public final class Rows {
     }
 
     void store(EffectReader effects, @Nullable Undo undo) {
-        while (effects.next()) {
-            switch (effects.kind()) {
-                case INSERT, PUT -> recent.put(effects, undo);
-                case DELETE -> delete(effects, undo);
-                case DELETE_RANGE -> recent.deleteRange(effects.effect(), undo);
+        for (int count = prefetch.run(effects, recent); count > 0; count = prefetch.run(effects, recent)) {
+            for (int i = 0; i < count; i++) {
+                effects.nextWithoutHash();
+                effects.hash = prefetch.hashOf(i);
+                switch (effects.kind()) {
+                    case INSERT, PUT -> recent.put(effects, undo);
+                    case DELETE -> delete(effects, undo);
+                    case DELETE_RANGE -> recent.deleteRange(effects.effect(), undo);
+                }
             }
         }
     }
@@ -204,7 +194,6 @@ public final class Rows {
         }
     }
 
-    /** Only for a draft. Without one, the layers lack the latest batch. */
     @Nullable
     ByteString get(KeyView key) {
         return recent.get(key, belowRecent);

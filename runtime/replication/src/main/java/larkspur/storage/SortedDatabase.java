@@ -71,13 +71,13 @@ final class SortedDatabase implements Database {
     }
 
     @Override
-    public void write(Stream<Effect> effects, Position checkpoint) {
+    public void write(SortedEffects effects, Position checkpoint) {
         merger.requireSound();
         Pace pace = new Pace();
         try {
             SortedFile file = files.write(false, writer -> {
                 DeadRows dead = new DeadRows(files, writer);
-                effects.forEachOrdered(effect -> {
+                effects.forEach(effect -> {
                     dead.count(effect);
                     writer.add(effect);
                     pace.step();

@@ -37,17 +37,14 @@ final class SortedFileWriter implements AutoCloseable {
     }
 
     void add(Effect effect) {
-        if (effect.kind() == Effect.Kind.DELETE_RANGE) {
-            ranges.add(effect);
-            return;
-        }
-        EffectReader row = encoder.add(effect.kind(), effect.key().toByteString(), effect.value());
-        row.nextWithoutHash();
-        add(row);
-        encoder.clear();
+        add(encoder.only(effect));
     }
 
     void add(EffectReader row) {
+        if (row.kind() == Effect.Kind.DELETE_RANGE) {
+            ranges.add(row.effect());
+            return;
+        }
         if (section.endsBefore(row, sizeBytes())) {
             endSection();
         }

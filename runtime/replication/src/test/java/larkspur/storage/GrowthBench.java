@@ -1,7 +1,6 @@
 package larkspur.storage;
 
 import com.google.protobuf.ByteString;
-import com.sun.management.OperatingSystemMXBean;
 import java.io.File;
 import java.lang.management.ManagementFactory;
 import java.nio.ByteBuffer;
@@ -41,10 +40,8 @@ final class GrowthBench {
     /** Four fifths of a store's limit, which is where a checkpoint falls due on average. */
     private static final long CHECKPOINT_BYTES = 13 << 20;
 
-    private static final int BATCH_BYTES = 512 << 10;
     private static final int REPORTS = 4;
-    private static final int BODIES = 250;
-    private static final int STATES = 251;
+    private static final int SLOTS = 252;
 
     private final SaleOrders sale = new SaleOrders();
     private final SplittableRandom random = new SplittableRandom(1);
@@ -111,6 +108,10 @@ final class GrowthBench {
                 lists.add(sale.listStart(recent(first)));
             }
         }
+        writes.add(new Effect(Kind.INSERT, slots(first), sale.value(120 * ORDERS_IN_TICK, 120 * ORDERS_IN_TICK)));
+        if (first >= OPEN_ORDERS) {
+            writes.add(new Effect(Kind.DELETE, slots(first - OPEN_ORDERS), ByteString.EMPTY));
+        }
         time(Part.KEY_READS, 1, () -> keys.forEach(draft::get));
         time(Part.ORDER_READS, 1, () -> reads.forEach(draft::get));
         long began = System.nanoTime();
@@ -126,23 +127,17 @@ final class GrowthBench {
     private void addWrites(int order, List<Effect> writes) {
         writes.add(new Effect(Kind.INSERT, sale.idempotencyKey(order), sale.value(14, 4)));
         writes.add(new Effect(Kind.INSERT, sale.orderKey(order), ByteString.EMPTY));
-        writes.add(new Effect(Kind.INSERT, slot(BODIES, order), sale.value(100, 100)));
-        writes.add(new Effect(Kind.INSERT, slot(STATES, order), sale.value(50, 50)));
-        for (int step = 1; step <= 3 && order >= step * OPEN_ORDERS / 4; step++) {
-            writes.add(new Effect(Kind.PUT, slot(STATES, order - step * OPEN_ORDERS / 4), sale.value(50, 50)));
-        }
         int finished = order - OPEN_ORDERS;
         if (finished >= 0) {
             writes.add(new Effect(Kind.PUT, sale.orderKey(finished), sale.value(120, 80)));
-            writes.add(new Effect(Kind.DELETE, slot(BODIES, finished), ByteString.EMPTY));
-            writes.add(new Effect(Kind.DELETE, slot(STATES, finished), ByteString.EMPTY));
         }
     }
 
-    private static Key slot(int table, int order) {
+    /** The row of all changes to slots in the tick that placed this order. */
+    private static Key slots(int order) {
         return new Key(ByteBuffer.allocate(5)
-                .put((byte) table)
-                .putInt(order % (OPEN_ORDERS + 1))
+                .put((byte) SLOTS)
+                .putInt(order / ORDERS_IN_TICK)
                 .array());
     }
 
@@ -163,7 +158,7 @@ final class GrowthBench {
             entry[0] = draft.seal();
             draft.commit(position);
         });
-        time(Part.FOLLOWER_WRITES, 2, () -> follower.apply(entry[0], position, BATCH_BYTES));
+        time(Part.FOLLOWER_WRITES, 2, () -> follower.apply(entry[0], position));
     }
 
     private void checkpointIfDue() {
@@ -176,7 +171,6 @@ final class GrowthBench {
             time(Part.CHECKPOINTS, 1, () -> leader.write(Fixtures.IMMEDIATE, () -> {}));
             time(Part.CHECKPOINTS, 2, () -> follower.write(Fixtures.IMMEDIATE, () -> {}));
             // A node has idle time for merges, which this process must make.
-            CompletableFuture.runAsync(() -> {}, Fixtures.MERGES).join();
             nanos.merge(Part.MERGES, (backgroundNanos() - before) * 3 / 2, Long::sum);
         }
     }
@@ -210,8 +204,8 @@ final class GrowthBench {
         return ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
     }
 
-    /** The merges' thread, and the little that the JVM's own take. */
+    /** Of the merges' thread, once it is idle. */
     private static long backgroundNanos() {
-        return ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getProcessCpuTime() - ownNanos();
+        return CompletableFuture.supplyAsync(GrowthBench::ownNanos, Fixtures.MERGES).join();
     }
 }

@@ -3,6 +3,7 @@ package larkspur.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -36,13 +37,14 @@ class LayerTest {
                 byte[] value = new byte[random.nextInt(random.nextInt(100) == 0 ? 50_000 : 300)];
                 random.nextBytes(value);
                 Effect effect = new Effect(Effect.Kind.PUT, key, ByteString.copyFrom(value));
-                EffectReader reader = new EffectBuffer().add(effect.kind(), key.toByteString(), effect.value());
-                reader.next();
+                EffectReader reader = new EffectBuffer().only(effect);
                 model.put(key, effect);
                 layer.put(reader, null);
             }
         }
-        assertThat(layer.effects()).containsExactlyElementsOf(model.values());
+        List<Effect> written = new ArrayList<>();
+        layer.effects().forEach(row -> written.add(row.effect()));
+        assertThat(written).containsExactlyElementsOf(model.values());
         keys.forEach(key -> layer.forget(key, null));
         assertThat(layer.heapBytes()).isZero();
     }

@@ -108,7 +108,7 @@ class RowsModelTest {
             rows = folder.recover(true);
         }
         for (int index = (int) rows.applied().index(); index < log.size(); index++) {
-            rows.apply(log.get(index), new Position(1, index + 1), random.nextInt(2000));
+            rows.apply(log.get(index), new Position(1, index + 1));
             if (random.nextInt(20) == 0) {
                 advanceCheckpoint();
             }

@@ -113,7 +113,7 @@ class SortedDatabaseTest {
     void rowsOutOfOrderAreRefused() {
         for (String second : List.of("a1", "a", "a2")) {
             assertThatThrownBy(() -> database.write(
-                            Stream.of(effect(Kind.PUT, "a2", ""), effect(Kind.PUT, second, "")), new Position(1, 1)))
+                            SortedEffects.of(Stream.of(effect(Kind.PUT, "a2", ""), effect(Kind.PUT, second, ""))), new Position(1, 1)))
                     .hasMessageContaining("out of order");
         }
         assertThat(database.checkpoint()).isEqualTo(Position.START);
@@ -164,7 +164,7 @@ class SortedDatabaseTest {
     }
 
     private void write(List<Effect> effects) {
-        database.write(effects.stream(), new Position(1, database.checkpoint().index() + 1));
+        database.write(SortedEffects.of(effects.stream()), new Position(1, database.checkpoint().index() + 1));
         for (Effect effect : effects) {
             switch (effect.kind()) {
                 case INSERT, PUT -> model.put(effect.key(), effect.value());

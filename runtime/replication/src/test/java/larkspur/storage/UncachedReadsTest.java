@@ -25,7 +25,7 @@ class UncachedReadsTest {
     void aReadThatMayNotWaitIsCutShortUntilItsBlockHasBeenFetched() throws Exception {
         try (FileDisk disk = new FileDisk(root);
                 Database database = new SortedEngine(disk, Runnable::run).open("rows", () -> {})) {
-            database.write(Stream.of(new Effect(Effect.Kind.INSERT, KEY, VALUE)), new Position(1, 1));
+            database.write(SortedEffects.of(Stream.of(new Effect(Effect.Kind.INSERT, KEY, VALUE))), new Position(1, 1));
             assumeTrue(!Files.getFileStore(root).type().equals("tmpfs"), "nothing leaves this file system's cache");
             for (String name : disk.list("rows")) {
                 Process evict = new ProcessBuilder(

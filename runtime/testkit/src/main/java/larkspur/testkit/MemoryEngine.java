@@ -2,7 +2,9 @@ package larkspur.testkit;
 
 import com.google.protobuf.ByteString;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
+import larkspur.storage.SortedEffects;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
@@ -155,8 +157,10 @@ public final class MemoryEngine implements Database.Engine {
         }
 
         @Override
-        public void write(Stream<Effect> stream, Position position) {
-            ByteString encoded = Effects.encode(stream.toList());
+        public void write(SortedEffects sorted, Position position) {
+            List<Effect> effects = new ArrayList<>();
+            sorted.forEach(row -> effects.add(row.effect()));
+            ByteString encoded = Effects.encode(effects);
             byte[] bytes = new byte[HEADER_BYTES + encoded.size()];
             ByteBuffer file = ByteBuffer.wrap(bytes);
             encoded.copyTo(file.putInt(0).putInt(position.term()).putLong(position.index()));
@@ -167,7 +171,7 @@ public final class MemoryEngine implements Database.Engine {
                     .filter(table -> table.startsWith(name))
                     .count();
             save(folder + "/" + name + "_".repeat((int) earlier) + IMMUTABLE_SUFFIX, bytes);
-            apply(Effects.decode(encoded), position);
+            apply(effects, position);
         }
 
         void apply(List<Effect> effects, Position position) {

@@ -19,6 +19,7 @@ import larkspur.storage.Key;
 import larkspur.storage.MergeRoom;
 import larkspur.storage.Merges;
 import larkspur.storage.Position;
+import larkspur.storage.SortedEffects;
 import larkspur.storage.SortedEngine;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -61,7 +62,7 @@ class MergesTest {
     }
 
     private static void write(Database database, Stream<Effect> effects) {
-        database.write(effects, new Position(1, database.checkpoint().index() + 1));
+        database.write(SortedEffects.of(effects), new Position(1, database.checkpoint().index() + 1));
     }
 
     private long files() {

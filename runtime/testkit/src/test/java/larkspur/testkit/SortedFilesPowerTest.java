@@ -9,6 +9,7 @@ import larkspur.storage.Database;
 import larkspur.storage.Effect;
 import larkspur.storage.Key;
 import larkspur.storage.Position;
+import larkspur.storage.SortedEffects;
 import larkspur.storage.SortedEngine;
 import org.junit.jupiter.api.Test;
 
@@ -45,10 +46,9 @@ class SortedFilesPowerTest {
         int written = 0;
         try (Database database = open(disk)) {
             for (; written < CHECKPOINTS; written++) {
-                database.write(
+                database.write(SortedEffects.of(
                         IntStream.range(written * ROWS_IN_CHECKPOINT, (written + 1) * ROWS_IN_CHECKPOINT)
-                                .mapToObj(row -> new Effect(Effect.Kind.INSERT, Key.of(name(row)), name(row))),
-                        new Position(1, written + 1));
+                                .mapToObj(row -> new Effect(Effect.Kind.INSERT, Key.of(name(row)), name(row)))), new Position(1, written + 1));
             }
         } catch (SimulatedDisk.PowerCut _) {
             // The caller checks what is left.
