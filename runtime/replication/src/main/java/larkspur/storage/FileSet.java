@@ -63,9 +63,9 @@ final class FileSet implements AutoCloseable {
     }
 
     /** Writes and opens a file that is not yet part of the set. A failure leaves no file. */
-    SortedFile write(boolean oldest, Consumer<SortedFileWriter> rows) {
+    SortedFile write(boolean oldest, Block.Packing packing, Consumer<SortedFileWriter> rows) {
         String name = Manifest.nameOf(nextNumber(), Database.IMMUTABLE_SUFFIX);
-        try (SortedFileWriter writer = new SortedFileWriter(disk.open(folder + "/" + name))) {
+        try (SortedFileWriter writer = new SortedFileWriter(disk.open(folder + "/" + name), packing)) {
             rows.accept(writer);
             writer.finish(oldest);
             return new SortedFile(disk, folder, name);

@@ -203,7 +203,7 @@ final class Merger {
             boolean whole = inputs.equals(files.files());
             reachedBytes = 0;
             try {
-                SortedFile merged = files.write(oldest, writer -> merge(inputs, oldest, writer));
+                SortedFile merged = files.write(oldest, Block.Packing.SMALL, writer -> merge(inputs, oldest, writer));
                 // A smaller merge may have been done in place of the one that is still put off.
                 putOff.compareAndSet(oldest, false);
                 if (oldest) {

@@ -38,7 +38,7 @@ final class RocksImport {
         try (Options options = new Options();
                 RocksDB db = RocksDB.openReadOnly(options, disk.locate(folder).toString());
                 RocksIterator rows = db.newIterator();
-                SortedFileWriter writer = new SortedFileWriter(disk.open(folder + "/" + NAME))) {
+                SortedFileWriter writer = new SortedFileWriter(disk.open(folder + "/" + NAME), Block.Packing.SMALL)) {
             Position checkpoint = Position.START;
             for (rows.seekToFirst(); rows.isValid(); rows.next()) {
                 byte[] key = rows.key();

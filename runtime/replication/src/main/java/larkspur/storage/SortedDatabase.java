@@ -10,7 +10,11 @@ import org.jspecify.annotations.Nullable;
  * that follows the checkpoint, and no cache of blocks, since the system's page cache holds the files.
  */
 final class SortedDatabase implements Database {
+    /** More than a node's checkpoints come to before they are merged. */
+    private static final long AMPLE_BYTES = 3L << 29;
+
     private final FileSet files;
+    private final Merges merges;
     private final Merger merger;
     private final Scrub scrub;
     private final Runnable onDamage;
@@ -22,6 +26,7 @@ final class SortedDatabase implements Database {
 
     SortedDatabase(FileSet files, Merges merges, Runnable onDamage) {
         this.files = files;
+        this.merges = merges;
         this.onDamage = onDamage;
         this.merger = new Merger(files, merges, onDamage);
         this.scrub = new Scrub(files);
@@ -74,8 +79,10 @@ final class SortedDatabase implements Database {
     public void write(SortedEffects effects, Position checkpoint) {
         merger.requireSound();
         Pace pace = new Pace();
+        // The file will soon be merged, and that compresses it.
+        Block.Packing packing = merges.isShortWith(AMPLE_BYTES) ? Block.Packing.SMALL : Block.Packing.QUICK;
         try {
-            SortedFile file = files.write(false, writer -> {
+            SortedFile file = files.write(false, packing, writer -> {
                 DeadRows dead = new DeadRows(files, writer);
                 effects.forEach(effect -> {
                     dead.count(effect);

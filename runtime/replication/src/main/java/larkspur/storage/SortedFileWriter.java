@@ -18,6 +18,7 @@ final class SortedFileWriter implements AutoCloseable {
     private static final int BYTES_BETWEEN_SYNCS = 1 << 20;
 
     private final Disk.File file;
+    private final Block.Packing packing;
     private final EffectBuffer encoder = new EffectBuffer();
     private final SectionBuilder section = new SectionBuilder();
     private final List<Section.Place> sections = new ArrayList<>();
@@ -32,7 +33,8 @@ final class SortedFileWriter implements AutoCloseable {
     private long rowsInRanges;
     private long deadBytes;
 
-    SortedFileWriter(Disk.File file) {
+    SortedFileWriter(Disk.File file, Block.Packing packing) {
+        this.packing = packing;
         this.file = file;
     }
 
@@ -109,7 +111,7 @@ final class SortedFileWriter implements AutoCloseable {
 
     private void endBlock() {
         reserve(Block.mostStoredBytes(blockBytes));
-        Block.store(block, blockBytes, buffer);
+        Block.store(block, blockBytes, packing, buffer);
         blockChecksums.update(buffer.slice(buffer.position() - Sealed.CHECKSUM_BYTES, Sealed.CHECKSUM_BYTES));
         blockBytes = 0;
         section.endBlock(sizeBytes());

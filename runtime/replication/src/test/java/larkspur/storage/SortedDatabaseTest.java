@@ -18,7 +18,10 @@ import java.util.NavigableMap;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import java.nio.ByteBuffer;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import net.jpountz.lz4.LZ4Factory;
 import larkspur.storage.Effect.Kind;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -107,6 +110,34 @@ class SortedDatabaseTest {
         assertThat(disk.list(ROWS))
                 .allMatch(name -> root.resolve(ROWS).resolve(name).toFile().length() < 30_000);
         requireRows(key("a"), key("b"));
+    }
+
+    @Test
+    void aCheckpointIsCompressedOnlyWhenTheDiskHasLittleRoom() {
+        List<Effect> rows = IntStream.range(1_000, 2_000)
+                .mapToObj(number -> effect(Kind.INSERT, "a" + number, "x".repeat(200)))
+                .toList();
+        write(rows);
+        try (Database cramped = new SortedEngine(disk, new Merges(Runnable::run, Runnable::run, bytes -> bytes > 1 << 30))
+                .open("cramped", () -> {})) {
+            cramped.write(SortedEffects.of(rows.stream()), new Position(1, 1));
+        }
+        assertThat(root.resolve(ROWS + "/000000000001.sst").toFile()).size().isGreaterThan(200_000);
+        assertThat(root.resolve("cramped/000000000001.sst").toFile()).size().isLessThan(20_000);
+    }
+
+    @Test
+    void anUncompressedBlockOfAnyLengthIsInTheFormatOfTheCompressed() {
+        for (int length = 1; length < 600; length++) {
+            byte[] rows = new byte[length];
+            random.nextBytes(rows);
+            byte[] stored = new byte[Block.mostStoredBytes(length)];
+            ByteBuffer out = ByteBuffer.wrap(stored);
+            Block.store(rows, length, Block.Packing.QUICK, out);
+            int packed = out.position() - Integer.BYTES - Sealed.CHECKSUM_BYTES;
+            assertThat(LZ4Factory.fastestInstance().safeDecompressor().decompress(stored, Integer.BYTES, packed, length))
+                    .isEqualTo(rows);
+        }
     }
 
     @Test
