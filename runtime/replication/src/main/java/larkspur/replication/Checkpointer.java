@@ -18,6 +18,7 @@ final class Checkpointer {
     private final Host host;
     private final Rows rows;
     private final GroupLog log;
+    private final long oldestPulses;
     private long cleanAt;
     private long frozenAt;
     private double haste;
@@ -28,6 +29,7 @@ final class Checkpointer {
         this.host = host;
         this.rows = rows;
         this.log = log;
+        this.oldestPulses = host.limits.checkpointAge().dividedBy(RaftClock.PERIOD);
         this.cleanAt = host.pulse.now();
         this.haste = drawHaste();
         log.checkpointed(rows.checkpoint().index());
@@ -46,8 +48,7 @@ final class Checkpointer {
         }
         double memory = (double) rows.recentBytes() / host.recentRowsBytes();
         double segments = log.pinnedSegments() / (host.limits.keptSegments() / 2.0);
-        double age = (double) (host.pulse.now() - cleanAt)
-                / host.limits.checkpointAge().dividedBy(RaftClock.PERIOD);
+        double age = (double) (host.pulse.now() - cleanAt) / oldestPulses;
         double usual = haste * Math.max(Math.max(memory, (double) entries / MOST_ENTRIES), Math.max(segments, age));
         boolean demanded = rows.checkpoint().index() < demandedIndex;
         return demanded || (host.pressure.stallsWrites() && canMakeRoom()) ? 1 + usual : usual;

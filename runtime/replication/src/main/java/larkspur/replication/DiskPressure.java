@@ -23,6 +23,9 @@ final class DiskPressure {
 
     private static final int WARNING_PULSES = 60 * RaftClock.PER_SECOND;
 
+    /** With this much left for writes, the needs of checkpoints and merges are added up only once a second, or when half of it has gone. */
+    private static final long AMPLE_BYTES = 2L << 30;
+
     private final Machine machine;
     private final RaftClock pulse;
     private final SharedLog log;
@@ -33,6 +36,8 @@ final class DiskPressure {
     private long bytesForAPulse = Long.MAX_VALUE;
     private boolean isShort;
     private long nextWarningAt;
+    private long ampleUntil;
+    private long ampleDownToBytes;
 
     DiskPressure(Machine machine, Limits limits, RaftClock pulse, SharedLog log) {
         this.log = log;
@@ -46,7 +51,7 @@ final class DiskPressure {
         return room;
     }
 
-    /** What one group's work that can wait may write before the disk is next looked at. */
+    /** What one group's work that can wait may write in this pulse. */
     long bytesForAPulse() {
         return bytesForAPulse;
     }
@@ -67,7 +72,13 @@ final class DiskPressure {
 
     /** Call it at each pulse, and when a replica has been opened. */
     void update(Collection<Replica> replicas) {
-        room = measure(replicas.stream().map(Replica::checkpointer).toList());
+        long spareBytes = Math.min(StoreFolder.spareBytes(machine.disk()), Long.MAX_VALUE / 2);
+        long logsSpareBytes = SharedLog.spareBytes(machine.disk());
+        if (pulse.now() < ampleUntil && spareBytes > ampleDownToBytes && logsSpareBytes > AMPLE_BYTES / 2) {
+            return;
+        }
+        ampleUntil = 0;
+        room = measure(replicas.stream().map(Replica::checkpointer).toList(), spareBytes, logsSpareBytes);
         isShort = machine.engine().isShortWith(0, 0);
         machine.engine().hurryMerges(stallsWrites());
         log.squeeze(room == Room.ROOM_NONE || mergeNeedsTheLogsRoom);
@@ -77,9 +88,7 @@ final class DiskPressure {
         }
     }
 
-    private Room measure(Collection<Checkpointer> checkpointers) {
-        long spareBytes = Math.min(StoreFolder.spareBytes(machine.disk()), Long.MAX_VALUE / 2);
-        long logsSpareBytes = SharedLog.spareBytes(machine.disk());
+    private Room measure(Collection<Checkpointer> checkpointers, long spareBytes, long logsSpareBytes) {
         MergeRoom merges = machine.engine().roomForMerges(spareBytes + log.squeezableBytes());
         mergeNeedsTheLogsRoom = merges.dueBytes() > 0 && merges.dueBytes() >= spareBytes;
         long leftBytes = spareBytes
@@ -90,6 +99,11 @@ final class DiskPressure {
         long writableBytes = Math.max(marginBytes, Math.min(leftBytes - merges.anyBytes(), logsSpareBytes));
         bytesForAPulse = writableBytes / PULSES_OF_HEADROOM / Math.max(1, checkpointers.size());
         if (leftBytes - keptBytes >= marginBytes && logsSpareBytes >= 0) {
+            if (writableBytes >= AMPLE_BYTES) {
+                ampleUntil = pulse.now() + RaftClock.PER_SECOND;
+                ampleDownToBytes = spareBytes - AMPLE_BYTES / 2;
+                bytesForAPulse /= RaftClock.PER_SECOND;
+            }
             return Room.ROOM_ENOUGH;
         }
         if (checkpointers.stream().anyMatch(Checkpointer::lacksRoom)) {

@@ -33,6 +33,8 @@ public final class FileDisk implements Disk, AutoCloseable {
     /** Kept for checkpoints, and for the log, whose failure stops the node. A small disk keeps a sixteenth. */
     private static final long LAST_RESORT_BYTES = 256 << 20;
 
+    private static final int PARTS_OF_A_SMALL_DISK = 16;
+
     private final Path root;
     private final Predicate<java.io.File> isFull;
     private final OpenFile lock;
@@ -113,12 +115,17 @@ public final class FileDisk implements Disk, AutoCloseable {
     @Override
     public long spareBytes(String folder) {
         java.io.File place = root.resolve(folder).toFile();
+        long usableBytes = place.getUsableSpace();
+        if (usableBytes >= PARTS_OF_A_SMALL_DISK * LAST_RESORT_BYTES) {
+            // The loop asks at each pulse, and so much room shows that the folder exists and that its disk is not small.
+            return usableBytes - LAST_RESORT_BYTES;
+        }
         java.io.File disk = place.exists() ? place : root.toFile();
         return disk.getUsableSpace() - lastResortBytes(disk);
     }
 
     private static long lastResortBytes(java.io.File place) {
-        return Math.min(LAST_RESORT_BYTES, place.getTotalSpace() / 16);
+        return Math.min(LAST_RESORT_BYTES, place.getTotalSpace() / PARTS_OF_A_SMALL_DISK);
     }
 
     @Override
