@@ -50,7 +50,8 @@ final class Block {
             putAsLiteral(rows, length, out);
         } else {
             int at = out.position();
-            out.position(at + COMPRESSOR.compress(rows, 0, length, out.array(), out.arrayOffset() + at, out.remaining()));
+            out.position(
+                    at + COMPRESSOR.compress(rows, 0, length, out.array(), out.arrayOffset() + at, out.remaining()));
         }
         Sealed.seal(out, start);
     }

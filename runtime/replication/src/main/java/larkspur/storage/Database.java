@@ -1,7 +1,6 @@
 package larkspur.storage;
 
 import com.google.protobuf.ByteString;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One store's rows as of its last checkpoint. The loop reads while one other thread writes. */

@@ -117,7 +117,8 @@ public final class FileDisk implements Disk, AutoCloseable {
         java.io.File place = root.resolve(folder).toFile();
         long usableBytes = place.getUsableSpace();
         if (usableBytes >= PARTS_OF_A_SMALL_DISK * LAST_RESORT_BYTES) {
-            // The loop asks at each pulse, and so much room shows that the folder exists and that its disk is not small.
+            // The loop asks at each pulse, and so much room shows that the folder exists and that its disk is not
+            // small.
             return usableBytes - LAST_RESORT_BYTES;
         }
         java.io.File disk = place.exists() ? place : root.toFile();

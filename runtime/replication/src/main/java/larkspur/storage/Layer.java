@@ -11,7 +11,6 @@ import java.util.List;
 import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.function.Function;
-import java.util.stream.Stream;
 import larkspur.storage.Effect.Kind;
 import org.jspecify.annotations.Nullable;
 

@@ -1,7 +1,6 @@
 package larkspur.storage;
 
 import com.google.protobuf.ByteString;
-import java.util.stream.Stream;
 
 /** Stands in for rows that can't be used, until a snapshot replaces them. It knows only how far they had got. */
 record LostDatabase(Position checkpoint) implements Database {

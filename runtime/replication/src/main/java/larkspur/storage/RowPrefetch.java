@@ -1,6 +1,5 @@
 package larkspur.storage;
 
-
 /**
  * Brings what some effects will touch in a layer into the CPU's cache at once. Keys are random and tables are large, so each effect
  * misses once for its slot, and again if it replaces a row. Storing one after another would wait for each miss in turn.

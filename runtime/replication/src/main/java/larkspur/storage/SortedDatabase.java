@@ -2,7 +2,6 @@ package larkspur.storage;
 
 import com.google.protobuf.ByteString;
 import java.util.List;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -45,7 +45,9 @@ class DamagedRowsTest {
     private void writeCheckpoints(String value) {
         try (Database database = folder.recover(true).database()) {
             for (int index = 1; index <= CHECKPOINTS; index++) {
-                database.write(SortedEffects.of(Stream.of(effect(Effect.Kind.PUT, "order" + index, value))), new Position(1, index));
+                database.write(
+                        SortedEffects.of(Stream.of(effect(Effect.Kind.PUT, "order" + index, value))),
+                        new Position(1, index));
             }
         }
     }

@@ -206,6 +206,7 @@ final class GrowthBench {
 
     /** Of the merges' thread, once it is idle. */
     private static long backgroundNanos() {
-        return CompletableFuture.supplyAsync(GrowthBench::ownNanos, Fixtures.MERGES).join();
+        return CompletableFuture.supplyAsync(GrowthBench::ownNanos, Fixtures.MERGES)
+                .join();
     }
 }

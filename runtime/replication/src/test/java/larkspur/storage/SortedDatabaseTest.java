@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -18,11 +19,9 @@ import java.util.NavigableMap;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
-import java.nio.ByteBuffer;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import net.jpountz.lz4.LZ4Factory;
 import larkspur.storage.Effect.Kind;
+import net.jpountz.lz4.LZ4Factory;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -118,7 +117,8 @@ class SortedDatabaseTest {
                 .mapToObj(number -> effect(Kind.INSERT, "a" + number, "x".repeat(200)))
                 .toList();
         write(rows);
-        try (Database cramped = new SortedEngine(disk, new Merges(Runnable::run, Runnable::run, bytes -> bytes > 1 << 30))
+        try (Database cramped = new SortedEngine(
+                        disk, new Merges(Runnable::run, Runnable::run, bytes -> bytes > 1 << 30))
                 .open("cramped", () -> {})) {
             cramped.write(SortedEffects.of(rows.stream()), new Position(1, 1));
         }
@@ -135,7 +135,9 @@ class SortedDatabaseTest {
             ByteBuffer out = ByteBuffer.wrap(stored);
             Block.store(rows, length, Block.Packing.QUICK, out);
             int packed = out.position() - Integer.BYTES - Sealed.CHECKSUM_BYTES;
-            assertThat(LZ4Factory.fastestInstance().safeDecompressor().decompress(stored, Integer.BYTES, packed, length))
+            assertThat(LZ4Factory.fastestInstance()
+                            .safeDecompressor()
+                            .decompress(stored, Integer.BYTES, packed, length))
                     .isEqualTo(rows);
         }
     }
@@ -144,7 +146,8 @@ class SortedDatabaseTest {
     void rowsOutOfOrderAreRefused() {
         for (String second : List.of("a1", "a", "a2")) {
             assertThatThrownBy(() -> database.write(
-                            SortedEffects.of(Stream.of(effect(Kind.PUT, "a2", ""), effect(Kind.PUT, second, ""))), new Position(1, 1)))
+                            SortedEffects.of(Stream.of(effect(Kind.PUT, "a2", ""), effect(Kind.PUT, second, ""))),
+                            new Position(1, 1)))
                     .hasMessageContaining("out of order");
         }
         assertThat(database.checkpoint()).isEqualTo(Position.START);
@@ -195,7 +198,9 @@ class SortedDatabaseTest {
     }
 
     private void write(List<Effect> effects) {
-        database.write(SortedEffects.of(effects.stream()), new Position(1, database.checkpoint().index() + 1));
+        database.write(
+                SortedEffects.of(effects.stream()),
+                new Position(1, database.checkpoint().index() + 1));
         for (Effect effect : effects) {
             switch (effect.kind()) {
                 case INSERT, PUT -> model.put(effect.key(), effect.value());

@@ -23,7 +23,10 @@ class StoreFolderTest {
                 try (Database rows =
                         new StoreFolder(disk, engine, store).recover(true).database()) {
                     Key key = Key.of(ByteString.copyFromUtf8("key"));
-                    rows.write(SortedEffects.of(Stream.of(new Effect(Effect.Kind.PUT, key, ByteString.copyFromUtf8("value")))), new Position(1, 1));
+                    rows.write(
+                            SortedEffects.of(
+                                    Stream.of(new Effect(Effect.Kind.PUT, key, ByteString.copyFromUtf8("value")))),
+                            new Position(1, 1));
                 }
             }
             for (String name : disk.list("stores/unnoticed-0/rows")) {

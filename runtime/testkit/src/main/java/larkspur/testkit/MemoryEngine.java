@@ -4,12 +4,10 @@ import com.google.protobuf.ByteString;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
-import larkspur.storage.SortedEffects;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
-import java.util.stream.Stream;
 import larkspur.platform.Disk;
 import larkspur.storage.Checksum;
 import larkspur.storage.Corruption;
@@ -20,6 +18,7 @@ import larkspur.storage.Effects;
 import larkspur.storage.Key;
 import larkspur.storage.NotCached;
 import larkspur.storage.Position;
+import larkspur.storage.SortedEffects;
 import org.jspecify.annotations.Nullable;
 
 /**

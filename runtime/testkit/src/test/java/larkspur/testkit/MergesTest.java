@@ -62,7 +62,8 @@ class MergesTest {
     }
 
     private static void write(Database database, Stream<Effect> effects) {
-        database.write(SortedEffects.of(effects), new Position(1, database.checkpoint().index() + 1));
+        database.write(
+                SortedEffects.of(effects), new Position(1, database.checkpoint().index() + 1));
     }
 
     private long files() {

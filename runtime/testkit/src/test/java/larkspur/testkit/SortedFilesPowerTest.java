@@ -46,9 +46,11 @@ class SortedFilesPowerTest {
         int written = 0;
         try (Database database = open(disk)) {
             for (; written < CHECKPOINTS; written++) {
-                database.write(SortedEffects.of(
-                        IntStream.range(written * ROWS_IN_CHECKPOINT, (written + 1) * ROWS_IN_CHECKPOINT)
-                                .mapToObj(row -> new Effect(Effect.Kind.INSERT, Key.of(name(row)), name(row)))), new Position(1, written + 1));
+                database.write(
+                        SortedEffects.of(
+                                IntStream.range(written * ROWS_IN_CHECKPOINT, (written + 1) * ROWS_IN_CHECKPOINT)
+                                        .mapToObj(row -> new Effect(Effect.Kind.INSERT, Key.of(name(row)), name(row)))),
+                        new Position(1, written + 1));
             }
         } catch (SimulatedDisk.PowerCut _) {
             // The caller checks what is left.
