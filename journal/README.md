@@ -93,6 +93,7 @@ Each bug that was fixed has its story in [bugs](bugs/).
 - [Where the latency goes](where-the-latency-goes.md)
 - [Where the CPU goes, and how far local changes reach](where-the-cpu-goes.md)
 - [Taking the stalls off the loop](stalls-on-the-loop.md)
+- [Syncing off the loop](syncing-off-the-loop.md)
 
 ## Measured runs
 

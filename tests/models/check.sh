@@ -30,6 +30,7 @@ start_gate() {
   check 1 "$@" -DNO_SPENT_VOTE
   check 1 "$@" -DNO_TICKETS
   check 1 "$@" -DNO_ASKING_AGAIN
+  check 1 "$@" -DNO_OWN_SYNC -DONLY_KEPT
   check 1 "$@" -DONE_PEER -DONLY_KEPT
   check 0 "$@"
 }

@@ -6,7 +6,8 @@
  *   ELECTED    no term has two leaders, nor the same leader twice
  *   ELECTABLE  once every gate is open, some node can win an election
  *
- * What is abstracted: a node syncs before it sends, so each step is durable at once. An append carries a prefix of the
+ * What is abstracted: a node syncs before it sends, so each step is durable at once. The exception is a leader's own entries,
+ * which leave before they are synced, and which a crash may take from it. An append carries a prefix of the
  * leader's log. A message arrives at once or never, except that one at a time may stay in the network, to arrive at any
  * later time and any number of times. Pre-votes only hold elections back, and snapshots only replace committed prefixes,
  * so both are left out. At most one disk is lost at a time: until its node has reached its floor.
@@ -40,6 +41,15 @@ mtype = { FOLLOWER, CANDIDATE, LEADER, VOTE_REQUEST, VOTE, APPEND, APPENDED };
 
 byte term[N], votedFor[N], logs[N];
 mtype role[N];
+/* How many of a leader's last entries are not on its disk, and at 2 * i + k - 1 how far its peer k has acknowledged those. */
+byte unsynced[N], acked[2 * N];
+#define min(a, b) ((a) < (b) -> (a) : (b))
+#define dropUnsynced(x) unsynced[x] = 0; acked[2 * (x)] = 0; acked[2 * (x) + 1] = 0
+#ifdef NO_OWN_SYNC
+#define synced(x) size(logs[x])
+#else
+#define synced(x) (size(logs[x]) - unsynced[x])
+#endif
 
 /* The gate. Peer k of node i is other(i, k), and heard[2 * i + k - 1] is the position that it reported. */
 bool open[N], pastFloor[N];
@@ -55,7 +65,7 @@ typedef Message { mtype kind; byte from; byte to; byte inTerm; byte body }
 Message late;
 /* A message between its sending and its fate. */
 Message sent;
-hidden byte reply, j, n;
+hidden byte reply, j, n, upTo;
 
 /* History, which no node can read. */
 byte committed, committedIn[LEN + 1], leaderLog[TERMS + 1], restarts, lostDisk;
@@ -116,13 +126,16 @@ inline commit(x, length) {
   }
 }
 
+/* The leader's own copy counts from now on. */
+inline sync(x) { upTo = max(acked[2 * (x)], acked[2 * (x) + 1]); commit(x, upTo); dropUnsynced(x) }
+
 /* Handles `sent`, and leaves the reply there if there is one. */
 inline handle() {
   j = sent.to; reply = 0;
   if
   :: open[j] && (sent.kind != VOTE_REQUEST || mayVoteFor(j, sent.body)) ->
     if
-    :: sent.inTerm > term[j] -> term[j] = sent.inTerm; votedFor[j] = NOBODY; role[j] = FOLLOWER
+    :: sent.inTerm > term[j] -> term[j] = sent.inTerm; votedFor[j] = NOBODY; role[j] = FOLLOWER; dropUnsynced(j)
     :: else
     fi;
     if
@@ -135,7 +148,12 @@ inline handle() {
          latchFloor(j);
          sent.body = size(sent.body); reply = APPENDED
     :: sent.inTerm == term[j] && sent.kind == APPENDED && role[j] == LEADER && at(logs[j], sent.body) == term[j] ->
-         commit(j, sent.body)
+         if
+         :: sent.body <= synced(j) -> commit(j, sent.body)
+         :: else ->
+              acked[2 * j + (sent.from == other(j, 1) -> 0 : 1)] = sent.body;
+              upTo = min(acked[2 * j], acked[2 * j + 1]); commit(j, upTo)
+         fi
     :: else
     fi
   :: else
@@ -162,7 +180,7 @@ inline send(messageKind, peer, messageBody) {
 }
 
 inline restart() {
-  restarts++;
+  restarts++; dropUnsynced(_pid);
 #ifdef LAST_WORD
   dropWord(2 * other(_pid, 1) + 1); dropWord(2 * other(_pid, 2));
 #endif
@@ -179,6 +197,8 @@ inline restart() {
 
 inline ask(peer) {
   answered[_pid] = answered[_pid] | peer;
+  /* The peer forgets this node's acknowledgements, and its answer waits for its sync. */
+  d_step { j = other(_pid, peer); acked[2 * j + 2 - peer] = 0; sync(j) };
 #ifdef LAST_WORD
   dropWord(word(peer));
 #endif
@@ -222,14 +242,15 @@ active [N] proctype node() {
   :: atomic { role[_pid] == CANDIDATE -> eitherPeer; content = position(logs[_pid]);
        send(VOTE_REQUEST, k, content); k = 0; content = 0 }
   :: atomic { role[_pid] == LEADER && size(logs[_pid]) < LEN ->
-       logs[_pid] = logs[_pid] | (term[_pid] << (3 * size(logs[_pid]))); leaderLog[term[_pid]] = logs[_pid] }
+       logs[_pid] = logs[_pid] | (term[_pid] << (3 * size(logs[_pid]))); leaderLog[term[_pid]] = logs[_pid]; unsynced[_pid]++ }
+  :: atomic { unsynced[_pid] > 0 -> sync(_pid) }
   :: atomic { role[_pid] == LEADER && logs[_pid] > 0 -> eitherPeer;
        if :: content = prefix(logs[_pid], 1) :: content = logs[_pid] fi;
        send(APPEND, k, content); k = 0; content = 0 }
   :: atomic { late.kind != 0 && late.to == _pid -> copy(sent, late); deliver(); transmit() }
 
   /* A crash with a sound disk. */
-  :: atomic { mayRestart -> restart() }
+  :: atomic { mayRestart -> logs[_pid] = prefix(logs[_pid], size(logs[_pid]) - unsynced[_pid]); restart() }
 #ifdef LAST_WORD
   /* An orderly stop. The loss of its disk may follow, as a further restart. */
 #ifdef LAST_WORD_TO_BOTH

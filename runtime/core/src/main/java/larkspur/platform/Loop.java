@@ -4,7 +4,7 @@ import java.time.Duration;
 
 /** The one thread that owns a node's state. Production drives it with sockets, and tests with a seeded scheduler. */
 public interface Loop {
-    /** Monotonic time. Only differences mean anything. */
+    /** Monotonic time. Only differences mean anything. Any thread may read it. */
     long nanoTime();
 
     /** How busy it is. Call it on the loop. */
@@ -15,7 +15,7 @@ public interface Loop {
         return 0;
     }
 
-    /** Runs the task on the loop, after the current one. The only method here that other threads may call. */
+    /** Runs the task on the loop, after the current one. Any thread may call this. */
     void execute(Runnable task);
 
     /** Runs the task on the loop once the delay has passed. */

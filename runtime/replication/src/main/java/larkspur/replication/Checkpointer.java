@@ -21,6 +21,7 @@ final class Checkpointer {
     private final long oldestPulses;
     private long cleanAt;
     private long frozenAt;
+    private long frozenIndex;
     private double haste;
     private boolean lacksRoom;
     private long demandedIndex;
@@ -79,6 +80,7 @@ final class Checkpointer {
 
     void begin() {
         rows.freeze();
+        frozenIndex = rows.applied().index();
         frozenAt = host.pulse.now();
         cleanAt = frozenAt;
         haste = drawHaste();
@@ -100,7 +102,8 @@ final class Checkpointer {
             case PUT_OFF -> host.pulse.now() % RETRY_PULSES == 0;
             case IDLE, WRITING -> false;
         };
-        if (due) {
+        // Rows that were ahead of their log after a crash would look like another node's.
+        if (due && log.syncedIndex() >= frozenIndex) {
             rows.write(host.rowsWorker, () -> {
                 lacksRoom = false;
                 log.checkpointed(rows.checkpoint().index());

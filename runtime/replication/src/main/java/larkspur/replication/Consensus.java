@@ -36,7 +36,8 @@ import org.slf4j.LoggerFactory;
 /**
  * One MicroRaft node, behind plain calls that are over when they return. MicroRaft decides elections, what a follower accepts
  * and what is committed. This class reaches past its public interface only to move a follower's indexes back, to send
- * sooner, to give a leader up and to step down, none of which Raft's safety depends on, and to say who the members are.
+ * sooner, to give a leader up and to step down, none of which Raft's safety depends on, and to say who the members are
+ * and how much of a leader's own log is durable.
  */
 final class Consensus {
     private static final Logger LOG = LoggerFactory.getLogger(Consensus.class);
@@ -364,6 +365,11 @@ final class Consensus {
         send.accept(node, Raft.newBuilder().setTerm(term() + 1).setVoteRequest(request));
     }
 
+    /** Counts this leader's own copy of what its log has synced. */
+    void onSynced() {
+        run(false);
+    }
+
     void stepDown() {
         raft.toFollower(term());
         run(false);
@@ -372,9 +378,9 @@ final class Consensus {
     private void run(boolean heartbeat) {
         executor.drain();
         LeaderState leader = state.leaderState();
-        if (leader != null && leader.flushedLogIndex() < log.lastIndex()) {
-            // MicroRaft counts its own copy only after it has sent the entry itself, and here the appender may have.
-            raft.submitLeaderFlushTask(leader);
+        if (leader != null && leader.flushedLogIndex() < log.syncedIndex()) {
+            leader.flushedLogIndex(log.syncedIndex());
+            raft.tryAdvanceCommitIndex();
             executor.drain();
         }
         // MicroRaft swallows exceptions, so look for their traces.

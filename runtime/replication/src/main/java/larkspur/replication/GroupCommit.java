@@ -2,42 +2,78 @@ package larkspur.replication;
 
 import com.google.protobuf.ByteString;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Queue;
 import java.util.Set;
 import java.util.function.Supplier;
 import larkspur.platform.Loop;
 import larkspur.platform.Network;
 import larkspur.platform.Ticker;
 import larkspur.replication.v1.Envelope;
+import larkspur.storage.FrameWrite;
 import larkspur.storage.SharedLog;
+import larkspur.storage.Worker;
 
 /**
- * A tick's commit: seal entries, sync the log once, and only then send. MicroRaft is told that each write is durable at once,
- * which is safe because every message waits here, so no vote, acknowledgement or entry leaves a node that could forget it.
+ * A tick's commit: seal entries, send them, and have another thread sync the log. MicroRaft is told that each write is durable at once.
+ * That is safe because a message waits here for the records that it rests on, so no vote or acknowledgement leaves a node that could
+ * forget it. See journal/syncing-off-the-loop.md.
  */
 final class GroupCommit {
     static final int WIRE_VERSION = 2;
 
-    private record Held(int node, Envelope message) {}
+    /** After a tick its sync waits for this part of a period. The batches of peers that tick in step then share it. */
+    private static final int GATHERINGS_IN_A_PERIOD = 6;
+
+    /** On the other thread a sync costs a further turn of the loop. That is not worth it once turns take this much longer than several syncs. */
+    private static final Duration LONG_TURN = Duration.ofMillis(40);
+
+    private static final int SYNCS_WORTH_A_TURN = 4;
+
+    /** A node whose sync has taken this long falls silent, so that its groups elect others and its unsynced entries stop growing. */
+    private static final Duration STUCK = Duration.ofSeconds(2);
+
+    /** Further messages of a node that is stuck are dropped, as the network may drop any. */
+    private static final int MOST_HELD_WHILE_STUCK = 4096;
+
+    private record Held(int node, Envelope message, long frame) {}
+
+    private sealed interface Sync {}
+
+    private record Idle() implements Sync {}
+
+    private record Gathering() implements Sync {}
+
+    private record Writing(long sinceNanos) implements Sync {}
 
     private final Loop loop;
     private final Network network;
+
     private final SharedLog log;
+    private final Worker syncer;
+    private final RaftClock pulse;
     private final Ticker ticker;
     private final Ticker.Job sealing;
     private final Ticker.Job committing;
     private final Ticker.Job applying;
     private final List<Held> held = new ArrayList<>();
     private final Set<Replica> touched = new LinkedHashSet<>();
+    private final Queue<Replica> synced = new ArrayDeque<>();
     private List<Replica> sealed = List.of();
+    private Sync sync = new Idle();
+    private Duration lastSync = Duration.ZERO;
     private Supplier<ByteString> stamp = ByteString::empty;
 
-    GroupCommit(Machine machine, SharedLog log) {
+    GroupCommit(Machine machine, SharedLog log, RaftClock pulse) {
         this.loop = machine.loop();
         this.network = machine.network();
+
         this.log = log;
+        this.pulse = pulse;
+        this.syncer = Host.worker(machine, Machine.SYNC_THREAD);
         this.ticker = machine.ticker();
         this.sealing = ticker.job(Ticker.Phase.SEAL, this::seal);
         this.committing = ticker.job(Ticker.Phase.COMMIT, this::commit);
@@ -48,15 +84,33 @@ final class GroupCommit {
         this.stamp = stamp;
     }
 
-    void send(int node, String store, Envelope.Builder message) {
+    /** @param frame the log's frame that must be durable first */
+    void send(int node, String store, Envelope.Builder message, long frame) {
+        boolean stuck = sync instanceof Writing(long since) && loop.nanoTime() - since > STUCK.toNanos();
+        if (stuck && held.size() >= MOST_HELD_WHILE_STUCK) {
+            return;
+        }
         if (message.hasAsk() || message.hasAnswer()) {
             message.setStamp(stamp.get());
         }
-        held.add(new Held(node, message.setVersion(WIRE_VERSION).setStore(store).build()));
+        held.add(new Held(
+                node, message.setVersion(WIRE_VERSION).setStore(store).build(), stuck ? log.lastFrame() : frame));
         committing.request();
     }
 
-    /** Has the replica seal in the next tick, and apply after that tick's sync. */
+    /** Has the replica hear, outside any call into the log, that records of its own have become durable. */
+    void noteSynced(Replica replica) {
+        synced.add(replica);
+    }
+
+    /** Syncs the records that no message waits for, such as a deleted replica's last. */
+    void onPulse() {
+        if (log.hasUnwritten()) {
+            committing.request();
+        }
+    }
+
+    /** Has the replica seal in the next tick, and apply at its end. */
     void include(Replica replica) {
         touched.add(replica);
         sealing.request();
@@ -81,21 +135,72 @@ final class GroupCommit {
         sealed = List.copyOf(touched);
         touched.clear();
         sealed.forEach(Replica::seal);
+        Duration gathering = Duration.ofNanos(ticker.periodNanos() / GATHERINGS_IN_A_PERIOD);
+        // A timer can't be set for less than a millisecond.
+        if (sync instanceof Idle && log.hasUnwritten() && gathering.toMillis() > 0) {
+            sync = new Gathering();
+            loop.schedule(gathering, this::resume);
+        }
         committing.request();
         applying.request();
     }
 
     private void commit() {
-        if (log.hasUnsynced()) {
+        if (log.hasOpenBarrier()) {
+            // Barriers are rare, and an election has no turns to spare.
+            log.sync();
+        } else if (log.hasUnwritten() && areTurnsLong()) {
             long startNanos = loop.nanoTime();
             log.sync();
-            loop.load().synced(Duration.ofNanos(loop.nanoTime() - startNanos));
+            noteTime(Duration.ofNanos(loop.nanoTime() - startNanos));
         }
-        for (Held next : held) {
-            network.send(next.node, Network.Topic.REPLICATION, next.message);
-            network.hurry(next.node);
+        while (!synced.isEmpty()) {
+            synced.remove().onSynced();
         }
-        held.clear();
+        held.removeIf(this::trySend);
+        if (sync instanceof Idle && log.hasUnwritten()) {
+            beginSync();
+        }
+    }
+
+    private boolean areTurnsLong() {
+        return pulse.latenessNanos(loop.nanoTime()) > LONG_TURN.toNanos() + SYNCS_WORTH_A_TURN * lastSync.toNanos();
+    }
+
+    private void noteTime(Duration time) {
+        lastSync = time;
+        pulse.noteSync(time);
+        loop.load().synced(time);
+    }
+
+    private boolean trySend(Held next) {
+        if (next.frame > log.syncedFrame()) {
+            return false;
+        }
+        network.send(next.node, Network.Topic.REPLICATION, next.message);
+        network.hurry(next.node);
+        return true;
+    }
+
+    private void beginSync() {
+        long startNanos = loop.nanoTime();
+        FrameWrite write = log.beginSync();
+        sync = new Writing(startNanos);
+        syncer.call(
+                () -> {
+                    write.complete();
+                    return Duration.ofNanos(loop.nanoTime() - startNanos);
+                },
+                time -> {
+                    log.finishSync(write);
+                    noteTime(time);
+                    resume();
+                });
+    }
+
+    private void resume() {
+        sync = new Idle();
+        commit();
     }
 
     private void apply() {

@@ -48,7 +48,7 @@ final class Host {
         this.limits = limits;
         this.log = log;
         this.pressure = new DiskPressure(machine, limits, pulse, log);
-        this.commit = new GroupCommit(machine, log);
+        this.commit = new GroupCommit(machine, log, pulse);
         this.rowsWorker = worker(machine, "checkpoints");
         this.snapshotWorker = worker(machine, "snapshots");
         this.verifyWorker = worker(machine, "verifies");

@@ -25,6 +25,9 @@ public record Machine(
         Database.Engine engine,
         Function<String, Executor> threads) {
 
+    /** The name of the thread that writes and syncs the log. Commits wait for it. */
+    public static final String SYNC_THREAD = "syncs";
+
     /** For a test that puts something between the stores and these. */
     public Machine with(Network otherNetwork, Disk otherDisk) {
         return new Machine(node, loop, ticker, otherNetwork, random, otherDisk, engine, threads);

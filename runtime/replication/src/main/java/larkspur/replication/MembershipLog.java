@@ -56,8 +56,8 @@ final class MembershipLog {
         committedUpTo(log.knownCommitted());
     }
 
-    /** The entry replaces any at or after its index. */
-    void appended(long index, ByteString entry) {
+    /** The entry replaces any at or after its index. Returns whether it is a membership. */
+    boolean appended(long index, ByteString entry) {
         if (!logged.isEmpty()) {
             logged.tailMap(index, true).clear();
         }
@@ -66,6 +66,7 @@ final class MembershipLog {
             committedUpTo(index - 1);
             logged.put(index, membership);
         }
+        return membership != null;
     }
 
     void committedUpTo(long index) {

@@ -25,6 +25,8 @@ final class RaftClock {
     private long count;
     private long countedHalves;
     private long usualLatenessNanos;
+    private long lastLatenessNanos;
+    private long usualSyncNanos;
     private long dueNanos;
     private boolean heartbeatOwed;
 
@@ -50,6 +52,7 @@ final class RaftClock {
     }
 
     private void noteLateness(long nanos) {
+        lastLatenessNanos = nanos;
         usualLatenessNanos +=
                 (Math.min(nanos, MOST_LATENESS_COUNTED.toNanos()) - usualLatenessNanos) / LATENESS_SMOOTHING;
     }
@@ -64,7 +67,18 @@ final class RaftClock {
 
     /** Whether pulses keep coming a period late. One pause, however long, is not enough. */
     boolean isStrained() {
-        return usualLatenessNanos > PERIOD.toNanos();
+        return Math.max(usualLatenessNanos, usualSyncNanos) > PERIOD.toNanos();
+    }
+
+    /** Slow syncs hold up acknowledgements and votes as a late loop does, so they count as strain too. */
+    void noteSync(Duration time) {
+        usualSyncNanos +=
+                (Math.min(time.toNanos(), MOST_LATENESS_COUNTED.toNanos()) - usualSyncNanos) / LATENESS_SMOOTHING;
+    }
+
+    /** How late the last pulse was, or the next already is. */
+    long latenessNanos(long nowNanos) {
+        return Math.max(lastLatenessNanos, nowNanos - dueNanos);
     }
 
     long now() {

@@ -2,6 +2,7 @@ package larkspur.replication;
 
 import io.microraft.RaftConfig;
 import io.microraft.executor.RaftNodeExecutor;
+import io.microraft.impl.task.FlushTask;
 import io.microraft.impl.task.HeartbeatTask;
 import io.microraft.impl.task.LeaderElectionTimeoutTask;
 import io.microraft.impl.task.PreVoteTimeoutTask;
@@ -73,7 +74,10 @@ final class RaftExecutor implements RaftNodeExecutor {
 
     @Override
     public void submit(Runnable task) {
-        tasks.add(task);
+        // That task would count a leader's own copy before the log has synced it. Consensus does the counting.
+        if (!(task instanceof FlushTask)) {
+            tasks.add(task);
+        }
     }
 
     @Override

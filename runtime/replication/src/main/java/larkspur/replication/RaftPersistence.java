@@ -72,7 +72,11 @@ final class RaftPersistence implements RaftStore, StateMachine {
             Position position = new Position(entry.getTerm(), entry.getIndex());
             ByteString bytes = (ByteString) entry.getOperation();
             log.append(position, bytes, commitIndex.getAsLong());
-            roster.appended(position.index(), bytes);
+            if (roster.appended(position.index(), bytes)) {
+                // Start gates find each other through the memberships on their disks, so a leader must not lose one
+                // that it has sent.
+                log.barrier();
+            }
         }
     }
 

@@ -308,7 +308,8 @@ public final class RaftStores implements Stores {
         if (replica == null) {
             Membership members = recorded.get(message.getStore());
             if (members != null && message.hasAsk()) {
-                host.commit.send(from, message.getStore(), StartGate.answerWithoutReplica(message.getAsk(), members));
+                host.commit.send(
+                        from, message.getStore(), StartGate.answerWithoutReplica(message.getAsk(), members), 0);
             }
             return;
         }
@@ -345,6 +346,7 @@ public final class RaftStores implements Stores {
             host.handicap.onSecond(host.pressure.room() == Room.ROOM_NONE);
             host.log.shrink(this::isStalled);
         }
+        host.commit.onPulse();
         finishHandOvers();
         if (host.pulse.now() % WARNING_PULSES == 0) {
             reportAwaited();

@@ -98,6 +98,7 @@ final class Replica {
 
         this.rate = new LogRate(host.machine.loop(), log);
         this.gate = newGate();
+        log.onSynced(() -> host.commit.noteSynced(this));
         adopt(folder.recover(group.hasPeers()));
         if (folder.isMarkedDamaged()) {
             inspectRows();
@@ -195,7 +196,9 @@ final class Replica {
     }
 
     void send(int node, Envelope.Builder message) {
-        host.commit.send(node, group.name(), message);
+        // Neither promises anything about this node's own disk, so a leader's entries travel while it syncs them.
+        boolean early = message.getRaft().hasAppend() || message.getRaft().hasTakeOver();
+        host.commit.send(node, group.name(), message, early ? 0 : log.lastFrame());
     }
 
     private void sendRaft(int node, Raft.Builder message) {
@@ -380,7 +383,15 @@ final class Replica {
         }
     }
 
-    /** Applies what is committed and synced here, and lets a leader act on it. */
+    /** A leader's own copy may complete a majority. */
+    void onSynced() {
+        if (state instanceof Leading leading) {
+            leading.consensus.onSynced();
+            advance();
+        }
+    }
+
+    /** Applies what is committed, and lets a leader act on it. That is on a majority's disks, though perhaps not yet on this one. */
     void advance() {
         if (state instanceof Suspended) {
             return;
@@ -414,8 +425,7 @@ final class Replica {
 
     private void apply() {
 
-        // A lone replica's entries are committed before they are synced.
-        long target = Math.min(commitIndex(), log.syncedIndex());
+        long target = commitIndex();
         group.roster().committedUpTo(target);
         LeaderStore store = leaderStore();
         for (long bytes = 0; rows.applied().index() < target && !rows.areLost() && !checkpointer.isFull(); ) {
@@ -531,14 +541,13 @@ final class Replica {
                 group.members().getVotersList());
         suspend();
         log.reset(Position.START);
-        host.log.sync();
         Rows old = rows;
-        host.rowsWorker.run(
+        host.log.whenSynced(() -> host.rowsWorker.run(
                 () -> {
                     old.database().close();
                     folder.delete();
                 },
-                done);
+                done));
     }
 
     private void suspend() {

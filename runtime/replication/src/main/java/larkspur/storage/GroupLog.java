@@ -59,11 +59,15 @@ public final class GroupLog {
     private int votedFor = NO_VOTE;
     private long knownCommitted;
     private long syncedIndex;
+    /** What the synced index will be once the frame that is being written is durable. */
+    private long syncingIndex;
+
     private long releasedIndex;
     private long bytesInHeap;
     private long appendedBytes;
     private long checkpointIndex;
-    private boolean unsynced;
+    private long lastFrame;
+    private Runnable onSynced = () -> {};
 
     GroupLog(SharedLog shared, String name) {
         this.shared = shared;
@@ -114,8 +118,19 @@ public final class GroupLog {
         return syncedIndex;
     }
 
-    public boolean isSynced() {
-        return !unsynced;
+    /** Sets what runs each time that a frame with records of this group has become durable. It must not use the log. */
+    public void onSynced(Runnable listener) {
+        onSynced = listener;
+    }
+
+    /** The number of the frame that has this group's latest record. */
+    public long lastFrame() {
+        return lastFrame;
+    }
+
+    /** Marks the records so far as ones that must be durable before the node sends anything more. Every vote is such a record. */
+    public void barrier() {
+        shared.barrier();
     }
 
     /** What was known to be committed when the last entry was appended, or the last checkpoint written. */
@@ -127,6 +142,7 @@ public final class GroupLog {
         record(VOTE, 0).putInt(newTerm).putInt(node);
         term = newTerm;
         votedFor = node;
+        barrier();
     }
 
     /** Appends an entry, in place of any at or after its index. */
@@ -231,15 +247,19 @@ public final class GroupLog {
     }
 
     /** Returns whether this is news. */
-    boolean markUnsynced() {
-        boolean was = unsynced;
-        unsynced = true;
-        return !was;
+    boolean enterFrame(long frame) {
+        boolean isNew = lastFrame != frame;
+        lastFrame = frame;
+        return isNew;
+    }
+
+    void syncBegun() {
+        syncingIndex = lastIndex();
     }
 
     void synced() {
-        unsynced = false;
-        syncedIndex = lastIndex();
+        syncedIndex = syncingIndex;
+        onSynced.run();
     }
 
     long oldestSegmentNeeded() {
@@ -256,7 +276,7 @@ public final class GroupLog {
     }
 
     void restate() {
-        vote(term, votedFor);
+        record(VOTE, 0).putInt(term).putInt(votedFor);
         put(record(HEAD, 0), last()).putLong(knownCommitted);
     }
 
@@ -332,6 +352,7 @@ public final class GroupLog {
             letGo(entries.removeLast());
         }
         syncedIndex = Math.min(syncedIndex, index - 1);
+        syncingIndex = Math.min(syncingIndex, index - 1);
         releasedIndex = Math.min(releasedIndex, index - 1);
     }
 
@@ -345,6 +366,7 @@ public final class GroupLog {
         bytesInHeap = 0;
         base = position;
         syncedIndex = position.index();
+        syncingIndex = position.index();
         releasedIndex = position.index();
     }
 

@@ -67,7 +67,7 @@ final class Segment {
         Segment segment = new Segment(disk, number);
         try {
             fillWithZeros(segment.file, ready ? 0 : sizeBytes, () -> {
-                // In small pieces, so that the loop's own sync never queues behind much.
+                // In small pieces, so that a commit's sync never queues behind much.
                 segment.file.sync();
                 betweenPieces.run();
             });
@@ -104,17 +104,24 @@ final class Segment {
         return Math.toIntExact(file.size());
     }
 
-    /** Writes and syncs the buffer up to its position. It must start with room for the header, and have a page to spare. */
-    void append(ByteBuffer frame) {
+    /**
+     * Gives the buffer, up to its position, the next place in the file. It must start with room for the header, and have a page to spare.
+     *
+     * @return what writes and syncs it, on any thread
+     */
+    Runnable append(ByteBuffer frame) {
         int length = frame.position();
         frame.putInt(LENGTH_AT, length).putLong(NUMBER_AT, number);
         frame.putInt(0, checksum(frame, 0, length));
         frames.update(frame.slice(0, Integer.BYTES));
         // The kernel reads a page that is not cached before it writes only a part of it.
         frame.put(ZEROS, 0, Math.floorMod(-(end + length), PAGE_BYTES));
-        file.write(end, frame.flip());
-        file.sync();
+        int offset = end;
         end = Math.addExact(end, padded(length));
+        return () -> {
+            file.write(offset, frame.flip());
+            file.sync();
+        };
     }
 
     byte[] read(int offset, int length) {

@@ -7,6 +7,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -15,8 +16,9 @@ import larkspur.platform.Disk;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The Raft logs of all a node's groups, in one run of segment files. Records gather in memory, and {@link #sync} writes them
- * as one frame with one fsync. The oldest segment is recycled once there are enough and checkpoints cover all that it holds.
+ * The Raft logs of all a node's groups, in one run of segment files. Records gather in memory, and are written
+ * as one frame with one fsync. Another thread may do that while the next frame gathers. The oldest segment is recycled once there are
+ * enough and checkpoints cover all that it holds.
  */
 public final class SharedLog implements AutoCloseable {
     static final byte VERSION = 2;
@@ -30,6 +32,11 @@ public final class SharedLog implements AutoCloseable {
     private static final int FEWEST_SEGMENTS = 3;
     private static final int FIRST_FRAME_BYTES = 1 << 16;
 
+    /** @param groups those that have a record in the frame */
+    private record Writing(FrameWrite write, List<GroupLog> groups) {}
+
+    private record Waiting(long frame, Runnable task) {}
+
     private final Disk disk;
     private final Worker worker;
     private final int segmentBytes;
@@ -37,7 +44,12 @@ public final class SharedLog implements AutoCloseable {
     private final Deque<Segment> segments = new ArrayDeque<>();
     private final Map<String, GroupLog> groups = new TreeMap<>();
     private final List<GroupLog> unsynced = new ArrayList<>();
+    private final Queue<Waiting> waiting = new ArrayDeque<>();
     private ByteBuffer frame = ByteBuffer.allocate(FIRST_FRAME_BYTES);
+    private ByteBuffer previousFrame = ByteBuffer.allocate(FIRST_FRAME_BYTES);
+    private @Nullable Writing writing;
+    private long syncedFrame;
+    private long barrierFrame;
     private final @Nullable Corruption damage;
     private final boolean votesInDoubt;
     private final Set<String> writtenSinceDamage;
@@ -75,6 +87,7 @@ public final class SharedLog implements AutoCloseable {
         if (segments.isEmpty()) {
             segments.add(Segment.allocate(disk, 1, segmentBytes, () -> {}));
         }
+        groups.values().forEach(GroupLog::syncBegun);
         groups.values().forEach(GroupLog::synced);
     }
 
@@ -146,37 +159,92 @@ public final class SharedLog implements AutoCloseable {
         return groups.computeIfAbsent(name, _ -> new GroupLog(this, name));
     }
 
-    public boolean hasUnsynced() {
+    /** The number of the last frame that is durable. Frames count from 1 in each process. */
+    public long syncedFrame() {
+        return syncedFrame;
+    }
+
+    /** The number of the frame that has the latest record. */
+    public long lastFrame() {
+        return syncedFrame + (writing == null ? 0 : 1) + (hasUnwritten() ? 1 : 0);
+    }
+
+    /** Whether a {@linkplain GroupLog#barrier barrier} of any group is not durable yet. */
+    public boolean hasOpenBarrier() {
+        return barrierFrame > syncedFrame;
+    }
+
+    void barrier() {
+        barrierFrame = lastFrame();
+    }
+
+    /** Whether there are records for a {@link #beginSync}. */
+    public boolean hasUnwritten() {
         return frame.position() > 0;
     }
 
-    /** Makes every record so far durable. Free if there are none. */
-    public void sync() {
-        if (!hasUnsynced()) {
-            return;
-        }
-        Segment current = segments.getLast();
-        writeFrame();
-        unsynced.forEach(GroupLog::synced);
-        unsynced.clear();
-        if (spare == null && !preparingSpare && !sparePutOff && current.end() >= segmentBytes / 2) {
-            prepareSpare(current.number() + 1);
-        }
-        // With no spare yet the file just grows, which is slower but stalls nothing.
-        if (spare != null && current.end() >= segmentBytes - segmentBytes / 32) {
-            // A record without a name says that the log goes on, so that the loss of the next segment is noticed.
-            startFrame();
-            frame.put((byte) 0).putInt(spare.sizeBytes());
-            writeFrame();
-            segments.add(spare);
-            spare = null;
+    /** Runs the task once every record so far is durable, which may be at once. It starts no sync. */
+    public void whenSynced(Runnable task) {
+        if (lastFrame() == syncedFrame) {
+            task.run();
+        } else {
+            waiting.add(new Waiting(lastFrame(), task));
         }
     }
 
-    private void writeFrame() {
-        current().append(frame);
-        frame.clear();
+    /** Blocks until every record so far is durable. Free if there are none. */
+    public void sync() {
+        if (writing != null) {
+            finishSync(writing.write);
+        }
+        if (hasUnwritten()) {
+            finishSync(beginSync());
+        }
+    }
+
+    /** Closes the frame that has gathered. The one before must have finished, so that a crash can tear only the last. */
+    public FrameWrite beginSync() {
+        if (writing != null) {
+            throw new IllegalStateException("The frame before is still being written");
+        }
+        Segment current = current();
+        ByteBuffer closed = frame;
+        frame = previousFrame.clear();
+        previousFrame = closed;
         sealed = false;
+        List<Runnable> steps = new ArrayList<>(List.of(current.append(closed)));
+        // With no spare yet the file just grows, which is slower but stalls nothing.
+        if (spare != null && current.end() >= segmentBytes - segmentBytes / 32) {
+            // A record without a name says that the log goes on, so that the loss of the next segment is noticed.
+            ByteBuffer last = ByteBuffer.allocate(2 * Segment.PAGE_BYTES)
+                    .position(Segment.HEADER_BYTES)
+                    .put(VERSION);
+            steps.add(current.append(last.put((byte) 0).putInt(spare.sizeBytes())));
+            segments.add(spare);
+            spare = null;
+        }
+        FrameWrite write = new FrameWrite(() -> steps.forEach(Runnable::run));
+        writing = new Writing(write, List.copyOf(unsynced));
+        unsynced.forEach(GroupLog::syncBegun);
+        unsynced.clear();
+        return write;
+    }
+
+    /** Counts the frame as durable, and first blocks until it is. Does nothing if a {@link #sync} has already seen to that. */
+    public void finishSync(FrameWrite write) {
+        if (writing == null || !writing.write.equals(write)) {
+            return;
+        }
+        write.complete();
+        writing.groups.forEach(GroupLog::synced);
+        writing = null;
+        syncedFrame++;
+        while (!waiting.isEmpty() && waiting.element().frame <= syncedFrame) {
+            waiting.remove().task.run();
+        }
+        if (spare == null && !preparingSpare && !sparePutOff && current().end() >= segmentBytes / 2) {
+            prepareSpare(current().number() + 1);
+        }
     }
 
     /**
@@ -197,14 +265,13 @@ public final class SharedLog implements AutoCloseable {
                     && isStalled.test(name)
                     && group.pinnedBytes() <= Math.min(MOST_CARRIED_BYTES, group.pinnedSegments() * segmentBytes / 2)) {
                 group.carryForward();
-                frame = ByteBuffer.allocate(FIRST_FRAME_BYTES);
+                previousFrame = ByteBuffer.allocate(FIRST_FRAME_BYTES);
             }
         });
-        // What lets a segment go, such as a reset, must be durable first.
-        sync();
+
         List<Segment> obsolete = takeCovered(wantedSegments());
         if (!obsolete.isEmpty()) {
-            worker.run(() -> delete(obsolete), () -> {});
+            whenSynced(() -> worker.run(() -> delete(obsolete), () -> {}));
         }
     }
 
@@ -223,7 +290,7 @@ public final class SharedLog implements AutoCloseable {
     /** Starts a record, and returns the buffer that takes its fields. Call it before changing the group. */
     ByteBuffer record(GroupLog group, int fieldBytes) {
         startFrame();
-        if (group.markUnsynced()) {
+        if (group.enterFrame(lastFrame())) {
             unsynced.add(group);
         }
         int needed = frame.position() + 1 + group.name().length + fieldBytes + Segment.PAGE_BYTES;
@@ -284,11 +351,11 @@ public final class SharedLog implements AutoCloseable {
     private void prepareSpare(long number) {
         preparingSpare = true;
         List<Segment> obsolete = takeCovered(wantedSegments() - 1);
-        worker.call(() -> recycle(obsolete, number), segment -> {
+        whenSynced(() -> worker.call(() -> recycle(obsolete, number), segment -> {
             spare = segment.orElse(null);
             sparePutOff = segment.isEmpty();
             preparingSpare = false;
-        });
+        }));
     }
 
     /** Its size on the disk, in segments. */
@@ -320,7 +387,10 @@ public final class SharedLog implements AutoCloseable {
         return stretched ? 2 * keptSegments : keptSegments;
     }
 
-    /** Takes the oldest segments out of the log, until so many are left or one is still needed. */
+    /**
+     * Takes the oldest segments out of the log, until so many are left or one is still needed. Their files must stay until the record
+     * that let them go, such as a reset, is durable.
+     */
     private List<Segment> takeCovered(int left) {
         List<Segment> obsolete = new ArrayList<>();
         while (segments.size() >= FEWEST_SEGMENTS && takenSegments() > left && isCovered(segments.getFirst())) {

@@ -264,6 +264,7 @@ class SharedLogTest {
         append("a", 1);
         log.group("a").append(new Position(1, 2), text("x".repeat(10 * SEGMENT_BYTES)), 1);
         log.sync();
+        append("a", 1);
         assertThat(log.group("a").pinnedSegments()).isBetween(9L, 11L);
         assertThat(log.unallocatedBytes()).isZero();
 
@@ -278,7 +279,7 @@ class SharedLogTest {
         }
         restart();
         assertThat(log.damage()).isEmpty();
-        assertThat(log.group("a").lastIndex()).isEqualTo(82);
+        assertThat(log.group("a").lastIndex()).isEqualTo(83);
     }
 
     @Test
@@ -360,8 +361,9 @@ class SharedLogTest {
     void refusesAnUnknownVersionByName() {
         Segment segment = new Segment(disk, 1);
         segment.append(ByteBuffer.allocate(2 * Segment.PAGE_BYTES)
-                .position(Segment.HEADER_BYTES)
-                .put((byte) 3));
+                        .position(Segment.HEADER_BYTES)
+                        .put((byte) 3))
+                .run();
         segment.close();
         assertThatThrownBy(this::restart)
                 .isExactlyInstanceOf(StorageFailure.class)

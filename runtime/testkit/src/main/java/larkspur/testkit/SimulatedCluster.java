@@ -10,7 +10,6 @@ import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
 import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
-import larkspur.platform.Loop;
 import larkspur.replication.Limits;
 import larkspur.replication.Machine;
 import larkspur.replication.RaftStores;
@@ -34,6 +33,8 @@ public final class SimulatedCluster {
 
     private static final long SLOWEST_BACKGROUND_TASK_NANOS = 5_000_000;
 
+    private static final long SLOWEST_USUAL_SYNC_NANOS = 400_000;
+
     private record Running(SimulatedProcess process, Stores stores) {}
 
     /** A process whose node has been started again elsewhere while it still ran, with the disk that it kept. */
@@ -46,6 +47,7 @@ public final class SimulatedCluster {
     private final BiConsumer<SimulatedProcess, Stores> boot;
     private final Map<Integer, SimulatedDisk> disks = new HashMap<>();
     private final Map<Integer, Running> running = new HashMap<>();
+    private final Map<Integer, Duration> syncDelays = new HashMap<>();
 
     /** @param boot wires up a node at each of its starts, and opens its stores */
     public SimulatedCluster(Simulation simulation, BiConsumer<SimulatedProcess, Stores> boot) {
@@ -115,7 +117,7 @@ public final class SimulatedCluster {
                 simulation.newRandom(),
                 disk,
                 new MemoryEngine(disk),
-                _ -> backgroundThread(process.loop(), simulation.newRandom()));
+                name -> name.equals(Machine.SYNC_THREAD) ? syncThread(process) : backgroundThread(process));
         Stores stores;
         try {
             stores = new RaftStores(wrap.apply(machine), limits);
@@ -143,6 +145,11 @@ public final class SimulatedCluster {
         disk(node).losePowerAtChange(count, process(node)::vanish);
     }
 
+    /** Makes each sync of the node's log that begins from now on take this much longer. Its loop goes on meanwhile. */
+    public void delaySyncs(int node, Duration delay) {
+        syncDelays.put(node, delay);
+    }
+
     public SimulatedDisk disk(int node) {
         return disks.computeIfAbsent(node, _ -> new SimulatedDisk(simulation.newRandom()));
     }
@@ -160,13 +167,29 @@ public final class SimulatedCluster {
         return Objects.requireNonNull(running.get(node), "The node has never been started");
     }
 
+    /** The disk goes on with a sync while the process is paused. A process that dies first has not written the frame. */
+    private Executor syncThread(SimulatedProcess process) {
+        RandomGenerator random = simulation.newRandom();
+        return task -> simulation.after(
+                syncDelays.getOrDefault(process.node(), Duration.ZERO).toNanos()
+                        + random.nextLong(SLOWEST_USUAL_SYNC_NANOS),
+                () -> {
+                    if (process.isAlive()) {
+                        task.run();
+                    }
+                });
+    }
+
     /** Runs tasks in order, each a random while after it was given. */
-    private static Executor backgroundThread(Loop loop, RandomGenerator random) {
+    private Executor backgroundThread(SimulatedProcess process) {
+        RandomGenerator random = simulation.newRandom();
         Queue<Runnable> tasks = new ArrayDeque<>();
         return task -> {
             tasks.add(task);
-            Duration delay = Duration.ofNanos(random.nextLong(SLOWEST_BACKGROUND_TASK_NANOS));
-            loop.schedule(delay, () -> tasks.remove().run());
+            process.loop()
+                    .schedule(
+                            Duration.ofNanos(random.nextLong(SLOWEST_BACKGROUND_TASK_NANOS)),
+                            () -> tasks.remove().run());
         };
     }
 }

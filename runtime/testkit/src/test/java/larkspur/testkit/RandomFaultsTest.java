@@ -3,6 +3,7 @@ package larkspur.testkit;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.random.RandomGenerator;
@@ -144,7 +145,7 @@ class RandomFaultsTest {
         }
 
         private void inject(int node) {
-            switch (random.nextInt(13)) {
+            switch (random.nextInt(15)) {
                 case 0 -> cluster.kill(node);
                 case 1 -> cluster.losePower(node);
                 case 2, 3 -> cluster.losePowerAtChange(node, random.nextInt(1, 200));
@@ -155,6 +156,7 @@ class RandomFaultsTest {
                 case 8 -> network.set(random.nextBoolean() ? Conditions.ROUGH : Conditions.CALM);
                 case 9 -> backups.put(node, cluster.disk(node).backUp());
                 case 10, 11 -> loseDisk(node);
+                case 12, 13 -> cluster.delaySyncs(node, Duration.ofMillis(random.nextInt(1 << random.nextInt(4, 13))));
                 default -> {
                     cluster.kill(node);
                     cluster.start(node);
@@ -181,6 +183,7 @@ class RandomFaultsTest {
         private void mend() {
             network.heal();
             for (int node : office.nodes) {
+                cluster.delaySyncs(node, Duration.ZERO);
                 if (cluster.process(node).isAlive()) {
                     cluster.process(node).resume();
                 } else {

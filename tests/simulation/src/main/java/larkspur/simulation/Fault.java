@@ -21,6 +21,8 @@ enum Fault {
      */
     TWO_PROCESSES,
     NEARLY_FULL_DISK,
+    /** Syncs of the log take up to seconds, while the loop goes on. Half of the time it ends with a loss of power. */
+    SLOW_DISK,
     /** A node joins. */
     JOIN,
     /** In the end the node resumes, stays empty or is switched off. */

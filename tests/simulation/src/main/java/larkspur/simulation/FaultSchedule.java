@@ -196,6 +196,15 @@ final class FaultSchedule {
             case DAMAGED_DISK -> loseDisk(fault, node, disk -> story.tell("it hits " + LostDisks.damage(disk, dice)));
             case NEARLY_FULL_DISK ->
                 told(fault, node, () -> fleet.setShortOfDisk(node, true), () -> fleet.setShortOfDisk(node, false));
+            case SLOW_DISK ->
+                told(fault, node, () -> cluster.delaySyncs(node, dice.millis(5, 4000)), () -> {
+                    cluster.delaySyncs(node, Duration.ZERO);
+                    if (dice.oneOf(true, false) && process.isAlive()) {
+                        story.tell("node " + node + " loses power");
+                        cluster.losePower(node);
+                        restart.run();
+                    }
+                });
             case LAST_COPY_AWAY -> lastCopyAway();
             case TWO_PROCESSES -> twoProcesses();
             case OLD_MAP ->
