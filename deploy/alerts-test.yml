@@ -25,6 +25,7 @@ tests:
       - {series: larkspur_fences_awaited, values: 8 8 0x78}
       - {series: larkspur_fences_lost, values: 0x80}
       - {series: larkspur_backup_on, values: 1x80}
+      - {series: larkspur_backup_groups_without_base, values: 8 8 0x78}
       - {series: larkspur_backup_lag_seconds, values: 1x77 40 55 1}
       - {series: larkspur_backup_failing, values: 0x80}
       - {series: 'larkspur_feed_on{instance="a", shard="0"}', values: 1x80}
@@ -60,6 +61,7 @@ tests:
       - {series: larkspur_fences_awaited, values: 3x80}
       - {series: larkspur_fences_lost, values: 3x80}
       - {series: larkspur_backup_on, values: 0x80}
+      - {series: larkspur_backup_groups_without_base, values: 8x80}
       - {series: larkspur_backup_lag_seconds, values: 0+15x80}
       - {series: larkspur_backup_failing, values: 1x80}
       - {series: 'larkspur_http_requests_seconds_count{method="POST", route="/v1/customers/{customer}/orders", status="202"}', values: 0+15000x80}
@@ -98,6 +100,7 @@ tests:
           - {labels: '{alertname="LarkspurArchiveFailing"}', value: 1}
           - {labels: '{alertname="LarkspurNoBackup"}', value: 1}
           - {labels: '{alertname="LarkspurBackupBehind"}', value: 1}
+          - {labels: '{alertname="LarkspurBackupLacksBase"}', value: 1}
           - {labels: '{alertname="LarkspurBackupFailing"}', value: 1}
           - {labels: '{alertname="LarkspurFeedBehind"}', value: 1}
           - {labels: '{alertname="LarkspurFeedPartlyOn"}', value: 1}

@@ -195,6 +195,15 @@ groups:
           summary: "A restore would lose the last {{ $value | humanizeDuration }} or more"
           runbook: docs/runbook.md#backup-behind
 
+      # A new leader counts its lag from zero, so frequent elections would hide this from the rule above.
+      - alert: LarkspurBackupLacksBase
+        expr: sum(larkspur_backup_groups_without_base) > 0
+        for: 10m
+        labels: {severity: page}
+        annotations:
+          summary: "The backup has no current base of {{ $value }} groups"
+          runbook: docs/runbook.md#backup-behind
+
       - alert: LarkspurBackupFailing
         expr: max_over_time(larkspur_backup_failing[15m]) > 0
         labels: {severity: ticket}

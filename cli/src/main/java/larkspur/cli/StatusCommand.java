@@ -81,7 +81,7 @@ final class StatusCommand implements Callable<Integer> {
                 .filter(node -> !node.differingOptions().isEmpty())
                 .collect(groupingBy(NodeStatus::differingOptions, TreeMap::new, toList()))
                 .forEach((flags, differing) -> out.printf(
-                        "%s %s started with another %s than the cluster has. Most founders must have a new value before it counts.%n",
+                        "%s %s started with another %s than the cluster has. The cluster's value counts, and `larkspur settings` shows it.%n",
                         differing.size() == 1 ? "Node" : "Nodes",
                         Table.few(differing.stream().map(node -> node.json().path("id"))),
                         flags));

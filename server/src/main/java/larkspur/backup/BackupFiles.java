@@ -17,11 +17,20 @@ public record BackupFiles(ObjectStore store, String secret) {
     /** Far more than a segment or a part has. */
     private static final int MOST_BYTES = 128 << 20;
 
-    private static final int FASTEST_LEVEL = 1;
+    private static final int LEVEL = 1;
 
     /** Returns once the store has said that the file is durable, and has given back the same bytes. */
     void write(String name, byte[] plain) throws IOException {
-        byte[] sealed = Seal.ofBackupFile(secret, name).close(Zstd.compress(plain, FASTEST_LEVEL));
+        write(name, plain, LEVEL);
+    }
+
+    /** The same for bytes that are compressed already. */
+    void writeDense(String name, byte[] plain) throws IOException {
+        write(name, plain, Zstd.minCompressionLevel());
+    }
+
+    private void write(String name, byte[] plain, int level) throws IOException {
+        byte[] sealed = Seal.ofBackupFile(secret, name).close(Zstd.compress(plain, level));
         byte[] file = ByteBuffer.allocate(HEADER_BYTES + sealed.length)
                 .put(FORMAT)
                 .putInt(Checksum.of(sealed))

@@ -19,7 +19,7 @@ record BaseFolder(BackupFiles files, String path) {
     }
 
     void writePart(int number, byte[] bytes) throws IOException {
-        files.write(partPath(number), bytes);
+        files.writeDense(partPath(number), bytes);
     }
 
     byte[] readPart(int number) throws IOException {

@@ -20,7 +20,7 @@ final class BaseWriter {
     private static final Duration LONGEST_INTERVAL = Duration.ofDays(1);
 
     /** A restore copies a base far faster than it replays a log. So a base is also due once the log is this many times as large, and not small. */
-    private static final int MOST_LOG_TO_A_BASE = 2;
+    private static final int MOST_LOG_TO_A_BASE = 8;
 
     private static final long SMALL_LOG_BYTES = 64 << 20;
     private static final Duration RETRY = Duration.ofSeconds(1);

@@ -135,6 +135,7 @@ final class NodeMetrics {
         sum("fences.lost", report, NodeReport.Replica::getLostFencesCount);
         set("backup.on", Tags.empty(), report.getBackup().getStore().isEmpty() ? 0 : 1);
         set("backup.lag.seconds", Tags.empty(), report.getBackup().getLagMillis() / 1e3);
+        set("backup.groups.without.base", Tags.empty(), report.getBackup().getGroupsWithoutBase());
         set("backup.failing", Tags.empty(), report.getBackup().getTrouble().isEmpty() ? 0 : 1);
         for (NodeReport.Gate gate : report.getGatesList()) {
             Tags tags = Tags.of("provider", gate.getProvider());

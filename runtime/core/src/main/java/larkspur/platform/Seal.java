@@ -2,7 +2,6 @@ package larkspur.platform;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.nio.ByteBuffer;
 import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
 import java.security.SecureRandom;
@@ -18,6 +17,9 @@ import javax.crypto.spec.SecretKeySpec;
 public record Seal(String secret, String purpose) {
     private static final int NONCE_BYTES = 12;
     private static final int TAG_BYTES = 16;
+
+    /** The JVM uses the processor's instructions for GCM only after thousands of calls, and is 15 times slower until then. */
+    private static final int PIECE_BYTES = 1024;
 
     /** The two messages of a join. The number is their format. */
     public static Seal ofApplications(String secret) {
@@ -65,11 +67,14 @@ public record Seal(String secret, String purpose) {
 
     private byte[] close(byte[] plain, byte[] nonce) {
         try {
-            byte[] sealed = cipher(Cipher.ENCRYPT_MODE, nonce).doFinal(plain);
-            return ByteBuffer.allocate(NONCE_BYTES + sealed.length)
-                    .put(nonce)
-                    .put(sealed)
-                    .array();
+            Cipher cipher = cipher(Cipher.ENCRYPT_MODE, nonce);
+            byte[] sealed = Arrays.copyOf(nonce, NONCE_BYTES + plain.length + TAG_BYTES);
+            int end = NONCE_BYTES;
+            for (int start = 0; start < plain.length; start += PIECE_BYTES) {
+                end += cipher.update(plain, start, Math.min(PIECE_BYTES, plain.length - start), sealed, end);
+            }
+            cipher.doFinal(sealed, end);
+            return sealed;
         } catch (GeneralSecurityException e) {
             throw new IllegalStateException(e);
         }
