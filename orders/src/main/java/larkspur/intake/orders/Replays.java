@@ -117,7 +117,7 @@ final class Replays {
 
     static void renewed(StoredOrder order, HoldRenewed hold) {
         if (order.state().isFinal()) {
-            if (!order.state().isSettled() && !hold.reference().equals(order.state().paymentReference)) {
+            if (!hold.reference().equals(order.state().paymentReference)) {
                 order.change(state -> state.paymentReference = hold.reference());
             }
             return;

@@ -1,0 +1,34 @@
+package larkspur.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.List;
+import larkspur.load.v1.SeenOrder;
+import larkspur.simulators.v1.Call;
+import org.junit.jupiter.api.Test;
+
+class PaymentReferenceTest {
+    @Test
+    void aHoldThatRecoveryFoundVoidedDoesNotKeepItsPlaceFromTheOneThatIsCaptured() {
+        Shop.run(Shop.small(Duration.ofSeconds(5), Duration.ofSeconds(1), 2), Plant.NONE, shop -> {
+            SeenOrder order = shop.placeHeldUpBy("refuse authorize");
+Backups.Copy copy = shop.world.backups.take();
+shop.fail("garbage authorize", "refuse lookup");
+            RestoreTest.awaitStuck(shop, order);
+            shop.heal();
+            shop.idle(10);
+            
+            shop.restore(copy);
+
+            shop.intervene("replay", order);
+            shop.awaitRest();
+
+            List<String> holds = shop.world.providers.calls().stream()
+                    .filter(call -> call.getExecuted() && call.getOperation().equals("authorize"))
+                    .map(Call::getPaymentReference).toList();
+            assertThat(holds).hasSize(2).doesNotHaveDuplicates();
+            assertThat(shop.read(order).getPaymentReference()).isEqualTo(holds.getLast());
+        });
+    }
+}
