@@ -41,7 +41,7 @@ public interface Store {
 
     byte @Nullable [] get(Table table, byte[] key);
 
-    /** The first rows from this key on, in the order of unsigned bytes. Not for keys or orders. Any thread may call it. */
+    /** The first rows from this key on, in the order of unsigned bytes. Long lines of the ledger end it sooner. Not for keys or orders. Any thread may call it. */
     List<Row> scan(Table table, byte[] from, int limit);
 
     /**

@@ -21,7 +21,7 @@ class LedgerTest {
         payment.close("k1");
         assertThat(payment.get("/sim/ledger").response.text()).isEqualTo("""
                 {"v":1,"seq":1,"order":"o1","key":"k1","operation":"authorize","executed":true,"result":"authorized",\
-                "expires_at":"2027-01-12T09:30:00.000000Z","replayed":false,"status":200,\
+                "expires_at":"2027-01-12T09:30:00.000000Z","payment_reference":"pay_2l1v3okkoesiw","replayed":false,"status":200,\
                 "received_at":"2027-01-05T09:30:00.000000Z","executed_at":"2027-01-05T09:30:00.000000Z",\
                 "answered_at":"2027-01-05T09:30:00.000000Z","contents":{"order":"o1","customer":"c1","amount":3998,\
                 "currency":"USD","payment_token":"tok_1","skus":["TEAPOT-1"]}}
@@ -53,7 +53,7 @@ class LedgerTest {
         payment.capture("c", "a");
         payment.restart();
         assertThat(payment.get("/sim/stats").body()).isEqualTo(Rig.json("""
-                {'calls':4,'executed':{'authorize':1,'capture':0,'void':0},'fence_requests':0,'collapses':0,'late_answers':0,
+                {'calls':4,'executed':{'authorize':1,'capture':0,'void':0,'refund':0},'fence_requests':0,'collapses':0,'late_answers':0,
                  'operations':{'authorize':2,'capture':1},'results':{'authorized':2,'refused':1}}"""));
     }
 
