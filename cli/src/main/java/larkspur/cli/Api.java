@@ -51,6 +51,15 @@ final class Api {
         return result(call("GET", path, "", () -> {}));
     }
 
+    /** The JSON as it came, for a caller that would lose too much time in building its tree. */
+    String getText(String path) throws InterruptedException {
+        var answer = call("GET", path, "", () -> {});
+        if (answer.statusCode() != 200 || !answer.body().startsWith("{")) {
+            throw new Failure(problem(answer));
+        }
+        return answer.body();
+    }
+
     /** Empty on a 404. */
     Optional<JsonNode> find(String path) throws InterruptedException {
         var answer = call("GET", path, "", () -> {});

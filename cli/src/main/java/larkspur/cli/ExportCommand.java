@@ -1,10 +1,14 @@
 package larkspur.cli;
 
-import java.io.BufferedOutputStream;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.BufferedWriter;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.IOException;
-import java.io.OutputStream;
+import java.io.OutputStreamWriter;
+import java.io.Writer;
+import java.util.Objects;
 import java.util.concurrent.Callable;
 import larkspur.load.ClusterOptions;
 import larkspur.transport.Urls;
@@ -13,14 +17,14 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
-import tools.jackson.databind.JsonNode;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonToken;
 
 /** Follows the pages of {@code GET /v1/orders}, one at a time, so that it takes little from a sale that runs beside it. */
 @Command(
         name = "export",
         description = "Write the orders of a span of time to standard output, as JSON Lines in any order.")
 final class ExportCommand implements Callable<Integer> {
-    private static final int BUFFER_BYTES = 1 << 20;
 
     @Spec
     private CommandSpec command;
@@ -51,25 +55,46 @@ final class ExportCommand implements Callable<Integer> {
     public Integer call() throws IOException, InterruptedException {
         Api api = new Api(cluster.nodes(), cluster.operatorKey(), cluster.trust());
         // System.out would hide a full disk, and would encode by the locale.
-        OutputStream out = new BufferedOutputStream(new FileOutputStream(FileDescriptor.out), BUFFER_BYTES);
+        Writer out = new BufferedWriter(new OutputStreamWriter(new FileOutputStream(FileDescriptor.out), UTF_8));
         long orders = 0;
         do {
-            JsonNode page = nextPage(api);
-            for (JsonNode order : page.path("orders")) {
-                out.write(Json.MAPPER.writeValueAsBytes(order));
-                out.write('\n');
-                orders++;
-            }
-            out.flush();
-            cursor = page.path("next_cursor").stringValue("");
+            orders += write(nextPage(api), out);
         } while (!cursor.isEmpty());
         command.commandLine().getErr().printf("Exported %,d order%s.%n", orders, orders == 1 ? "" : "s");
         return 0;
     }
 
-    private JsonNode nextPage(Api api) throws InterruptedException {
+    /** Copies each order's text, which has no line break, and moves the cursor on. Returns how many there were. */
+    private int write(String page, Writer out) throws IOException {
+        int orders = 0;
+        try (JsonParser in = Json.MAPPER.createParser(page.toCharArray())) {
+            in.nextToken();
+            while (in.nextName() != null) {
+                if (in.currentName().equals("next_cursor")) {
+                    cursor = Objects.requireNonNullElse(in.nextStringValue(), "");
+                } else if (in.nextToken() == JsonToken.START_ARRAY
+                        && in.currentName().equals("orders")) {
+                    for (; in.nextToken() == JsonToken.START_OBJECT; orders++) {
+                        int start = offset(in);
+                        out.write(page, start, offset(in.skipChildren()) + 1 - start);
+                        out.write('\n');
+                    }
+                } else {
+                    in.skipChildren();
+                }
+            }
+        }
+        out.flush();
+        return orders;
+    }
+
+    private static int offset(JsonParser in) {
+        return (int) in.currentTokenLocation().getCharOffset();
+    }
+
+    private String nextPage(Api api) throws InterruptedException {
         try {
-            return api.get("/v1/orders?limit=1000&accepted_from=%s&accepted_before=%s&cursor=%s"
+            return api.getText("/v1/orders?limit=1000&accepted_from=%s&accepted_before=%s&cursor=%s"
                     .formatted(Urls.segment(from), Urls.segment(before), Urls.segment(cursor)));
         } catch (Failure e) {
             throw cursor.isEmpty()

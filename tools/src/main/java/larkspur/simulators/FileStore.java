@@ -22,9 +22,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class FileStore implements Store, AutoCloseable {
     static final String FILE = "books";
-/** One line may hold a basket of 256 KiB, and the server closes a connection that ties up too much. */
-private static final int ENOUGH_LEDGER_BYTES = 4 << 20;
-
+    /** One line may hold a basket of 256 KiB, and the server closes a connection that ties up too much. */
+    private static final int ENOUGH_LEDGER_BYTES = 4 << 20;
 
     /** Otherwise the system writes half a minute's batches at once, and nodes on the same disk wait for their syncs. */
     private static final long BYTES_BETWEEN_SYNCS = 2 << 20;
@@ -101,12 +100,14 @@ private static final int ENOUGH_LEDGER_BYTES = 4 << 20;
         List<Row> found = new ArrayList<>();
         int block = index.blockOfLine(ByteBuffer.wrap(from).getLong());
         int bytes = 0;
-for (; block < index.blocks() && found.size() < limit; block++) {
+        for (; block < index.blocks() && found.size() < limit; block++) {
             for (RowBlock.Cursor row = read(block); found.size() < limit && row.nextOf(Table.LEDGER); ) {
                 if (row.compareKeyTo(from) >= 0) {
                     found.add(new Row(row.key(), row.value()));
-bytes += found.getLast().value().length;
-if (bytes >= ENOUGH_LEDGER_BYTES) { return found; }
+                    bytes += found.getLast().value().length;
+                    if (bytes >= ENOUGH_LEDGER_BYTES) {
+                        return found;
+                    }
                 }
             }
         }

@@ -35,12 +35,19 @@ class FileStoreTest {
     @TempDir
     Path folder;
 
-@Test
-void aScanOfLongLinesEndsAfterAFewMegabytes() throws Exception {
-try (var options = new ColumnFamilyOptions(); RocksDB db = RocksDB.open(folder.toString())) {
-ColumnFamilyHandle ledger = db.createColumnFamily(new ColumnFamilyDescriptor(text("LEDGER"), options));
-for (int seq = 1; seq <= 100; seq++) { db.put(ledger, number(seq), new byte[256 << 10]); } }
-try (FileStore store = new FileStore(folder, loop)) { assertThat(store.scan(Table.LEDGER, number(1), 1_000)).hasSize(16); } }
+    @Test
+    void aScanOfLongLinesEndsAfterAFewMegabytes() throws Exception {
+        try (var options = new ColumnFamilyOptions();
+                RocksDB db = RocksDB.open(folder.toString())) {
+            ColumnFamilyHandle ledger = db.createColumnFamily(new ColumnFamilyDescriptor(text("LEDGER"), options));
+            for (int seq = 1; seq <= 100; seq++) {
+                db.put(ledger, number(seq), new byte[256 << 10]);
+            }
+        }
+        try (FileStore store = new FileStore(folder, loop)) {
+            assertThat(store.scan(Table.LEDGER, number(1), 1_000)).hasSize(16);
+        }
+    }
 
     @Test
     void itReadsAsAStoreInMemoryDoesAcrossRestarts() throws IOException {

@@ -292,8 +292,9 @@ final class RecoveredOrder {
             if (due != Step.PAYMENT) {
                 showHold(state);
             } else {
-// Any hold so far is void or will be, and the news of the next must not pass for late news.
-state.paymentReference = ""; }
+                // Any hold so far is void or will be, and the news of the next must not pass for late news.
+                state.paymentReference = "";
+            }
             if (stuck) {
                 park(state, due, effect);
             } else {

@@ -13,12 +13,12 @@ class PaymentReferenceTest {
     void aHoldThatRecoveryFoundVoidedDoesNotKeepItsPlaceFromTheOneThatIsCaptured() {
         Shop.run(Shop.small(Duration.ofSeconds(5), Duration.ofSeconds(1), 2), Plant.NONE, shop -> {
             SeenOrder order = shop.placeHeldUpBy("refuse authorize");
-Backups.Copy copy = shop.world.backups.take();
-shop.fail("garbage authorize", "refuse lookup");
+            Backups.Copy copy = shop.world.backups.take();
+            shop.fail("garbage authorize", "refuse lookup");
             RestoreTest.awaitStuck(shop, order);
             shop.heal();
             shop.idle(10);
-            
+
             shop.restore(copy);
 
             shop.intervene("replay", order);
@@ -26,7 +26,8 @@ shop.fail("garbage authorize", "refuse lookup");
 
             List<String> holds = shop.world.providers.calls().stream()
                     .filter(call -> call.getExecuted() && call.getOperation().equals("authorize"))
-                    .map(Call::getPaymentReference).toList();
+                    .map(Call::getPaymentReference)
+                    .toList();
             assertThat(holds).hasSize(2).doesNotHaveDuplicates();
             assertThat(shop.read(order).getPaymentReference()).isEqualTo(holds.getLast());
         });
