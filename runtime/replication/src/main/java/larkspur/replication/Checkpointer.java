@@ -21,7 +21,7 @@ final class Checkpointer {
     private final long oldestPulses;
     private long cleanAt;
     private long frozenAt;
-    private long frozenIndex;
+    private long ripeAtIndex;
     private double haste;
     private boolean lacksRoom;
     private long demandedIndex;
@@ -80,7 +80,6 @@ final class Checkpointer {
 
     void begin() {
         rows.freeze();
-        frozenIndex = rows.applied().index();
         frozenAt = host.pulse.now();
         cleanAt = frozenAt;
         haste = drawHaste();
@@ -97,13 +96,18 @@ final class Checkpointer {
         }
         boolean ripe = host.pulse.now() - frozenAt >= RIPENING_PULSES || rows.recentBytes() > host.recentRowsBytes();
         lacksRoom |= rows.stage() == Rows.Stage.PUT_OFF;
+        if (rows.stage() == Rows.Stage.FROZEN && (ripe || host.pressure.stallsWrites())) {
+            rows.endRipening();
+            ripeAtIndex = rows.applied().index();
+        }
         boolean due = switch (rows.stage()) {
-            case FROZEN -> ripe || host.pressure.stallsWrites();
+            // After a crash, rows that were ahead of their log would look like another node's, or lack rows that it
+            // still needs.
+            case RIPE -> log.syncedIndex() >= ripeAtIndex;
             case PUT_OFF -> host.pulse.now() % RETRY_PULSES == 0;
-            case IDLE, WRITING -> false;
+            case IDLE, FROZEN, WRITING -> false;
         };
-        // Rows that were ahead of their log after a crash would look like another node's.
-        if (due && log.syncedIndex() >= frozenIndex) {
+        if (due) {
             rows.write(host.rowsWorker, () -> {
                 lacksRoom = false;
                 log.checkpointed(rows.checkpoint().index());

@@ -17,6 +17,8 @@ public final class Rows {
     public enum Stage {
         IDLE,
         FROZEN,
+        /** Later deletes no longer take rows out of it. */
+        RIPE,
         WRITING,
         /** The disk was full, and the write must be tried again. */
         PUT_OFF
@@ -98,9 +100,17 @@ public final class Rows {
         });
     }
 
+    /** Settles which rows the checkpoint leaves out: those that the entries up to {@link #applied} have deleted. */
+    public void endRipening() {
+        withCommittedRows(() -> advance(Stage.FROZEN, Stage.RIPE));
+    }
+
     /** Stores what was frozen, and runs the task once that is durable. On a full disk it is {@link Stage#PUT_OFF put off}. */
     public void write(Worker worker, Runnable done) {
-        withCommittedRows(() -> advance(stage == Stage.PUT_OFF ? stage : Stage.FROZEN, Stage.WRITING));
+        if (stage == Stage.FROZEN) {
+            endRipening();
+        }
+        advance(stage == Stage.PUT_OFF ? stage : Stage.RIPE, Stage.WRITING);
         Layer layer = frozen;
         Position position = frozenAt;
         worker.call(() -> tryToWrite(layer, position), written -> {

@@ -43,19 +43,22 @@ class StalledSyncTest {
         assertThat(answersIn(0.5)).isZero();
     }
 
-    /** At one of these times the rows are frozen during the stall. */
+    /** At some of these times the rows are frozen during the stall. At others they were before, and lose the rows that it deletes. */
     @ParameterizedTest
     @ValueSource(doubles = {0, 1, 2, 3})
     void noCheckpointGetsAheadOfTheSyncedLog(double afterSeconds) {
         office.run(afterSeconds);
         stall(0);
         long unsynced = office.status(0).getFirst().commitIndex();
+        long checkpoint = office.status(0).getFirst().checkpointIndex();
         office.run(1.5);
         office.simulation.network().isolate(0);
         office.run(10);
 
         assertThat(office.status(0).getFirst().commitIndex()).isGreaterThan(unsynced);
-        assertThat(office.status(0).getFirst().checkpointIndex()).isLessThan(unsynced);
+        assertThat(office.status(0).getFirst().checkpointIndex())
+                .isLessThan(unsynced)
+                .isEqualTo(checkpoint);
     }
 
     @Test
