@@ -1,5 +1,8 @@
 package larkspur.events;
 
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -20,7 +23,8 @@ public final class JsonBuffer {
     /** The digits of the lowest long, and its sign. */
     private static final int MOST_NUMBER_BYTES = 20;
 
-    private static final int QUOTES = 2;
+    private static final VarHandle WORDS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+    private static final long EACH_BYTE = 0x0101010101010101L;
     private static final int SMALL_BYTES = 64;
 
     private byte[] bytes;
@@ -84,32 +88,29 @@ public final class JsonBuffer {
     }
 
     public JsonBuffer string(String text) {
-        int length = text.length();
-        byte[] to = room(length + QUOTES);
-        int start = size + 1;
-        for (int i = 0; i < length; i++) {
-            char c = text.charAt(i);
-            if (c > Byte.MAX_VALUE || needsEscape(c)) {
-                byte[] utf8 = text.getBytes(UTF_8);
-                return string(utf8, 0, utf8.length);
-            }
-            to[start + i] = (byte) c;
-        }
-        return enclose(length);
+        byte[] utf8 = text.getBytes(UTF_8);
+        return string(utf8, 0, utf8.length);
     }
 
+    /** Copies the text, and then looks for what needs an escape eight bytes at a time. */
     public JsonBuffer string(byte[] utf8, int offset, int length) {
-        byte[] to = room(length + QUOTES);
+        byte[] to = room(1 + length + Long.BYTES);
         int start = size + 1;
-        for (int i = 0; i < length; i++) {
-            byte b = utf8[offset + i];
-            if (needsEscape(b & 0xff)) {
-                byte[] escaped = JsonStringEncoder.getInstance().quoteAsUTF8(new String(utf8, offset, length, UTF_8));
-                return raw('"').raw(escaped).raw('"');
-            }
-            to[start + i] = b;
+        int end = start + length;
+        System.arraycopy(utf8, offset, to, start, length);
+        WORDS.set(to, end, ' ' * EACH_BYTE);
+        long special = 0;
+        for (int at = start; at < end; at += Long.BYTES) {
+            long word = (long) WORDS.get(to, at);
+            special |= below(word, ' ') | below(word ^ '"' * EACH_BYTE, 1) | below(word ^ '\\' * EACH_BYTE, 1);
         }
-        return enclose(length);
+        if (special != 0) {
+            return escaped(new String(utf8, offset, length, UTF_8));
+        }
+        to[size] = '"';
+        to[end] = '"';
+        size = end + 1;
+        return this;
     }
 
     public void writeTo(ByteArrayOutputStream out) {
@@ -124,16 +125,13 @@ public final class JsonBuffer {
         return ByteString.copyFrom(bytes, 0, size);
     }
 
-    private static boolean needsEscape(int c) {
-        return c < ' ' || c == '"' || c == '\\';
+    /** Not zero if any byte of the word is below the limit, since only such a byte gains its top bit by the subtraction. */
+    private static long below(long word, int limit) {
+        return (word - limit * EACH_BYTE) & ~word & 0x80 * EACH_BYTE;
     }
 
-    /** Puts quotes around the text that has been copied to one byte past the end. */
-    private JsonBuffer enclose(int length) {
-        bytes[size] = '"';
-        bytes[size + 1 + length] = '"';
-        size += length + QUOTES;
-        return this;
+    private JsonBuffer escaped(String text) {
+        return raw('"').raw(JsonStringEncoder.getInstance().quoteAsUTF8(text)).raw('"');
     }
 
     private byte[] room(int more) {

@@ -213,7 +213,12 @@ final class JsonInput {
         }
         String text = opaque();
         check(text, MAX_TEXT_CHARACTERS, "");
-        return text.codePoints().allMatch(Character::isSpaceChar) ? "" : text;
+        for (int i = 0; i < text.length(); i++) {
+            if (!Character.isSpaceChar(text.charAt(i))) {
+                return text;
+            }
+        }
+        return "";
     }
 
     /** Reads a {@link #text()} into a field of a message. */

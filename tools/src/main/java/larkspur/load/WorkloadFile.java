@@ -208,8 +208,8 @@ final class WorkloadFile {
     private static List<Double> lineWeights(Field field) {
         List<Double> weights =
                 field.list().stream().map(weight -> weight.number(0, 1e9)).toList();
-        if (weights.size() > 100 || weights.stream().allMatch(weight -> weight == 0)) {
-            throw field.refusal("must hold 1 to 100 weights, not all 0");
+        if (weights.size() > 1000 || weights.stream().allMatch(weight -> weight == 0)) {
+            throw field.refusal("must hold 1 to 1000 weights, not all 0");
         }
         return weights;
     }

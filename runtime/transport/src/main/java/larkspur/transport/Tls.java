@@ -110,7 +110,7 @@ final class Tls {
     /** Lets plain text through, so that its sender can be told what is wrong. */
     static void acceptIfOffered(SslContext context, Channel channel) {
         Executor turn = channel.remoteAddress() instanceof InetSocketAddress caller
-                ? TURNS.from(caller.getAddress())
+                ? turnsOf(channel, caller)
                 : CALLERS_HANDSHAKES;
         channel.pipeline().addFirst(new OptionalSslHandler(context) {
             @Override
@@ -118,6 +118,12 @@ final class Tls {
                 return untimed(context.newHandler(ctx.alloc(), turn));
             }
         });
+    }
+
+    private static Executor turnsOf(Channel channel, InetSocketAddress caller) {
+        Handshakes.Connection connection = TURNS.from(caller.getAddress());
+        var _ = channel.closeFuture().addListener(_ -> connection.closed());
+        return connection;
     }
 
     static boolean isOn(Channel channel) {

@@ -31,10 +31,41 @@ class HandshakesTest {
     @Test
     @ExpectedToFail(value = "a key is seen only after the handshake", withExceptions = KnownFailure.class)
     void norACallerAtItsOwnAddress() {
+        handshakes.from(FLOODER).execute(() -> done.add("storefront"));
         flood(1000);
 
-        var before = handshakesBeforeOneFrom(FLOODER);
+        thread.forEach(Runnable::run);
+
+        var before = done.indexOf("storefront");
         KnownFailure.of(() -> assertThat(before).isLessThan(100));
+    }
+
+    @Test
+    void aHandshakeEndsInTwoStepsThoughABacklogWaitsAndGrows() {
+        flood(1000);
+        Handshakes.Connection connection = handshakes.from(FLOODER);
+        connection.execute(() -> done.add("hello"));
+        thread.removeFirst().run();
+        connection.execute(() -> done.add("finished"));
+        flood(1000);
+
+        thread.removeFirst().run();
+
+        assertThat(done).containsExactly("hello", "finished");
+    }
+
+    @Test
+    void connectionsThatHaveClosedTakeNeitherTimeNorRoom() {
+        for (int count = 0; count < 5000; count++) {
+            Handshakes.Connection connection = handshakes.from(FLOODER);
+            connection.execute(() -> done.add("given up"));
+            connection.closed();
+        }
+        flood(1);
+
+        thread.forEach(Runnable::run);
+
+        assertThat(done).containsExactly("flood");
     }
 
     private void flood(int connections) {
