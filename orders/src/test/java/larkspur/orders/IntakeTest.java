@@ -21,12 +21,12 @@ import larkspur.events.v1.Reason;
 import larkspur.events.v1.Step;
 import larkspur.intake.Intake;
 import larkspur.intake.feed.FeedMode;
+import larkspur.intake.orders.HistoryEntries;
 import larkspur.intake.v1.Action;
 import larkspur.intake.v1.Charge;
 import larkspur.intake.v1.DeadLetter;
 import larkspur.intake.v1.DeadLetterFilter;
 import larkspur.intake.v1.DeadLetterPage;
-import larkspur.intake.v1.HistoryEntry;
 import larkspur.intake.v1.Hold;
 import larkspur.intake.v1.Job;
 import larkspur.intake.v1.ListDeadLetters;
@@ -141,7 +141,7 @@ class IntakeTest {
 
         assertThat(bench.read(order)).isEqualTo(finished);
         assertThat(finished.getHistoryList())
-                .extracting(entry -> entry.getOutcome().name())
+                .extracting(entry -> HistoryEntries.outcomeOf(entry).name())
                 .containsExactly("AUTHORIZED", "RESERVED", "BOOKED", "CAPTURED");
     }
 
@@ -285,7 +285,7 @@ class IntakeTest {
         bench.payment.answer("captured");
         assertThat(bench.read(order).getCharge()).isEqualTo(Charge.CHARGED);
         assertThat(bench.read(order).getHistoryList())
-                .map(HistoryEntry::getOutcome)
+                .map(HistoryEntries::outcomeOf)
                 .containsExactly(AUTHORIZED, RESERVED, BOOKED, CAPTURED);
     }
 
@@ -680,8 +680,9 @@ class IntakeTest {
         Order last = bench.read(order);
         assertThat(last.getReplays()).isEqualTo(50);
         assertThat(last.getHistoryList()).hasSize(12);
-        assertThat(last.getHistoryList().getFirst().getAt()).isEqualTo(order.getAcceptedAt());
-        assertThat(last.getHistoryList().getLast().getAt()).isEqualTo(bench.wallMillis);
+        assertThat(HistoryEntries.timeOf(last.getHistory(0))).isZero();
+        assertThat(HistoryEntries.timeOf(last.getHistoryList().getLast()))
+                .isEqualTo(bench.wallMillis - order.getAcceptedAt());
     }
 
     /** Each of the three steps makes its call, and their news waits for intake. */

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import larkspur.events.CallRequest;
 import larkspur.events.Decision;
+import larkspur.intake.orders.HistoryEntries;
 import larkspur.intake.v1.Charge;
 import larkspur.intake.v1.HistoryEntry;
 import larkspur.intake.v1.Job;
@@ -42,7 +43,7 @@ class NotesTest {
         assertThat(deadLetters()).isOne();
 
         bench.payment.takeNotes();
-        assertThat(bench.read(failed).getHistoryList().getLast().getOutcome())
+        assertThat(HistoryEntries.outcomeOf(bench.read(failed).getHistoryList().getLast()))
                 .isEqualTo(HistoryEntry.Outcome.DISMISSED);
         assertThat(deadLetters()).isZero();
         assertThat(bench.payment.rows).isEmpty();

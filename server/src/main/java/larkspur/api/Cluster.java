@@ -65,9 +65,6 @@ public interface Cluster {
 
         /** Another node leads the shard, and its reply is about to be given. */
         default void forwardedTo(int leader) {}
-
-        /** This reply is likely to be the outcome, but no majority has confirmed it yet. Nothing of it may be sent. */
-        default void expect(Reply reply) {}
     }
 
     /** How a request ended. */

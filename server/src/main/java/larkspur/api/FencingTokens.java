@@ -118,11 +118,6 @@ final class FencingTokens {
         }
 
         @Override
-        public void expect(Reply reply) {
-            then.expect(reply);
-        }
-
-        @Override
         public void accept(Cluster.Outcome outcome) {
             if (!(outcome instanceof Cluster.Answered(Reply reply) && reply.getRefusal() == Refusal.STALE_TOKEN)) {
                 then.accept(outcome);

@@ -1,8 +1,12 @@
 package larkspur.api;
 
 import static larkspur.events.JsonBuffer.fragment;
+import static larkspur.intake.orders.HistoryEntries.outcomeOf;
+import static larkspur.intake.orders.HistoryEntries.stepOf;
+import static larkspur.intake.orders.HistoryEntries.timeOf;
 
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import larkspur.events.BasketJson;
 import larkspur.events.JsonBuffer;
@@ -11,7 +15,6 @@ import larkspur.events.v1.Refund;
 import larkspur.events.v1.Step;
 import larkspur.intake.orders.Refunds;
 import larkspur.intake.v1.Charge;
-import larkspur.intake.v1.HistoryEntry;
 import larkspur.intake.v1.HistoryEntry.Outcome;
 import larkspur.intake.v1.Hold;
 import larkspur.intake.v1.Order;
@@ -46,9 +49,12 @@ final class OrderJson {
     private static final byte[] AMOUNT = fragment(",'amount':");
     private static final Words<Refund.Status> REFUND_STATUS = new Words<>(Refund.Status.class, ",'status':");
     private static final byte[] HISTORY = fragment(",'history':[");
-    private static final Words<Step> ENTRY_STEP = new Words<>(Step.class, "{'step':");
-    private static final Words<Outcome> OUTCOME = new Words<>(Outcome.class, ",'outcome':");
-    private static final byte[] AT = fragment(",'at':");
+    /** By step, each entry up to its time. */
+    private static final List<Words<Outcome>> ENTRIES = IntStream.rangeClosed(0, Step.DONE_VALUE)
+            .mapToObj(step -> new Words<>(
+                    Outcome.class, "{'step':'" + Json.name(Step.forNumber(step)) + "','outcome':", ",'at':"))
+            .toList();
+
     private static final byte[] END_OF_ORDER = fragment("]}");
     private static final byte[] ORDERS = fragment("{'orders':[");
     private static final byte[] NEXT_CURSOR = fragment("],'next_cursor':");
@@ -136,9 +142,9 @@ final class OrderJson {
     private void history(Order order) {
         json.raw(HISTORY);
         for (int i = 0; i < order.getHistoryCount(); i++) {
-            HistoryEntry entry = order.getHistory(i);
-            json.beforeEntry(i).raw(ENTRY_STEP.of(entry.getStep())).raw(OUTCOME.of(entry.getOutcome()));
-            times.write(json.raw(AT), entry.getAt());
+            long entry = order.getHistory(i);
+            json.beforeEntry(i).raw(ENTRIES.get(stepOf(entry)).of(outcomeOf(entry)));
+            times.write(json, order.getAcceptedAt() + timeOf(entry));
             json.raw('}');
         }
         json.raw(END_OF_ORDER);
@@ -149,9 +155,13 @@ final class OrderJson {
         private final byte[][] byOrdinal;
 
         Words(Class<E> type, String before) {
+            this(type, before, "");
+        }
+
+        Words(Class<E> type, String before, String after) {
             byOrdinal = Stream.of(type.getEnumConstants())
                     .map(constant -> constant == Reason.NO_REASON ? "null" : "'" + Json.name(constant) + "'")
-                    .map(value -> fragment(before + value))
+                    .map(value -> fragment(before + value + after))
                     .toArray(byte[][]::new);
         }
 

@@ -45,11 +45,6 @@ final class IntakeRequest implements Asker<Reply> {
     }
 
     @Override
-    public void expect(Reply reply) {
-        callback.expect(reply);
-    }
-
-    @Override
     public void answered(Reply reply) {
         if (!reply.hasLookup()) {
             callback.accept(new Answered(reply));

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import larkspur.events.v1.Reason;
 import larkspur.events.v1.Step;
+import larkspur.intake.orders.HistoryEntries;
 import larkspur.intake.v1.HistoryEntry;
 import larkspur.intake.v1.ListOrders;
 import larkspur.intake.v1.Order;
@@ -46,7 +47,7 @@ class ReadingTest {
                 .setReason(Reason.WAREHOUSE_UNAVAILABLE)
                 .setNextAttemptAt(FakeCluster.NOW_MILLIS + 1500);
         for (int outcome = 0; HistoryEntry.Outcome.forNumber(outcome) != null; outcome++) {
-            order.addHistory(HistoryEntry.newBuilder().setOutcomeValue(outcome).setAt(FakeCluster.NOW_MILLIS + 7));
+            order.addHistory(HistoryEntries.entry(Step.PAYMENT, outcome, 7));
         }
 
         JsonNode shown = json(rig.get(ORDERS + "/o1"));

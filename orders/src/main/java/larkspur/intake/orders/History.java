@@ -1,19 +1,16 @@
 package larkspur.intake.orders;
 
+import static larkspur.intake.orders.HistoryEntries.outcomeOf;
+import static larkspur.intake.orders.HistoryEntries.stepOf;
+import static larkspur.intake.orders.HistoryEntries.timeOf;
+
 import java.util.Arrays;
 import java.util.EnumSet;
-import java.util.Objects;
 import java.util.Set;
 import larkspur.events.v1.Step;
-import larkspur.intake.v1.HistoryEntry;
 import larkspur.intake.v1.HistoryEntry.Outcome;
-import larkspur.intake.v1.Order;
 
-/**
- * Keeps an order's history short and in the order in which things happened. An entry is the milliseconds since the order's
- * acceptance, then 3 bits of step and 4 of outcome. The top byte has the rest of the outcome's number, and so the first sixteen
- * outcomes are stored as every release has stored them.
- */
+/** Keeps an order's {@link HistoryEntries} few, and in the order in which things happened. */
 final class History {
     static final long[] EMPTY = {};
 
@@ -23,10 +20,6 @@ final class History {
 
     private static final int FIRST_KEPT = 3;
     private static final int LATEST_KEPT = 9;
-    private static final int STEP_BITS = 3;
-    private static final int OUTCOME_BITS = 4;
-    private static final int TOP_BYTE_SHIFT = Long.SIZE - Byte.SIZE;
-    private static final long LATEST_TIME = (1L << (TOP_BYTE_SHIFT - STEP_BITS - OUTCOME_BITS)) - 1;
 
     private History() {}
 
@@ -86,15 +79,6 @@ final class History {
         }
     }
 
-    static void show(OrderState order, long acceptedAt, Order.Builder view) {
-        for (long entry : order.history) {
-            view.addHistory(HistoryEntry.newBuilder()
-                    .setStepValue(stepOf(entry))
-                    .setOutcomeValue(outcomeNumberOf(entry))
-                    .setAt(acceptedAt + timeOf(entry)));
-        }
-    }
-
     private static long[] with(long[] history, int index, long entry) {
         long[] longer = Arrays.copyOf(history, history.length + 1);
         System.arraycopy(history, index, longer, index + 1, history.length - index);
@@ -107,29 +91,6 @@ final class History {
     }
 
     private static long entry(Step step, Outcome outcome, long at) {
-        return entry(step, outcome.getNumber(), at);
-    }
-
-    static long entry(Step step, int outcome, long at) {
-        long high = (long) (outcome >>> OUTCOME_BITS) << TOP_BYTE_SHIFT;
-        return high
-                | (Math.min(at, LATEST_TIME) << STEP_BITS | step.getNumber()) << OUTCOME_BITS
-                | (outcome & ((1 << OUTCOME_BITS) - 1));
-    }
-
-    private static long timeOf(long entry) {
-        return (entry >>> (STEP_BITS + OUTCOME_BITS)) & LATEST_TIME;
-    }
-
-    private static int stepOf(long entry) {
-        return (int) (entry >>> OUTCOME_BITS) & ((1 << STEP_BITS) - 1);
-    }
-
-    private static Outcome outcomeOf(long entry) {
-        return Objects.requireNonNullElse(Outcome.forNumber(outcomeNumberOf(entry)), Outcome.UNRECOGNIZED);
-    }
-
-    private static int outcomeNumberOf(long entry) {
-        return (int) (entry >>> TOP_BYTE_SHIFT) << OUTCOME_BITS | ((int) entry & ((1 << OUTCOME_BITS) - 1));
+        return HistoryEntries.entry(step, outcome.getNumber(), at);
     }
 }

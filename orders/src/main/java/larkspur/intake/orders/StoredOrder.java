@@ -282,7 +282,9 @@ public final class StoredOrder {
                 .setPaymentReference(state.paymentReference)
                 .setDeclineCode(state.declineCode)
                 .setTrackingNumber(state.trackingNumber);
-        History.show(state, acceptedAt, view);
+        for (long entry : state.history) {
+            view.addHistory(entry);
+        }
         if (!state.refunds.isEmpty()) {
             view.addAllRefunds(Refunds.shown(state.refunds));
         }

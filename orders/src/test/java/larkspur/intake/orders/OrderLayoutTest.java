@@ -14,8 +14,6 @@ import larkspur.events.v1.Basket;
 import larkspur.events.v1.Line;
 import larkspur.events.v1.Reason;
 import larkspur.events.v1.Step;
-import larkspur.intake.v1.HistoryEntry;
-import larkspur.intake.v1.Order;
 import larkspur.intake.v1.OrderRow;
 import larkspur.intake.v1.Status;
 import larkspur.spi.RecordReader;
@@ -99,18 +97,11 @@ class OrderLayoutTest {
     @ParameterizedTest
     @ValueSource(ints = {0, 15, 16, 17, 255})
     void aHistoryEntryKeepsItsStepAndTimeWhateverItsOutcomesNumber(int outcome) {
-        OrderState order = new OrderState();
-        order.history = new long[] {History.entry(Step.STOCK, outcome, 86_400_000)};
-        Order.Builder view = Order.newBuilder();
+        long entry = HistoryEntries.entry(Step.STOCK, outcome, 86_400_000);
 
-        History.show(order, 1000, view);
-
-        assertThat(view.getHistory(0))
-                .isEqualTo(HistoryEntry.newBuilder()
-                        .setStep(Step.STOCK)
-                        .setOutcomeValue(outcome)
-                        .setAt(86_401_000)
-                        .build());
+        assertThat(HistoryEntries.stepOf(entry)).isEqualTo(Step.STOCK_VALUE);
+        assertThat(HistoryEntries.outcomeNumberOf(entry)).isEqualTo(outcome);
+        assertThat(HistoryEntries.timeOf(entry)).isEqualTo(86_400_000);
     }
 
     private static UnknownFieldSet field(int number) {

@@ -23,12 +23,6 @@ public interface Asker<R> {
         return false;
     }
 
-    /**
-     * This node has made the reply, and will give it if a majority confirms it. The asker may prepare what it will send, while the
-     * reply is in the CPU's cache, but must not reveal it.
-     */
-    default void expect(R reply) {}
-
     /** Another node leads the shard, and its reply is about to be given. */
     default void forwardedTo(int leader) {}
 

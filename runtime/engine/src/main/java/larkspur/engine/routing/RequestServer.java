@@ -36,9 +36,6 @@ public final class RequestServer<Q extends MessageLite, R extends MessageLite> {
         /** Whether it is known that nobody waits for the reply. */
         boolean isGone();
 
-        /** See {@link Asker#expect}. */
-        default void expect(R reply) {}
-
         void reply(int term, R reply);
 
         void trouble(Trouble trouble);

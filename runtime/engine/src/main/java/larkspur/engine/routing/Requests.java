@@ -430,11 +430,6 @@ public final class Requests<Q extends MessageLite, R extends MessageLite> {
             }
         }
 
-        @Override
-        public void expect(R reply) {
-            asker.expect(reply);
-        }
-
         boolean heeds(int term) {
             return !writes || term == latestTerm;
         }
