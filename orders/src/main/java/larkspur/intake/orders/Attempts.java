@@ -47,7 +47,8 @@ final class Attempts {
     }
 
     static int current(ByteString key, OrderState settled) {
-        return settled.failingMillis == 0 ? 1 : Backoff.of(key).attemptAt(settled.failingMillis);
+        long failing = settled.retries.failingMillis();
+        return failing == 0 ? 1 : Backoff.of(key).attemptAt(failing);
     }
 
     /** Writes into the state what readers may already have derived from it. */
@@ -58,31 +59,29 @@ final class Attempts {
         OutageClock clock = clock(tx, countedStep(order));
         Backoff backoff = Backoff.of(key);
         long failing = failingMillis(order, clock);
-        long rounds = (long) backoff.attemptAt(failing) - backoff.attemptAt(order.failingMillis);
-        order.version += rounds + clock.getChanges() - order.outageChanges;
+        long rounds = (long) backoff.attemptAt(failing) - backoff.attemptAt(order.retries.failingMillis());
+        order.version += rounds + clock.getChanges() - order.outage.changes();
         order.reason = clock.getElsewhere()
                 ? Steps.unavailableElsewhere(countedStep(order))
                 : Steps.unavailable(countedStep(order));
         long due = Math.min(backoff.nextAttemptAt(failing), mostFailingMillis(order, clock));
         long next = clock.getOrigin() + due - failingMillisAt(0, order, clock);
-        boolean ahead = clock.getDown() && due > order.failingMillis && next > order.countedAt - TICK_SLACK_MILLIS;
-        order.nextAttemptAt = ahead ? next : 0;
-        order.failingMillis = failing;
+        boolean ahead = clock.getDown() && due > order.retries.failingMillis() && next > order.countedAt - TICK_SLACK_MILLIS;
+        order.retries = order.retries.counted(failing, ahead ? next : 0);
         countNow(tx, order, clock);
     }
 
     /** The order has entered a step or a replay, and is at its first attempt. */
     static void restart(Transaction tx, OrderState order) {
-        order.failingMillis = 0;
+        order.retries = Retries.NONE;
         carryOn(tx, order);
     }
 
     /** The order now waits for another provider, as when a renewal begins or ends. Its attempt can't go back within a step. */
     static void carryOn(Transaction tx, OrderState order) {
         order.reason = Reason.NO_REASON;
-        order.nextAttemptAt = 0;
-        order.failingSince = 0;
-        order.countsOnPayment = order.isRenewing();
+        long failing = order.retries.failingMillis();
+        order.retries = failing == 0 && !order.isRenewing() ? Retries.NONE : new Retries(failing, 0, 0, order.isRenewing());
         countNow(tx, order, clock(tx, countedStep(order)));
     }
 
@@ -104,9 +103,7 @@ final class Attempts {
                 ? Steps.unavailableElsewhere(countedStep(order))
                 : Steps.unavailable(countedStep(order));
         order.countedAt = tx.wallMillis();
-        order.failingMillis = Math.max(order.failingMillis, delay.failingMillis());
-        order.nextAttemptAt = delay.nextAttemptAt();
-        order.failingSince = Math.max(1, tx.elapsedMillis() - delay.failingMillis());
+        order.retries = new Retries(Math.max(order.retries.failingMillis(), delay.failingMillis()), Math.max(1, tx.elapsedMillis() - delay.failingMillis()), delay.nextAttemptAt(), order.retries.countsOnPayment());
     }
 
     /**
@@ -115,18 +112,17 @@ final class Attempts {
      * that makes no attempts, and may have no leader.
      */
     static OptionalLong millisUntilSilentRound(Transaction tx, ByteString key, OrderState order) {
-        if (!order.isMoving() || order.failingSince == 0) {
+        if (!order.isMoving() || order.retries.failingSince() == 0) {
             return OptionalLong.empty();
         }
-        long roundEnds = Backoff.of(key).nextAttemptAt(settled(tx, key, order).failingMillis);
+        long roundEnds = Backoff.of(key).nextAttemptAt(settled(tx, key, order).retries.failingMillis());
         return roundEnds > budgetMillis(tx)
                 ? OptionalLong.empty()
-                : OptionalLong.of(order.failingSince + roundEnds + NEWS_SLACK_MILLIS - tx.elapsedMillis());
+                : OptionalLong.of(order.retries.failingSince() + roundEnds + NEWS_SLACK_MILLIS - tx.elapsedMillis());
     }
 
     static void countSilentRounds(Transaction tx, OrderState order) {
-        order.failingMillis = Math.min(tx.elapsedMillis() - order.failingSince, budgetMillis(tx));
-        order.nextAttemptAt = 0;
+        order.retries = order.retries.counted(Math.min(tx.elapsedMillis() - order.retries.failingSince(), budgetMillis(tx)), 0);
         countNow(tx, order, clock(tx, countedStep(order)));
     }
 
@@ -158,12 +154,12 @@ final class Attempts {
 
     /** Whether it shows a next attempt that is past, since it only waits for its turn or for that attempt's answer. */
     static boolean hasPassedNextAttempt(Transaction tx, ByteString key, OrderState order) {
-        long next = settled(tx, key, order).nextAttemptAt;
+        long next = settled(tx, key, order).retries.nextAttemptAt();
         return next != 0 && next <= tx.wallMillis() - (isBehind(tx, order) ? TICK_SLACK_MILLIS : 0);
     }
 
     private static Step countedStep(OrderState order) {
-        return order.countsOnPayment ? Step.PAYMENT : order.step;
+        return order.retries.countsOnPayment() ? Step.PAYMENT : order.step;
     }
 
     private static long failingMillis(OrderState order, OutageClock clock) {
@@ -178,8 +174,8 @@ final class Attempts {
         if (clock.getBudgetMillis() == 0) {
             return Long.MAX_VALUE;
         }
-        long seen = clock.getBudgetSince() < order.outageMillis
-                ? order.failingMillis
+        long seen = clock.getBudgetSince() < order.outage.downMillis()
+                ? order.retries.failingMillis()
                 : failingMillisAt(clock.getBudgetSince(), order, clock);
         return Math.max(seen, clock.getBudgetMillis());
     }
@@ -188,15 +184,13 @@ final class Attempts {
         // An outage is declared a few seconds after it began. The order has waited through as much of that as it was
         // here for.
         long unnoticed = Math.min(
-                clock.getUnnoticedMillis() - order.outageUnnoticedMillis,
+                clock.getUnnoticedMillis() - order.outage.unnoticedMillis(),
                 Math.max(0, clock.getNoticedAt() - order.countedAt));
-        return order.failingMillis + unnoticed + downMillis - order.outageMillis;
+        return order.retries.failingMillis() + unnoticed + downMillis - order.outage.downMillis();
     }
 
     private static void countNow(Transaction tx, OrderState order, OutageClock clock) {
-        order.outageMillis = clock.getDownMillis();
-        order.outageUnnoticedMillis = clock.getUnnoticedMillis();
-        order.outageChanges = clock.getChanges();
+        order.outage = OutageReading.of(clock);
         order.countedAt = tx.wallMillis();
     }
 
@@ -205,7 +199,7 @@ final class Attempts {
             return false;
         }
         OutageClock clock = clock(tx, countedStep(order));
-        return clock.getDown() || clock.getChanges() != order.outageChanges;
+        return clock.getDown() || clock.getChanges() != order.outage.changes();
     }
 
     private static OutageClock clock(Transaction tx, Step step) {

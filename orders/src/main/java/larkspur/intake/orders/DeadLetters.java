@@ -54,16 +54,16 @@ public final class DeadLetters {
 
     /** Files a letter, unless the order has one from that step already: a replay takes up all that a step has parked. */
     static void file(StoredOrder order, OrderState state, Step step, Reason reason, String error, boolean forward) {
-        if (state.letters.stream().anyMatch(letter -> letter.getStep() == step)) {
-            state.letters = state.letters.stream()
+        if (state.trouble.letters().stream().anyMatch(letter -> letter.getStep() == step)) {
+            state.trouble = state.trouble.withLetters(state.trouble.letters().stream()
                     .map(letter ->
                             letter.getStep() == step && forward ? letter(step, letter.getReason(), true) : letter)
-                    .toList();
+                    .toList());
             return;
         }
         Transaction tx = order.tx();
         Letter letter = letter(step, reason, forward);
-        state.letters = Stream.concat(state.letters.stream(), Stream.of(letter)).toList();
+        state.trouble = state.trouble.withLetters(Stream.concat(state.trouble.letters().stream(), Stream.of(letter)).toList());
         long number = LetterNumbers.next(tx);
         Tables.DEAD_LETTERS.insert(
                 tx,
@@ -81,13 +81,13 @@ public final class DeadLetters {
     }
 
     static void removeIf(StoredOrder order, OrderState state, Predicate<Letter> test) {
-        for (Letter letter : state.letters) {
+        for (Letter letter : state.trouble.letters()) {
             if (test.test(letter)) {
                 Tables.DEAD_LETTERS.delete(order.tx(), keyOf(order, letter));
                 recount(order.tx(), letter, -1);
-                state.letters = state.letters.stream()
+                state.trouble = state.trouble.withLetters(state.trouble.letters().stream()
                         .filter(kept -> !kept.equals(letter))
-                        .toList();
+                        .toList());
             }
         }
     }
@@ -135,7 +135,7 @@ public final class DeadLetters {
     }
 
     public static List<Filed> of(StoredOrder order, DeadLetterFilter filter) {
-        return order.state().letters.stream()
+        return order.state().trouble.letters().stream()
                 .filter(letter -> matches(filter, causeOf(letter)))
                 .map(letter -> keyOf(order, letter))
                 .map(key -> new Filed(key, Tables.DEAD_LETTERS.getOrEmpty(order.tx(), key)))

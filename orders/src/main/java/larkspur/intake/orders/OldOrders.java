@@ -1,5 +1,7 @@
 package larkspur.intake.orders;
 
+import static larkspur.intake.orders.OrderRecord.readList;
+import larkspur.intake.v1.OrderRow.Letter;
 import com.google.protobuf.Message;
 import com.google.protobuf.UnknownFieldSet;
 import larkspur.events.PackedBasket;
@@ -25,22 +27,33 @@ final class OldOrders {
         return unverified ? stored + 1 : stored;
     }
 
-    /** Reads a slot's record of format 1 or 2 from where it begins to differ. */
-    static OrderState readRest(OrderState order, RecordReader record) {
+    /** Reads a slot's record of format 1 or 2. */
+    static OrderState read(RecordReader record) {
+        OrderState order = OrderRecord.readStart(record);
+        long failingMillis = record.number();
+        order.outage = new OutageReading(record.number(), record.number(), record.number());
+        order.countedAt = record.number();
+        long nextAttemptAt = record.number();
+        order.feedEvents = record.count();
+        int replays = record.count();
+        int resumedIn = record.count();
         record.skip(2);
-        order.dismissed = record.flag();
+        boolean dismissed = record.flag();
         order.version = shownVersion(order.version, record.flag());
         record.skip(1);
-        order.parkedClean = record.flag();
-        order.mayRenew = record.flag();
+        boolean parkedClean = record.flag();
+        boolean mayRenew = record.flag();
         record.skip(1);
-        OrderLayout.readTextsAndLists(order, record);
+        OrderRecord.readTextsAndHistory(order, record);
+        order.trouble = new Trouble(readList(record, Letter.parser()), parkedClean, null, dismissed);
+        order.replays = new ReplayState(replays, resumedIn, mayRenew, OrderLayout.renewalOf(readList(record, Letter.parser()), readList(record)));
+        order.retries = new Retries(failingMillis, 0, nextAttemptAt, false);
         if (record.format() == 2) {
             record.skip(2);
-            order.countsOnPayment = record.flag();
+            boolean countsOnPayment = record.flag();
             record.skip(4);
             order.holdUntimed = record.flag();
-            order.failingSince = record.number();
+            order.retries = new Retries(failingMillis, record.number(), nextAttemptAt, countsOnPayment);
         }
         return order;
     }

@@ -44,7 +44,7 @@ public final class OperatorCommands {
         if (order.awaitsNote()) {
             return Optional.of(Refusal.NOT_NOTED);
         }
-        if (!paymentToken.isEmpty() && (state.charge != Charge.FAILED || state.dismissed)) {
+        if (!paymentToken.isEmpty() && (state.charge != Charge.FAILED || state.trouble.dismissed())) {
             return Optional.of(Refusal.CAPTURE_NOT_FAILED);
         }
         Replays.replay(order, paymentToken);
@@ -61,7 +61,7 @@ public final class OperatorCommands {
 
     private static boolean isDismissible(OrderState order) {
         return order.isFinal()
-                && !order.letters.isEmpty()
-                && order.letters.stream().allMatch(letter -> letter.getReason() == Reason.PROVIDER_REFUSED);
+                && !order.trouble.letters().isEmpty()
+                && order.trouble.letters().stream().allMatch(letter -> letter.getReason() == Reason.PROVIDER_REFUSED);
     }
 }

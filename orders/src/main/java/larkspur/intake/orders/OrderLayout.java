@@ -45,90 +45,12 @@ enum OrderLayout implements Layout<OrderState> {
 
     @Override
     public void write(OrderState order, RecordWriter record) {
-        record.number(order.status.getNumber())
-                .number(order.step.getNumber())
-                .number(order.reason.getNumber())
-                .number(order.hold.getNumber())
-                .number(order.charge.getNumber());
-        record.number(order.version)
-                .number(order.total)
-                .number(order.stampAheadMillis)
-                .number(order.holdExpiresAt)
-                .number(order.failingMillis)
-                .number(order.outageMillis)
-                .number(order.outageUnnoticedMillis)
-                .number(order.outageChanges)
-                .number(order.countedAt)
-                .number(order.nextAttemptAt)
-                .number(order.feedEvents)
-                .number(order.replays)
-                .number(order.resumedIn);
-        record.flag(order.dismissed).flag(order.parkedClean).flag(order.mayRenew);
-        record.text(order.trackingNumber).bytes(order.keyDigest).number(order.history.length);
-        for (long entry : order.history) {
-            record.number(entry);
-        }
-        writeAll(order.letters, Letter::toByteString, record);
-        writeAll(stepsAfterRenewal(order), Letter::toByteString, record);
-        writeAll(eventsAfterRenewal(order), Function.identity(), record);
-        record.flag(order.countsOnPayment).flag(order.holdUntimed).number(order.failingSince);
-        record.bytes(order.wish == null ? ByteString.EMPTY : stored(order.wish).toByteString())
-                .bytes(order.laterFields);
-        record.flag(order.free).text(order.paymentReference).text(order.declineCode);
-        writeAll(order.refunds, Refund::toByteString, record);
+        OrderRecord.write(order, record);
     }
 
     @Override
     public OrderState read(RecordReader record) {
-        OrderState order = new OrderState();
-        order.status = Status.forNumber(record.count());
-        order.step = Step.forNumber(record.count());
-        order.reason = Reason.forNumber(record.count());
-        order.hold = Hold.forNumber(record.count());
-        order.charge = Charge.forNumber(record.count());
-        order.version = record.number();
-        order.total = record.number();
-        order.stampAheadMillis = record.number();
-        order.holdExpiresAt = record.number();
-        order.failingMillis = record.number();
-        order.outageMillis = record.number();
-        order.outageUnnoticedMillis = record.number();
-        order.outageChanges = record.number();
-        order.countedAt = record.number();
-        order.nextAttemptAt = record.number();
-        order.feedEvents = record.count();
-        order.replays = record.count();
-        order.resumedIn = record.count();
-        if (record.format() < 3) {
-            return OldOrders.readRest(order, record);
-        }
-        order.dismissed = record.flag();
-        order.parkedClean = record.flag();
-        order.mayRenew = record.flag();
-        readTextsAndLists(order, record);
-        order.countsOnPayment = record.flag();
-        order.holdUntimed = record.flag();
-        order.failingSince = record.number();
-        order.wish = wishIn(Bytes.decode(OrderRow.Wish.parser(), record.bytes()));
-        order.laterFields = record.bytes();
-        order.free = record.flag();
-        order.paymentReference = record.text();
-        order.declineCode = record.text();
-        order.refunds = readAll(record, bytes -> Bytes.decode(Refund.parser(), bytes));
-        return order;
-    }
-
-    /** Every format has these alike. */
-    static void readTextsAndLists(OrderState order, RecordReader record) {
-        order.trackingNumber = record.text();
-        order.keyDigest = record.bytes();
-        order.history =
-                LongStream.generate(record::number).limit(record.number()).toArray();
-        order.letters = readAll(record, bytes -> Bytes.decode(Letter.parser(), bytes));
-        loadRenewal(
-                order,
-                readAll(record, bytes -> Bytes.decode(Letter.parser(), bytes)),
-                readAll(record, Function.identity()));
+        return record.format() < 3 ? OldOrders.read(record) : OrderRecord.read(record);
     }
 
     @Override
@@ -156,34 +78,37 @@ enum OrderLayout implements Layout<OrderState> {
         order.trackingNumber = row.getTrackingNumber();
         order.stampAheadMillis = row.getStampAheadMillis();
         order.feedEvents = row.getFeedEvents();
-        order.replays = row.getReplays();
-        order.resumedIn = row.getResumedIn();
-        order.dismissed = row.getDismissed();
         order.total = OldOrders.totalIn(row);
         order.free = row.getFree();
         order.paymentReference = row.getPaymentReference();
         order.declineCode = row.getDeclineCode();
         order.history = new long[row.getHistoryCount()];
-        Arrays.setAll(order.history, row::getHistory);
-        order.letters = row.getLettersList();
+        for (int index = 0; index < order.history.length; index++) {
+ order.history[index] = row.getHistory(index);
+}
         order.refunds = row.getRefundsList();
         order.keyDigest = row.hasOpen() ? ClientKeys.digestOf(open.getKey()) : row.getKeyDigest();
         order.holdExpiresAt = row.hasOpen() ? open.getHoldExpiresAt() : row.getOwedHoldExpiresAt();
-        order.failingMillis = open.getFailingMillis();
-        order.outageMillis = open.getOutageMillis();
-        order.outageUnnoticedMillis = open.getOutageUnnoticedMillis();
-        order.outageChanges = open.getOutageChanges();
-        order.countedAt = open.getCountedAt();
-        order.nextAttemptAt = open.getNextAttemptAt();
-        order.failingSince = open.getFailingSince();
-        order.parkedClean = open.getParkedClean();
-        order.mayRenew = open.getMayRenew();
         order.holdUntimed = row.getHoldUntimed();
-        order.countsOnPayment = open.getCountsOnPayment();
-        order.wish = wishIn(row.getWish());
         order.laterFields = laterFieldsIn(row);
-        loadRenewal(order, open.getAfterRenewalList(), open.getEventsAfterRenewalList());
+        if (hasRareParts(row)) {
+            loadRareParts(order, row);
+        }
         return order;
+    }
+
+    private static boolean hasRareParts(OrderRow row) {
+        boolean replayed = row.getReplays() > 0 || row.getResumedIn() > 0;
+        return row.hasOpen() || replayed || row.getLettersCount() > 0 || row.hasWish() || row.getDismissed();
+    }
+
+    private static void loadRareParts(OrderState order, OrderRow row) {
+        OrderRow.Open open = row.getOpen();
+        order.countedAt = open.getCountedAt();
+        order.outage = new OutageReading(open.getOutageMillis(), open.getOutageUnnoticedMillis(), open.getOutageChanges());
+        order.retries = new Retries(open.getFailingMillis(), open.getFailingSince(), open.getNextAttemptAt(), open.getCountsOnPayment());
+        order.replays = new ReplayState(row.getReplays(), row.getResumedIn(), open.getMayRenew(), renewalOf(open.getAfterRenewalList(), open.getEventsAfterRenewalList()));
+        order.trouble = new Trouble(row.getLettersList(), open.getParkedClean(), Wish.in(row.getWish()), row.getDismissed());
     }
 
     @Override
@@ -206,17 +131,18 @@ enum OrderLayout implements Layout<OrderState> {
                 .setTrackingNumber(order.trackingNumber)
                 .setStampAheadMillis(order.stampAheadMillis)
                 .setFeedEvents(order.feedEvents)
-                .setReplays(order.replays)
-                .setResumedIn(order.resumedIn)
-                .setDismissed(order.dismissed)
+                .setReplays(order.replays.count())
+                .setResumedIn(order.replays.resumedIn())
+                .setDismissed(order.trouble.dismissed())
                 .setHoldUntimed(order.holdUntimed);
         for (long entry : order.history) {
             row.addHistory(entry);
         }
-        order.letters.forEach(row::addLetters);
+        order.trouble.letters().forEach(row::addLetters);
         order.refunds.forEach(row::addRefunds);
-        if (order.wish != null) {
-            row.setWish(stored(order.wish));
+        Wish wish = order.trouble.wish();
+        if (wish != null) {
+            row.setWish(wish.stored());
         }
 
         if (order.isFinal()) {
@@ -226,18 +152,18 @@ enum OrderLayout implements Layout<OrderState> {
                     .setKey(ClientKeys.nameOf(subject.key(), order.keyDigest))
                     .setTraceparent(subject.traceparent())
                     .setHoldExpiresAt(order.holdExpiresAt)
-                    .setFailingMillis(order.failingMillis)
-                    .setOutageMillis(order.outageMillis)
-                    .setOutageUnnoticedMillis(order.outageUnnoticedMillis)
-                    .setOutageChanges(order.outageChanges)
+                    .setFailingMillis(order.retries.failingMillis())
+                    .setOutageMillis(order.outage.downMillis())
+                    .setOutageUnnoticedMillis(order.outage.unnoticedMillis())
+                    .setOutageChanges(order.outage.changes())
                     .setCountedAt(order.countedAt)
-                    .setNextAttemptAt(order.nextAttemptAt)
-                    .setFailingSince(order.failingSince)
-                    .setParkedClean(order.parkedClean)
-                    .setMayRenew(order.mayRenew)
-                    .setCountsOnPayment(order.countsOnPayment)
-                    .addAllAfterRenewal(stepsAfterRenewal(order))
-                    .addAllEventsAfterRenewal(eventsAfterRenewal(order)));
+                    .setNextAttemptAt(order.retries.nextAttemptAt())
+                    .setFailingSince(order.retries.failingSince())
+                    .setParkedClean(order.trouble.parkedClean())
+                    .setMayRenew(order.replays.mayRenew())
+                    .setCountsOnPayment(order.retries.countsOnPayment())
+                    .addAllAfterRenewal(stepsAfterRenewal(order.replays.renewal()))
+                    .addAllEventsAfterRenewal(eventsAfterRenewal(order.replays.renewal())));
         }
         Tables.ORDERS.put(rows, subject.key(), row.build());
     }
@@ -255,49 +181,15 @@ enum OrderLayout implements Layout<OrderState> {
         return later.build().toByteString();
     }
 
-    private static OrderRow.Wish stored(Wish wish) {
-        return OrderRow.Wish.newBuilder()
-                .setDecision(wish.decision().word())
-                .addAllSteps(wish.steps())
-                .build();
+    private static List<Letter> stepsAfterRenewal(@Nullable Renewal renewal) {
+        return renewal == null ? List.of() : Stream.concat(Stream.of(RENEWAL), renewal.steps().stream()).toList();
     }
 
-    private static @Nullable Wish wishIn(OrderRow.Wish stored) {
-        if (stored.getDecision().isEmpty()) {
-            return null;
-        }
-        return new Wish(
-                Decision.of(stored.getDecision())
-                        .orElseThrow(() -> new UnreadableException(
-                                "a wish that this version doesn't know: " + stored.getDecision())),
-                List.copyOf(stored.getStepsList()));
+    private static List<ByteString> eventsAfterRenewal(@Nullable Renewal renewal) {
+        return renewal == null ? List.of() : renewal.events();
     }
 
-    private static List<Letter> stepsAfterRenewal(OrderState order) {
-        return order.renewal == null
-                ? List.of()
-                : Stream.concat(Stream.of(RENEWAL), order.renewal.steps().stream())
-                        .toList();
-    }
-
-    private static List<ByteString> eventsAfterRenewal(OrderState order) {
-        return order.renewal == null ? List.of() : order.renewal.events();
-    }
-
-    private static void loadRenewal(OrderState order, List<Letter> steps, List<ByteString> events) {
-        if (!steps.isEmpty()) {
-            order.renewal = new Renewal(steps.subList(1, steps.size()), events);
-        }
-    }
-
-    private static <T> void writeAll(List<T> items, Function<T, ByteString> encode, RecordWriter record) {
-        record.number(items.size());
-        for (int index = 0; index < items.size(); index++) {
-            record.bytes(encode.apply(items.get(index)));
-        }
-    }
-
-    private static <T> List<T> readAll(RecordReader record, Function<ByteString, T> decode) {
-        return Stream.generate(record::bytes).limit(record.number()).map(decode).toList();
+    static @Nullable Renewal renewalOf(List<Letter> storedSteps, List<ByteString> events) {
+        return storedSteps.isEmpty() ? null : new Renewal(storedSteps.subList(1, storedSteps.size()), events);
     }
 }

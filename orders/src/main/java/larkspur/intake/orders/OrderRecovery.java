@@ -168,7 +168,7 @@ public final class OrderRecovery implements RecoveryRules {
             StoredOrder order = StoredOrder.get(tx, ref);
             RecoveredOrder.enterTimeline(order);
             // A replay of news that intake has parked can end the order without any call.
-            return order.state().letters.stream().noneMatch(letter -> letter.getStep() == Step.DONE);
+            return order.state().trouble.letters().stream().noneMatch(letter -> letter.getStep() == Step.DONE);
         } catch (UnreadableException _) {
             // It stays undecided, and so holds up no other.
             return false;

@@ -14,7 +14,7 @@ import larkspur.intake.v1.Status;
 import org.jspecify.annotations.Nullable;
 
 /**
- * All that intake knows of an order, but for its name and basket. Arrays and lists are replaced and never changed, so a shallow
+ * All that intake knows of an order, but for its name and basket. Arrays, lists and records are replaced and never changed, so a shallow
  * copy is a whole one. Times are milliseconds since 1970, with 0 for none.
  */
 final class OrderState implements Cloneable {
@@ -52,56 +52,24 @@ final class OrderState implements Cloneable {
     /** Once it is final, only for as long as it waits for its capture or void. */
     long holdExpiresAt;
 
-    int replays;
+    /** Readers have been told that its hold is unknown, since no provider had told the time. */
+    boolean holdUntimed;
 
-    /** The last replay that set a step moving again. News of trouble from before it is stale. */
-    int resumedIn;
+    /** While it is open, the time at which its {@link #retries} and {@link #outage} were true. */
+    long countedAt;
 
-    List<Letter> letters = List.of();
+    // An order that meets no trouble leaves the rest as they are here. They then cost it no objects, and no bytes in the log.
+
+    OutageReading outage = OutageReading.NONE;
+    Retries retries = Retries.NONE;
+    ReplayState replays = ReplayState.NONE;
+    Trouble trouble = Trouble.NONE;
 
     /** See {@link Refunds}. */
     List<Refund> refunds = List.of();
 
-    /** An operator has given up what was still owed on it. */
-    boolean dismissed;
-
-    @Nullable
-    Wish wish;
-
     /** The fields of its row that a later release has added, as an encoded row. They are written back as they came. */
     ByteString laterFields = ByteString.EMPTY;
-
-    /** Readers have been told that its hold is unknown, since no provider had told the time. */
-    boolean holdUntimed;
-
-    // The rest matters only until it is final.
-
-    /** The time spent failing in this step and replay, as of the readings of the outage clock that follow. */
-    long failingMillis;
-
-    long outageMillis;
-    long outageUnnoticedMillis;
-    long outageChanges;
-
-    /** The time at which {@link #failingMillis} was true. */
-    long countedAt;
-
-    long nextAttemptAt;
-
-    /** On the store's elapsed time, or 0 unless a call of its own has failed in this step. */
-    long failingSince;
-
-    /** The readings above are of payment's outage clock, whatever its step. */
-    boolean countsOnPayment;
-
-    @Nullable
-    Renewal renewal;
-
-    /** Its own step parked it, and had no call that may have taken effect. */
-    boolean parkedClean;
-
-    /** An operator's replay is under way, and has neither made nor renewed a hold yet. */
-    boolean mayRenew;
 
     boolean isFinal() {
         return status == Status.CONFIRMED || status == Status.REJECTED || status == Status.CANCELLED;
@@ -117,6 +85,7 @@ final class OrderState implements Cloneable {
     }
 
     boolean wishes(Decision decision) {
+        Wish wish = trouble.wish();
         return wish != null && wish.decision() == decision;
     }
 
@@ -126,7 +95,7 @@ final class OrderState implements Cloneable {
     }
 
     boolean isRenewing() {
-        return renewal != null;
+        return replays.renewal() != null;
     }
 
     /** Whether it shows a hold that no capture has taken. */
@@ -137,9 +106,9 @@ final class OrderState implements Cloneable {
     /** It is final, nothing is owed on it, and no operator is needed. */
     boolean isFinished() {
         return tally() == Tally.FINISHED
-                && letters.isEmpty()
+                && trouble.letters().isEmpty()
                 && holdExpiresAt == 0
-                && wish == null
+                && trouble.wish() == null
                 && refunds.stream().noneMatch(Refunds::isOpen);
     }
 
@@ -160,23 +129,17 @@ final class OrderState implements Cloneable {
 
     /** What waits for an operator, or was dismissed by one, is not on its way. */
     private Tally finishing(boolean owed) {
-        return owed && letters.isEmpty() && !dismissed ? Tally.FINISHING : Tally.FINISHED;
+        return owed && trouble.letters().isEmpty() && !trouble.dismissed() ? Tally.FINISHING : Tally.FINISHED;
     }
 
     /** Drops what only an open order has. */
     void close() {
         step = Step.DONE;
-        failingMillis = 0;
-        outageMillis = 0;
-        outageUnnoticedMillis = 0;
-        outageChanges = 0;
         countedAt = 0;
-        nextAttemptAt = 0;
-        failingSince = 0;
-        countsOnPayment = false;
-        renewal = null;
-        parkedClean = false;
-        mayRenew = false;
+        outage = OutageReading.NONE;
+        retries = Retries.NONE;
+        replays = replays.withoutRenewal().withMayRenew(false);
+        trouble = trouble.withParkedClean(false);
         if (!hasHoldThatMayLapse()) {
             holdExpiresAt = 0;
         }

@@ -23,7 +23,7 @@ final class Overdue {
         long now = order.tx().wallMillis();
         return LongStream.of(
                         state.hasHoldThatMayLapse() ? state.holdExpiresAt - order.providerMillis() : 0,
-                        state.nextAttemptAt - now,
+                        state.retries.nextAttemptAt() - now,
                         Attempts.millisUntilSilentRound(
                                         order.tx(), order.subject().key(), state)
                                 .orElse(0),
@@ -50,7 +50,7 @@ final class Overdue {
             order.change(next -> Attempts.countSilentRounds(tx, next));
         }
         if (Attempts.hasPassedNextAttempt(tx, order.subject().key(), order.state())) {
-            order.change(next -> next.nextAttemptAt = 0);
+            order.change(next -> next.retries = next.retries.withoutNextAttempt());
         }
         // After the clock has been set back, the wait is of unknown length.
         if (state.isMoving()

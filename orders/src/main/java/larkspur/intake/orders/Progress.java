@@ -149,7 +149,7 @@ public final class Progress {
     }
 
     private static boolean isStale(StoredOrder order, int replay) {
-        return replay < order.state().resumedIn;
+        return replay < order.state().replays.resumedIn();
     }
 
     private static void authorized(StoredOrder order, PaymentAuthorized authorized) {
@@ -233,7 +233,7 @@ public final class Progress {
             reach(order, state, parked.step());
             stick(order, state, parked.reason());
             if (!state.isRenewing() && parked.step() == state.step) {
-                state.parkedClean = parked.clean();
+                state.trouble = state.trouble.withParkedClean(parked.clean());
             }
             if (parked.step() == Step.PAYMENT && parked.clean()) {
                 state.hold = Hold.NONE;
@@ -247,7 +247,7 @@ public final class Progress {
             DeadLetters.file(order, state, parked.step(), parked.reason(), parked.error(), false);
             // A later replay may have taken the capture up again.
             if (parked.step() == Step.PAYMENT
-                    && work.replay() >= state.replays
+                    && work.replay() >= state.replays.count()
                     && parked.reason() != Reason.PROCESSING_ERROR
                     && state.charge == Charge.CHARGING) {
                 History.add(state, Step.PAYMENT, Outcome.CAPTURE_FAILED, order.age());
@@ -274,9 +274,9 @@ public final class Progress {
             History.add(state, state.step, Outcome.STUCK, order.age());
             state.status = Status.STUCK;
             state.reason = reason;
-            state.nextAttemptAt = 0;
-            state.parkedClean = false;
-            state.mayRenew = false;
+            state.retries = state.retries.withoutNextAttempt();
+            state.trouble = state.trouble.withParkedClean(false);
+            state.replays = state.replays.withMayRenew(false);
         }
     }
 }

@@ -130,12 +130,12 @@ final class RecoveredOrder {
                 && History.endsWith(stored, Outcome.REPLAYED)
                 && hasHoldToSpare()
                 && !ledger.isRefused(Effect.HOLD);
-        boolean dismissed = stored.dismissed || ledger.hasNote(Decision.DISMISSED);
+        boolean dismissed = stored.trouble.dismissed() || ledger.hasNote(Decision.DISMISSED);
         // A capture that was turned down as invalid has no verdict.
         boolean failed =
                 ledger.hasLapsedCapture() ? ledger.hasLapsedHold() && !mayRenew : stored.charge == Charge.FAILED;
         order.change(state -> {
-            state.replays = Math.max(state.replays, ledger.holdsMade() - 1);
+            state.replays = state.replays.atLeast(ledger.holdsMade() - 1);
             if (ledger.isCaptured() || stored.charge == Charge.CHARGED) {
                 charged(state);
             } else if (dismissed || failed) {
@@ -156,7 +156,7 @@ final class RecoveredOrder {
         }
         state.charge = Charge.CHARGED;
         state.hold = Hold.HELD;
-        state.dismissed = false;
+        state.trouble = state.trouble.withDismissed(false);
     }
 
     private void failCapture(OrderState state, boolean dismissed) {
@@ -167,10 +167,10 @@ final class RecoveredOrder {
         state.hold = Hold.UNKNOWN;
         if (dismissed) {
             dropLettersAndWish(state);
-            if (!state.dismissed) {
+            if (!state.trouble.dismissed()) {
                 History.add(state, Step.PAYMENT, Outcome.DISMISSED, order.age());
             }
-            state.dismissed = true;
+            state.trouble = state.trouble.withDismissed(true);
         } else {
             DeadLetters.removeIf(
                     order,
@@ -240,7 +240,7 @@ final class RecoveredOrder {
             state.hold = Hold.UNKNOWN;
             state.trackingNumber = "";
             state.declineCode = "";
-            state.dismissed = false;
+            state.trouble = state.trouble.withDismissed(false);
             state.history = History.EMPTY;
             Attempts.restart(order.tx(), state);
         });
@@ -248,7 +248,7 @@ final class RecoveredOrder {
 
     /** Money and goods are released only once no booking exists, so while one stands the earlier steps wait for shipping's word. */
     private void undo() {
-        boolean dismissed = order.state().dismissed;
+        boolean dismissed = order.state().trouble.dismissed();
         plans.undoAtWarehouse();
         if (!dismissed) {
             plans.undoAfterBooking(Effect.HOLD);
@@ -267,8 +267,7 @@ final class RecoveredOrder {
         EFFECTS.forEach(plans::keep);
         reach(stepReached(ledger.standing(Effect.HOLD).isPresent()), false);
         order.change(state -> {
-            state.renewal = null;
-            state.mayRenew = false;
+            state.replays = state.replays.withoutRenewal().withMayRenew(false);
         });
     }
 
@@ -279,7 +278,7 @@ final class RecoveredOrder {
                 .forEach(made -> plans.onLatest(made, Action.KEEP));
         boolean replayOwesHold = stored.status == Status.REPLAYING
                 && hasHoldToSpare()
-                && (stored.mayRenew || stored.isRenewing() || stored.step == Step.PAYMENT);
+                && (stored.replays.mayRenew() || stored.isRenewing() || stored.step == Step.PAYMENT);
         // An order that has passed the step at which it was stuck has been replayed, and owes the next step a try.
         boolean stillStuck = stored.status == Status.STUCK && due == stored.step;
         // A hold is voided only for an order that has got stuck, and only an operator's replay may make another.
@@ -287,8 +286,7 @@ final class RecoveredOrder {
         mayRenew = replayOwesHold && due != Step.PAYMENT;
         reach(due, due != stored.step);
         order.change(state -> {
-            state.renewal = null;
-            state.mayRenew = mayRenew;
+            state.replays = state.replays.withoutRenewal().withMayRenew(mayRenew);
             if (due != Step.PAYMENT) {
                 showHold(state);
             } else {
@@ -315,7 +313,7 @@ final class RecoveredOrder {
         boolean lacksHold = due != Step.PAYMENT && holdExpiresAt() == Holds.GONE;
         // A renewal can get stuck at payment long before the hold that it replaces has ended.
         Step blamed = stored.isRenewing() ? Step.PAYMENT : due;
-        Reason reason = state.letters.stream()
+        Reason reason = state.trouble.letters().stream()
                 .map(Letter::getReason)
                 .findFirst()
                 .orElse(lacksHold ? Reason.HOLD_EXPIRED : Steps.unavailable(blamed));
@@ -325,8 +323,8 @@ final class RecoveredOrder {
         DeadLetters.file(order, state, due, reason, lacksHold ? Holds.EXPIRED : FOUND_STUCK, true);
         Progress.stick(order, state, reason);
         state.reason = reason;
-        state.parkedClean = ledger.standing(effect).isEmpty();
-        if (due == Step.PAYMENT && state.parkedClean) {
+        state.trouble = state.trouble.withParkedClean(ledger.standing(effect).isEmpty());
+        if (due == Step.PAYMENT && state.trouble.parkedClean()) {
             release(state);
         } else if (due == Step.PAYMENT) {
             state.hold = Hold.UNKNOWN;
@@ -352,12 +350,11 @@ final class RecoveredOrder {
      */
     private void reach(Step step, boolean moves) {
         OrderState open = order.state();
-        if ((open.status == Status.STUCK && (wentOn || moves)) || ledger.holdsMade() - 1 > open.replays) {
+        if ((open.status == Status.STUCK && (wentOn || moves)) || ledger.holdsMade() - 1 > open.replays.count()) {
             order.change(state -> {
                 History.add(state, state.step, Outcome.REPLAYED, order.age());
                 state.status = Status.REPLAYING;
-                state.replays = Math.max(state.replays + 1, ledger.holdsMade() - 1);
-                state.resumedIn = state.replays;
+                state.replays = state.replays.next().atLeast(ledger.holdsMade() - 1).resumed();
                 Attempts.restart(order.tx(), state);
             });
         }
@@ -374,7 +371,7 @@ final class RecoveredOrder {
 
     /** An order may have one hold, and one more for each replay. */
     private boolean hasHoldToSpare() {
-        return ledger.holdsMade() <= stored.replays;
+        return ledger.holdsMade() <= stored.replays.count();
     }
 
     private long holdExpiresAt() {
@@ -400,6 +397,6 @@ final class RecoveredOrder {
     /** A wish that has no note was never answered. What a dead letter had parked is tried again. */
     private void dropLettersAndWish(OrderState state) {
         DeadLetters.removeAll(order, state);
-        state.wish = null;
+        state.trouble = state.trouble.withoutWish();
     }
 }

@@ -16,7 +16,7 @@ final class Rejections {
             return;
         }
         // A renewal's decline leaves goods to be released, and perhaps a booking to be undone.
-        boolean inReplay = order.state().replays > 0;
+        boolean inReplay = order.state().replays.count() > 0;
         order.change(state -> {
             if (inReplay) {
                 DeadLetters.removeAll(order, state);

@@ -34,12 +34,12 @@ final class Replays {
 
     /** @param paymentToken a new one with which to authorize a failed capture again, or "" */
     static void replay(StoredOrder order, String paymentToken) {
-        if (order.state().letters.isEmpty()) {
+        if (order.state().trouble.letters().isEmpty()) {
             return;
         }
         boolean stuck = order.state().status == Status.STUCK;
         Map<Step, Letter> letters = new EnumMap<>(Step.class);
-        order.state().letters.forEach(letter -> letters.put(letter.getStep(), letter));
+        order.state().trouble.letters().forEach(letter -> letters.put(letter.getStep(), letter));
         List<Envelope> own = new ArrayList<>();
         if (letters.remove(Step.DONE) != null) {
             for (Envelope event : order.tx().takeParked(order.subject().key())) {
@@ -52,7 +52,7 @@ final class Replays {
             }
         }
         // Payment could not handle the dismissal, which stands: the money may have been collected by other means.
-        boolean dismissAgain = order.state().dismissed && letters.remove(Step.PAYMENT) != null;
+        boolean dismissAgain = order.state().trouble.dismissed() && letters.remove(Step.PAYMENT) != null;
         boolean mayRenew = stuck && !order.state().isRenewing();
         boolean renew = mayRenew && needsRenewal(order, letters.values(), own);
         order.change(state -> {
@@ -62,13 +62,13 @@ final class Replays {
             }
             if (stuck) {
                 state.status = Status.REPLAYING;
-                state.replays++;
+                state.replays = state.replays.next();
                 // A replay at payment makes its one hold there.
-                state.mayRenew = mayRenew && state.step != Step.PAYMENT;
+                state.replays = state.replays.withMayRenew(mayRenew && state.step != Step.PAYMENT);
                 Attempts.restart(order.tx(), state);
             } else if (state.status == Status.CONFIRMED && !state.isSettled() && letters.containsKey(Step.PAYMENT)) {
                 // Payment makes one hold in each replay, should the capture find the last one gone.
-                state.replays++;
+                state.replays = state.replays.next();
             }
             if (!renew) {
                 letters.values().forEach(letter -> showAhead(state, letter.getStep(), stuck && letter.getForward()));
@@ -99,16 +99,14 @@ final class Replays {
 
     /** Whether a step that finds the hold at its end gets a new one. */
     static boolean mayRenew(StoredOrder order) {
-        return order.state().mayRenew && order.state().letters.isEmpty();
+        return order.state().replays.mayRenew() && order.state().trouble.letters().isEmpty();
     }
 
     /** Renews the hold in the course of a replay, and then takes up these steps' parked work and these events of intake's. */
     static void renew(StoredOrder order, List<Letter> parked, List<Envelope> own) {
         order.change(state -> {
-            state.mayRenew = false;
-            state.renewal =
-                    new Renewal(parked, own.stream().map(Envelope::toByteString).toList());
-            state.parkedClean = false;
+            state.replays = state.replays.renewing(new Renewal(parked, own.stream().map(Envelope::toByteString).toList()));
+            state.trouble = state.trouble.withParkedClean(false);
             Attempts.carryOn(order.tx(), state);
             showAhead(state, Step.PAYMENT, true);
         });
@@ -122,13 +120,12 @@ final class Replays {
             }
             return;
         }
-        Renewal renewal = order.state().renewal;
+        Renewal renewal = order.state().replays.renewal();
         order.change(state -> {
             state.hold = Hold.HELD;
             state.holdExpiresAt = hold.holdExpiresAt();
             state.paymentReference = hold.reference();
-            state.resumedIn = state.replays;
-            state.renewal = null;
+            state.replays = state.replays.resumed().withoutRenewal();
             if (state.isMoving()) {
                 Attempts.carryOn(order.tx(), state);
             }
@@ -160,7 +157,7 @@ final class Replays {
         long expiresAt = order.state().holdExpiresAt;
         long now = order.providerMillis();
         // A call in doubt may yet execute, so a hold that is still good stands until the booking is known.
-        boolean inDoubt = !onHold.isEmpty() && !order.state().parkedClean;
+        boolean inDoubt = !onHold.isEmpty() && !order.state().trouble.parkedClean();
         return inDoubt ? Holds.hasExpired(expiresAt, now) : Holds.needsRenewal(expiresAt, now);
     }
 
@@ -174,7 +171,7 @@ final class Replays {
     /** What the replay may send to a provider shows before it can be sent. */
     private static void showAhead(OrderState state, Step step, boolean resumes) {
         if (resumes) {
-            state.resumedIn = state.replays;
+            state.replays = state.replays.resumed();
         }
         if (step == Step.PAYMENT && resumes) {
             state.hold = Hold.UNKNOWN;

@@ -140,12 +140,12 @@ public final class StoredOrder {
     }
 
     public int letterCount() {
-        return state.letters.size();
+        return state.trouble.letters().size();
     }
 
     /** Whether a cancellation or a dismissal has been accepted, and has not taken effect yet. */
     public boolean awaitsNote() {
-        return state.wish != null;
+        return state.trouble.wish() != null;
     }
 
     public Status status() {
@@ -228,7 +228,7 @@ public final class StoredOrder {
     }
 
     void publish(OrderEvent event) {
-        new OrderWork(tx, subject, state.replays).publish(event);
+        new OrderWork(tx, subject, state.replays.count()).publish(event);
     }
 
     public void awaitChange() {
@@ -273,9 +273,9 @@ public final class StoredOrder {
                 .setVersion(Versions.shown(state.version, range))
                 .setStatus(state.status)
                 .setStep(state.step)
-                .setReplays(state.replays)
+                .setReplays(state.replays.count())
                 .setAttempt(Attempts.current(subject.key(), state))
-                .setNextAttemptAt(state.nextAttemptAt)
+                .setNextAttemptAt(state.retries.nextAttemptAt())
                 .setReason(state.reason)
                 .setHold(state.holdUntimed ? Hold.UNKNOWN : state.hold)
                 .setCharge(state.charge)

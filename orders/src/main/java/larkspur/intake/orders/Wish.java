@@ -1,5 +1,8 @@
 package larkspur.intake.orders;
 
+import larkspur.intake.v1.OrderRow;
+import larkspur.spi.UnreadableException;
+import org.jspecify.annotations.Nullable;
 import java.util.List;
 import larkspur.events.Decision;
 import larkspur.events.v1.Step;
@@ -9,4 +12,22 @@ import larkspur.events.v1.Step;
  *
  * @param steps of a dismissal: those whose dead letters the operator has seen
  */
-record Wish(Decision decision, List<Step> steps) {}
+record Wish(Decision decision, List<Step> steps) {
+    OrderRow.Wish stored() {
+        return OrderRow.Wish.newBuilder()
+                .setDecision(decision.word())
+                .addAllSteps(steps)
+                .build();
+    }
+
+    static @Nullable Wish in(OrderRow.Wish stored) {
+        if (stored.getDecision().isEmpty()) {
+            return null;
+        }
+        return new Wish(
+                Decision.of(stored.getDecision())
+                        .orElseThrow(() -> new UnreadableException(
+                                "a wish that this version doesn't know: " + stored.getDecision())),
+                List.copyOf(stored.getStepsList()));
+    }
+}

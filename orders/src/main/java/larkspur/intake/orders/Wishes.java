@@ -27,11 +27,11 @@ final class Wishes {
 
     static void make(StoredOrder order, Decision decision) {
         List<Step> steps = decision == Decision.DISMISSED
-                ? order.state().letters.stream().map(Letter::getStep).toList()
+                ? order.state().trouble.letters().stream().map(Letter::getStep).toList()
                 : List.of();
         order.changeUnseen(state -> {
-            state.wish = new Wish(decision, steps);
-            state.mayRenew = false;
+            state.trouble = state.trouble.withWish(new Wish(decision, steps));
+            state.replays = state.replays.withMayRenew(false);
         });
         ask(order);
     }
@@ -69,13 +69,13 @@ final class Wishes {
     private static boolean mayBeBooked(OrderState order) {
         return order.isMoving()
                 || order.step.getNumber() >= Step.SHIPPING_VALUE
-                || order.letters.stream().anyMatch(letter -> letter.getStep() == Step.DONE);
+                || order.trouble.letters().stream().anyMatch(letter -> letter.getStep() == Step.DONE);
     }
 
     private static void cancel(StoredOrder order) {
         boolean moving = order.state().isMoving();
         order.change(state -> {
-            state.wish = null;
+            state.trouble = state.trouble.withoutWish();
             DeadLetters.removeAll(order, state);
             History.add(state, state.step, Outcome.CANCELLED, order.age());
             state.status = Status.CANCELLED;
@@ -92,12 +92,12 @@ final class Wishes {
 
     private static void dismiss(StoredOrder order, List<Step> steps) {
         order.change(state -> {
-            state.wish = null;
+            state.trouble = state.trouble.withoutWish();
             DeadLetters.removeIf(order, state, letter -> steps.contains(letter.getStep()));
             steps.forEach(step -> History.add(state, step, Outcome.DISMISSED, order.age()));
             // After any other step's dismissal the void is still to come.
             if (steps.contains(Step.PAYMENT) && !state.isSettled()) {
-                state.dismissed = true;
+                state.trouble = state.trouble.withDismissed(true);
                 state.hold = state.hold == Hold.HELD ? Hold.UNKNOWN : state.hold;
             }
         });
@@ -105,6 +105,6 @@ final class Wishes {
     }
 
     private static Wish wishOf(StoredOrder order) {
-        return Objects.requireNonNull(order.state().wish, "the order has no wish");
+        return Objects.requireNonNull(order.state().trouble.wish(), "the order has no wish");
     }
 }

@@ -1,5 +1,6 @@
 package larkspur.intake.orders;
 
+import java.lang.reflect.RecordComponent;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -31,7 +32,7 @@ class OrderLayoutTest {
     private static final String TRACE = "00-0af7651916cd43dd8448eb211c80319c-b7ad6b7169203331-01";
 
     @Test
-    void everyFieldSurvivesTheRecord() throws IllegalAccessException {
+    void everyFieldSurvivesTheRecord() throws ReflectiveOperationException {
         for (OrderState state : samples()) {
             RecordWriter record = new RecordWriter();
             OrderLayout.ORDERS.write(state, record);
@@ -41,7 +42,7 @@ class OrderLayoutTest {
     }
 
     @Test
-    void everyFieldSurvivesTheRow() throws IllegalAccessException {
+    void everyFieldSurvivesTheRow() throws ReflectiveOperationException {
         for (OrderState open : samples()) {
             open.status = Status.STUCK;
             assertThat(throughRow(open).traceparent()).isEqualTo(TRACE);
@@ -140,14 +141,34 @@ class OrderLayoutTest {
     }
 
     /** Each has one field changed, so that two fields which are swapped show too. */
-    private static List<OrderState> samples() throws IllegalAccessException {
+    private static List<OrderState> samples() throws ReflectiveOperationException {
         List<OrderState> samples = new ArrayList<>();
         for (Field field : OrderState.class.getDeclaredFields()) {
-            OrderState state = new OrderState();
-            field.set(state, otherThan(field.get(state), field));
-            samples.add(state);
+            for (Object value : variationsOf(field.get(new OrderState()), field)) {
+                OrderState state = new OrderState();
+                field.set(state, value);
+                samples.add(state);
+            }
         }
         return samples;
+    }
+
+    /** A record gets one for each of its fields. */
+    private static List<Object> variationsOf(Object initial, Field field) throws ReflectiveOperationException {
+        if (!(initial instanceof Record)) {
+            return List.of(otherThan(initial, field));
+        }
+        RecordComponent[] parts = initial.getClass().getRecordComponents();
+        List<Object> variations = new ArrayList<>();
+        for (int changed = 0; changed < parts.length; changed++) {
+            Object[] values = new Object[parts.length];
+            for (int index = 0; index < parts.length; index++) {
+                values[index] = parts[index].getAccessor().invoke(initial);
+            }
+            values[changed] = otherThan(values[changed], initial.getClass().getDeclaredField(parts[changed].getName()));
+            variations.add(initial.getClass().getDeclaredConstructors()[0].newInstance(values));
+        }
+        return variations;
     }
 
     private static Object otherThan(@Nullable Object initial, Field field) {

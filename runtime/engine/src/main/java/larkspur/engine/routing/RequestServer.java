@@ -215,7 +215,6 @@ public final class RequestServer<Q extends MessageLite, R extends MessageLite> {
                         Duration.ofNanos(Math.min(waitNanos, service.nanosUntilChange(reply))),
                         store.watchers().watch(tx.awaited(), this)::fire);
             } else {
-                requester.expect(reply);
                 // This waits for the whole of the tick's entry, which the transaction's effects are about to join.
                 store.whenConfirmed(() -> {
                     release();

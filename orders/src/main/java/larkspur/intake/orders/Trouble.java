@@ -1,0 +1,36 @@
+package larkspur.intake.orders;
+
+import java.util.List;
+import larkspur.intake.v1.OrderRow.Letter;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What is parked of an order, and what somebody has decided about it.
+ *
+ * @param parkedClean its own step parked it, and had no call that may have taken effect
+ * @param wish a decision that waits for a provider's note
+ * @param dismissed an operator has given up what was still owed on it
+ */
+record Trouble(List<Letter> letters, boolean parkedClean, @Nullable Wish wish, boolean dismissed) {
+    static final Trouble NONE = new Trouble(List.of(), false, null, false);
+
+    Trouble withLetters(List<Letter> filed) {
+        return new Trouble(filed, parkedClean, wish, dismissed);
+    }
+
+    Trouble withParkedClean(boolean clean) {
+        return clean == parkedClean ? this : new Trouble(letters, clean, wish, dismissed);
+    }
+
+    Trouble withWish(Wish made) {
+        return new Trouble(letters, parkedClean, made, dismissed);
+    }
+
+    Trouble withoutWish() {
+        return new Trouble(letters, parkedClean, null, dismissed);
+    }
+
+    Trouble withDismissed(boolean givenUp) {
+        return new Trouble(letters, parkedClean, wish, givenUp);
+    }
+}
