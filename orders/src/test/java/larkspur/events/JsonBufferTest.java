@@ -17,7 +17,7 @@ class JsonBufferTest {
         try (JsonGenerator jackson = new JsonFactory().createGenerator(ObjectWriteContext.empty(), expected)) {
             jackson.writeStartArray();
             for (int c = 0; c < 0x2100; c++) {
-                String text = "a".repeat(c % 7) + Character.toString(c) + (c % 2 == 0 ? "" : "🌸");
+                String text = "a".repeat(c % 19) + Character.toString(c) + (c % 2 == 0 ? "" : "🌸");
                 byte[] padded = ("<" + text + ">").getBytes(UTF_8);
                 json.beforeEntry(c).string(text).raw(',').string(padded, 1, padded.length - 2);
                 json.raw(',').number(Long.MIN_VALUE >> c);

@@ -1,5 +1,6 @@
 package larkspur.intake.orders;
 
+import larkspur.events.v1.Refund;
 import java.lang.reflect.RecordComponent;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -114,7 +115,7 @@ class OrderLayoutTest {
         Rows rows = (Rows) Proxy.newProxyInstance(
                 Rows.class.getClassLoader(),
                 new Class<?>[] {Rows.class},
-                (_, _, tableKeyAndRow) -> put.add((OrderRow) tableKeyAndRow[2]));
+                (_, method, tableKeyAndRow) -> method.getName().equals("put") ? put.add((OrderRow) tableKeyAndRow[2]) : null);
         OrderLayout.ORDERS.store(rows, subject, state, true);
         return put.getFirst();
     }
@@ -136,6 +137,7 @@ class OrderLayoutTest {
         assertThat(actual)
                 .usingRecursiveComparison()
                 .withEqualsForType(ByteString::equals, ByteString.class)
+                .withEqualsForType(Refund::equals, Refund.class)
                 .withEqualsForType(OrderRow.Letter::equals, OrderRow.Letter.class)
                 .isEqualTo(expected);
     }
@@ -174,6 +176,9 @@ class OrderLayoutTest {
     private static Object otherThan(@Nullable Object initial, Field field) {
         if (field.getType() == Wish.class) {
             return new Wish(Decision.DISMISSED, List.of(Step.PAYMENT, Step.STOCK));
+        }
+        if (field.getName().equals("refunds")) {
+            return List.of(Refund.newBuilder().setAmount(250).build());
         }
         if (field.getName().equals("laterFields")) {
             return OrderRow.newBuilder().setUnknownFields(field(999)).build().toByteString();
