@@ -66,7 +66,8 @@ final class Attempts {
                 : Steps.unavailable(countedStep(order));
         long due = Math.min(backoff.nextAttemptAt(failing), mostFailingMillis(order, clock));
         long next = clock.getOrigin() + due - failingMillisAt(0, order, clock);
-        boolean ahead = clock.getDown() && due > order.retries.failingMillis() && next > order.countedAt - TICK_SLACK_MILLIS;
+        boolean ahead =
+                clock.getDown() && due > order.retries.failingMillis() && next > order.countedAt - TICK_SLACK_MILLIS;
         order.retries = order.retries.counted(failing, ahead ? next : 0);
         countNow(tx, order, clock);
     }
@@ -81,7 +82,8 @@ final class Attempts {
     static void carryOn(Transaction tx, OrderState order) {
         order.reason = Reason.NO_REASON;
         long failing = order.retries.failingMillis();
-        order.retries = failing == 0 && !order.isRenewing() ? Retries.NONE : new Retries(failing, 0, 0, order.isRenewing());
+        order.retries =
+                failing == 0 && !order.isRenewing() ? Retries.NONE : new Retries(failing, 0, 0, order.isRenewing());
         countNow(tx, order, clock(tx, countedStep(order)));
     }
 
@@ -103,7 +105,11 @@ final class Attempts {
                 ? Steps.unavailableElsewhere(countedStep(order))
                 : Steps.unavailable(countedStep(order));
         order.countedAt = tx.wallMillis();
-        order.retries = new Retries(Math.max(order.retries.failingMillis(), delay.failingMillis()), Math.max(1, tx.elapsedMillis() - delay.failingMillis()), delay.nextAttemptAt(), order.retries.countsOnPayment());
+        order.retries = new Retries(
+                Math.max(order.retries.failingMillis(), delay.failingMillis()),
+                Math.max(1, tx.elapsedMillis() - delay.failingMillis()),
+                delay.nextAttemptAt(),
+                order.retries.countsOnPayment());
     }
 
     /**
@@ -115,14 +121,16 @@ final class Attempts {
         if (!order.isMoving() || order.retries.failingSince() == 0) {
             return OptionalLong.empty();
         }
-        long roundEnds = Backoff.of(key).nextAttemptAt(settled(tx, key, order).retries.failingMillis());
+        long roundEnds =
+                Backoff.of(key).nextAttemptAt(settled(tx, key, order).retries.failingMillis());
         return roundEnds > budgetMillis(tx)
                 ? OptionalLong.empty()
                 : OptionalLong.of(order.retries.failingSince() + roundEnds + NEWS_SLACK_MILLIS - tx.elapsedMillis());
     }
 
     static void countSilentRounds(Transaction tx, OrderState order) {
-        order.retries = order.retries.counted(Math.min(tx.elapsedMillis() - order.retries.failingSince(), budgetMillis(tx)), 0);
+        order.retries =
+                order.retries.counted(Math.min(tx.elapsedMillis() - order.retries.failingSince(), budgetMillis(tx)), 0);
         countNow(tx, order, clock(tx, countedStep(order)));
     }
 

@@ -63,7 +63,8 @@ public final class DeadLetters {
         }
         Transaction tx = order.tx();
         Letter letter = letter(step, reason, forward);
-        state.trouble = state.trouble.withLetters(Stream.concat(state.trouble.letters().stream(), Stream.of(letter)).toList());
+        state.trouble = state.trouble.withLetters(Stream.concat(state.trouble.letters().stream(), Stream.of(letter))
+                .toList());
         long number = LetterNumbers.next(tx);
         Tables.DEAD_LETTERS.insert(
                 tx,

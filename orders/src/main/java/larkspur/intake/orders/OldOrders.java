@@ -1,11 +1,12 @@
 package larkspur.intake.orders;
 
 import static larkspur.intake.orders.OrderRecord.readList;
-import larkspur.intake.v1.OrderRow.Letter;
+
 import com.google.protobuf.Message;
 import com.google.protobuf.UnknownFieldSet;
 import larkspur.events.PackedBasket;
 import larkspur.intake.v1.OrderRow;
+import larkspur.intake.v1.OrderRow.Letter;
 import larkspur.spi.RecordReader;
 
 /** Reads what releases 0.1.0 to 0.3.0 stored of an order. They kept guesses at a restore, which are dropped here. */
@@ -46,7 +47,11 @@ final class OldOrders {
         record.skip(1);
         OrderRecord.readTextsAndHistory(order, record);
         order.trouble = new Trouble(readList(record, Letter.parser()), parkedClean, null, dismissed);
-        order.replays = new ReplayState(replays, resumedIn, mayRenew, OrderLayout.renewalOf(readList(record, Letter.parser()), readList(record)));
+        order.replays = new ReplayState(
+                replays,
+                resumedIn,
+                mayRenew,
+                OrderLayout.renewalOf(readList(record, Letter.parser()), readList(record)));
         order.retries = new Retries(failingMillis, 0, nextAttemptAt, false);
         if (record.format() == 2) {
             record.skip(2);

@@ -2,22 +2,14 @@ package larkspur.intake.orders;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnknownFieldSet;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.Function;
-import java.util.stream.LongStream;
 import java.util.stream.Stream;
-import larkspur.events.Decision;
 import larkspur.events.v1.Reason;
-import larkspur.events.v1.Refund;
 import larkspur.events.v1.Step;
 import larkspur.intake.tables.Tables;
-import larkspur.intake.v1.Charge;
-import larkspur.intake.v1.Hold;
 import larkspur.intake.v1.OrderRow;
 import larkspur.intake.v1.OrderRow.Letter;
-import larkspur.intake.v1.Status;
 import larkspur.spi.Bytes;
 import larkspur.spi.Layout;
 import larkspur.spi.RecordReader;
@@ -25,7 +17,6 @@ import larkspur.spi.RecordWriter;
 import larkspur.spi.Rows;
 import larkspur.spi.Subject;
 import larkspur.spi.Transaction;
-import larkspur.spi.UnreadableException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -84,8 +75,8 @@ enum OrderLayout implements Layout<OrderState> {
         order.declineCode = row.getDeclineCode();
         order.history = new long[row.getHistoryCount()];
         for (int index = 0; index < order.history.length; index++) {
- order.history[index] = row.getHistory(index);
-}
+            order.history[index] = row.getHistory(index);
+        }
         order.refunds = row.getRefundsList();
         order.keyDigest = row.hasOpen() ? ClientKeys.digestOf(open.getKey()) : row.getKeyDigest();
         order.holdExpiresAt = row.hasOpen() ? open.getHoldExpiresAt() : row.getOwedHoldExpiresAt();
@@ -105,10 +96,17 @@ enum OrderLayout implements Layout<OrderState> {
     private static void loadRareParts(OrderState order, OrderRow row) {
         OrderRow.Open open = row.getOpen();
         order.countedAt = open.getCountedAt();
-        order.outage = new OutageReading(open.getOutageMillis(), open.getOutageUnnoticedMillis(), open.getOutageChanges());
-        order.retries = new Retries(open.getFailingMillis(), open.getFailingSince(), open.getNextAttemptAt(), open.getCountsOnPayment());
-        order.replays = new ReplayState(row.getReplays(), row.getResumedIn(), open.getMayRenew(), renewalOf(open.getAfterRenewalList(), open.getEventsAfterRenewalList()));
-        order.trouble = new Trouble(row.getLettersList(), open.getParkedClean(), Wish.in(row.getWish()), row.getDismissed());
+        order.outage =
+                new OutageReading(open.getOutageMillis(), open.getOutageUnnoticedMillis(), open.getOutageChanges());
+        order.retries = new Retries(
+                open.getFailingMillis(), open.getFailingSince(), open.getNextAttemptAt(), open.getCountsOnPayment());
+        order.replays = new ReplayState(
+                row.getReplays(),
+                row.getResumedIn(),
+                open.getMayRenew(),
+                renewalOf(open.getAfterRenewalList(), open.getEventsAfterRenewalList()));
+        order.trouble =
+                new Trouble(row.getLettersList(), open.getParkedClean(), Wish.in(row.getWish()), row.getDismissed());
     }
 
     @Override
@@ -182,7 +180,9 @@ enum OrderLayout implements Layout<OrderState> {
     }
 
     private static List<Letter> stepsAfterRenewal(@Nullable Renewal renewal) {
-        return renewal == null ? List.of() : Stream.concat(Stream.of(RENEWAL), renewal.steps().stream()).toList();
+        return renewal == null
+                ? List.of()
+                : Stream.concat(Stream.of(RENEWAL), renewal.steps().stream()).toList();
     }
 
     private static List<ByteString> eventsAfterRenewal(@Nullable Renewal renewal) {

@@ -7,12 +7,12 @@ import java.util.function.Function;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import larkspur.events.v1.Reason;
+import larkspur.events.v1.Refund;
 import larkspur.events.v1.Step;
 import larkspur.intake.v1.Charge;
 import larkspur.intake.v1.Hold;
 import larkspur.intake.v1.OrderRow;
 import larkspur.intake.v1.OrderRow.Letter;
-import larkspur.events.v1.Refund;
 import larkspur.intake.v1.Status;
 import larkspur.spi.Bytes;
 import larkspur.spi.RecordReader;
@@ -89,7 +89,8 @@ final class OrderRecord {
     static void readTextsAndHistory(OrderState order, RecordReader record) {
         order.trackingNumber = record.text();
         order.keyDigest = record.bytes();
-        order.history = LongStream.generate(record::number).limit(record.number()).toArray();
+        order.history =
+                LongStream.generate(record::number).limit(record.number()).toArray();
     }
 
     static List<ByteString> readList(RecordReader record) {
@@ -97,7 +98,9 @@ final class OrderRecord {
     }
 
     static <T> List<T> readList(RecordReader record, Parser<T> parser) {
-        return readList(record).stream().map(bytes -> Bytes.decode(parser, bytes)).toList();
+        return readList(record).stream()
+                .map(bytes -> Bytes.decode(parser, bytes))
+                .toList();
     }
 
     private static int partsOf(OrderState order) {

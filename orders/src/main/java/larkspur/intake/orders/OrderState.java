@@ -9,9 +9,7 @@ import larkspur.events.v1.Step;
 import larkspur.intake.backlog.Backlogs.Tally;
 import larkspur.intake.v1.Charge;
 import larkspur.intake.v1.Hold;
-import larkspur.intake.v1.OrderRow.Letter;
 import larkspur.intake.v1.Status;
-import org.jspecify.annotations.Nullable;
 
 /**
  * All that intake knows of an order, but for its name and basket. Arrays, lists and records are replaced and never changed, so a shallow
@@ -58,7 +56,8 @@ final class OrderState implements Cloneable {
     /** While it is open, the time at which its {@link #retries} and {@link #outage} were true. */
     long countedAt;
 
-    // An order that meets no trouble leaves the rest as they are here. They then cost it no objects, and no bytes in the log.
+    // An order that meets no trouble leaves the rest as they are here. They then cost it no objects, and no bytes in
+    // the log.
 
     OutageReading outage = OutageReading.NONE;
     Retries retries = Retries.NONE;

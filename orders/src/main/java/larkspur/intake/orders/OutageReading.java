@@ -8,6 +8,8 @@ record OutageReading(long downMillis, long unnoticedMillis, long changes) {
 
     static OutageReading of(OutageClock clock) {
         boolean neverRan = clock.getChanges() == 0 && clock.getDownMillis() == 0 && clock.getUnnoticedMillis() == 0;
-        return neverRan ? NONE : new OutageReading(clock.getDownMillis(), clock.getUnnoticedMillis(), clock.getChanges());
+        return neverRan
+                ? NONE
+                : new OutageReading(clock.getDownMillis(), clock.getUnnoticedMillis(), clock.getChanges());
     }
 }

@@ -354,7 +354,8 @@ final class RecoveredOrder {
             order.change(state -> {
                 History.add(state, state.step, Outcome.REPLAYED, order.age());
                 state.status = Status.REPLAYING;
-                state.replays = state.replays.next().atLeast(ledger.holdsMade() - 1).resumed();
+                state.replays =
+                        state.replays.next().atLeast(ledger.holdsMade() - 1).resumed();
                 Attempts.restart(order.tx(), state);
             });
         }

@@ -9,7 +9,11 @@ import org.jspecify.annotations.Nullable;
  * @param mayRenew a replay is under way, and has neither made nor renewed a hold yet
  * @param renewal null unless the hold is being renewed
  */
-record ReplayState(int count, int resumedIn, boolean mayRenew, @Nullable Renewal renewal) {
+record ReplayState(
+        int count,
+        int resumedIn,
+        boolean mayRenew,
+        @Nullable Renewal renewal) {
     static final ReplayState NONE = new ReplayState(0, 0, false, null);
 
     ReplayState next() {

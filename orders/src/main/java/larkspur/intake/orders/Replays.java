@@ -99,13 +99,15 @@ final class Replays {
 
     /** Whether a step that finds the hold at its end gets a new one. */
     static boolean mayRenew(StoredOrder order) {
-        return order.state().replays.mayRenew() && order.state().trouble.letters().isEmpty();
+        return order.state().replays.mayRenew()
+                && order.state().trouble.letters().isEmpty();
     }
 
     /** Renews the hold in the course of a replay, and then takes up these steps' parked work and these events of intake's. */
     static void renew(StoredOrder order, List<Letter> parked, List<Envelope> own) {
         order.change(state -> {
-            state.replays = state.replays.renewing(new Renewal(parked, own.stream().map(Envelope::toByteString).toList()));
+            state.replays = state.replays.renewing(
+                    new Renewal(parked, own.stream().map(Envelope::toByteString).toList()));
             state.trouble = state.trouble.withParkedClean(false);
             Attempts.carryOn(order.tx(), state);
             showAhead(state, Step.PAYMENT, true);

@@ -11,7 +11,8 @@ import org.jspecify.annotations.Nullable;
  * @param wish a decision that waits for a provider's note
  * @param dismissed an operator has given up what was still owed on it
  */
-record Trouble(List<Letter> letters, boolean parkedClean, @Nullable Wish wish, boolean dismissed) {
+record Trouble(
+        List<Letter> letters, boolean parkedClean, @Nullable Wish wish, boolean dismissed) {
     static final Trouble NONE = new Trouble(List.of(), false, null, false);
 
     Trouble withLetters(List<Letter> filed) {

@@ -1,11 +1,11 @@
 package larkspur.intake.orders;
 
-import larkspur.intake.v1.OrderRow;
-import larkspur.spi.UnreadableException;
-import org.jspecify.annotations.Nullable;
 import java.util.List;
 import larkspur.events.Decision;
 import larkspur.events.v1.Step;
+import larkspur.intake.v1.OrderRow;
+import larkspur.spi.UnreadableException;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A decision that has been committed, and that waits for a provider's note. See {@link Wishes}.

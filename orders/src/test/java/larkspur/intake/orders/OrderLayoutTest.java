@@ -1,13 +1,12 @@
 package larkspur.intake.orders;
 
-import larkspur.events.v1.Refund;
-import java.lang.reflect.RecordComponent;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnknownFieldSet;
 import java.lang.reflect.Field;
 import java.lang.reflect.Proxy;
+import java.lang.reflect.RecordComponent;
 import java.util.ArrayList;
 import java.util.List;
 import larkspur.events.Decision;
@@ -15,6 +14,7 @@ import larkspur.events.OrderRef;
 import larkspur.events.v1.Basket;
 import larkspur.events.v1.Line;
 import larkspur.events.v1.Reason;
+import larkspur.events.v1.Refund;
 import larkspur.events.v1.Step;
 import larkspur.intake.v1.OrderRow;
 import larkspur.intake.v1.Status;
@@ -115,7 +115,8 @@ class OrderLayoutTest {
         Rows rows = (Rows) Proxy.newProxyInstance(
                 Rows.class.getClassLoader(),
                 new Class<?>[] {Rows.class},
-                (_, method, tableKeyAndRow) -> method.getName().equals("put") ? put.add((OrderRow) tableKeyAndRow[2]) : null);
+                (_, method, tableKeyAndRow) ->
+                        method.getName().equals("put") ? put.add((OrderRow) tableKeyAndRow[2]) : null);
         OrderLayout.ORDERS.store(rows, subject, state, true);
         return put.getFirst();
     }
