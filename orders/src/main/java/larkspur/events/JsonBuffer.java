@@ -25,6 +25,7 @@ public final class JsonBuffer {
 
     private static final VarHandle WORDS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
     private static final long EACH_BYTE = 0x0101010101010101L;
+    private static final long TOP_BITS = 0x8080808080808080L;
     private static final int SMALL_BYTES = 64;
 
     private byte[] bytes;
@@ -127,7 +128,7 @@ public final class JsonBuffer {
 
     /** Not zero if any byte of the word is below the limit, since only such a byte gains its top bit by the subtraction. */
     private static long below(long word, int limit) {
-        return (word - limit * EACH_BYTE) & ~word & 0x80 * EACH_BYTE;
+        return (word - limit * EACH_BYTE) & ~word & TOP_BITS;
     }
 
     private JsonBuffer escaped(String text) {
