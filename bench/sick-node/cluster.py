@@ -75,12 +75,12 @@ class Cluster:
                               "--port", self.provider_port(name), "--data-dir", self.folder / name])
         self.build("slow_disk", "-shared", "-fPIC")
         self.spawn("init", [self.options.larkspur, "init", "--data-dir", self.folder / "node-0"]).wait()
-        self.start_nodes()
+        self.start_nodes(range(3))
         wait_for(lambda: all(self.ask(self.url(node) + "/readyz") is not None for node in range(3)))
 
-    def start_nodes(self):
+    def start_nodes(self, nodes):
         peers = ",".join(f"{host}:{self.options.port + 10 + node}" for node, host in enumerate(self.hosts))
-        for node in range(3):
+        for node in nodes:
             command = [self.options.larkspur, "node", "--id", node, "--data-dir", self.folder / f"node-{node}",
                        "--cluster-secret", self.secret, "--listen", self.hosts[node], "--allow-plaintext=true",
                        "--nodes", ",".join(map(self.url, range(3))), "--peers", peers, *self.shared_flags()]

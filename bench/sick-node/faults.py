@@ -83,4 +83,22 @@ def frozen(cluster):
     cluster.nodes[SICK].send_signal(signal.SIGCONT)
 
 
-FAULTS = {fault.__name__: fault for fault in (none, stolen, starved, disk, link, crowded, outage, frozen)}
+@contextmanager
+def killed(cluster):
+    """One node is killed, and started again."""
+    cluster.nodes[SICK].kill()
+    yield
+    cluster.start_nodes([SICK])
+
+
+@contextmanager
+def blackout(cluster):
+    """All nodes are killed, and started again at once."""
+    for node in cluster.nodes.values():
+        node.kill()
+        node.wait()
+    cluster.start_nodes(range(3))
+    yield
+
+
+FAULTS = {fault.__name__: fault for fault in (none, stolen, starved, disk, link, crowded, outage, frozen, killed, blackout)}
