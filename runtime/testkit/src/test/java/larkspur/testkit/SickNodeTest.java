@@ -26,6 +26,7 @@ class SickNodeTest {
     enum Sickness {
         STOLEN_CORE,
         QUARTER_OF_A_CORE,
+        SLOW_DISK,
         SLOW_LINK
     }
 
@@ -105,6 +106,7 @@ class SickNodeTest {
         switch (sickness) {
             case STOLEN_CORE -> stolen = sick;
             case QUARTER_OF_A_CORE -> slowness[0] = sick ? 4 : 1;
+            case SLOW_DISK -> cluster.delaySyncs(0, Duration.ofMillis(sick ? 80 : 0));
             case SLOW_LINK -> simulation.network().delay(0, Duration.ofMillis(sick ? 50 : 0));
         }
     }
