@@ -92,7 +92,7 @@ def play(options, cluster):
         time.sleep(max(0, began + second - time.time()))
 
     load = cluster.tool(
-        "load", "--workload", write_workload(options), "--rate", options.rate // 2, "--settle-timeout", "5s",
+        "load", "--workload", write_workload(options), "--rate", options.rate // 2, "--settle-timeout", "1s",
         *(f"--step={step}" for step in (f"8s={options.rate}", *options.step)),
         "--duration", f"{options.warm + len(options.faults) * round_s}s",
         "--start-at", datetime.fromtimestamp(began, timezone.utc).strftime("%Y-%m-%dT%H:%M:%SZ"))

@@ -114,7 +114,7 @@ public final class LoadMonitor {
 
     /**
      * How long the loop or the disk often holds a request up: in four fifths of the last second's beats, or in a third of the last five
-     * seconds'. So grave trouble shows within a second, and a single stall never does.
+     * seconds' if that still goes on. So grave trouble shows within a second, as does relief, and a single stall never does.
      */
     public Duration usualDelay() {
         return Duration.ofNanos(usualDelayNanos);
@@ -192,6 +192,8 @@ public final class LoadMonitor {
         long delayNanos = Math.max(longestWaitNanos, syncs.reachedBy(0.25));
         lastSecondsDelays.add(delayNanos);
         delays.add(delayNanos);
-        usualDelayNanos = Math.max(lastSecondsDelays.reachedBy(0.8), delays.reachedBy(1 / 3.0));
+        usualDelayNanos = Math.max(
+                lastSecondsDelays.reachedBy(0.8),
+                Math.min(delays.reachedBy(1 / 3.0), lastSecondsDelays.reachedBy(0.2)));
     }
 }

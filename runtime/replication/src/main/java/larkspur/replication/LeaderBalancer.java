@@ -6,6 +6,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import larkspur.platform.Loop;
@@ -37,8 +38,11 @@ final class LeaderBalancer {
     /** Two more reports from each peer, which show whether the same trouble has hit them all. */
     private static final Duration DOUBT = Duration.ofMillis(600);
 
-    /** After this, the peers' reports show what the last round gave them. */
-    private static final Duration ROUND = Duration.ofSeconds(1);
+    /** After this, all reports show what the last round has changed. */
+    private static final Duration ROUND = Duration.ofMillis(1400);
+
+    /** Taking groups over makes a node slow for a moment. */
+    private static final Duration SETTLING = Duration.ofSeconds(4);
 
     /** A node that lacks CPU may look well while it leads nothing. So its rest doubles each time that it soon needs another. */
     private static final Duration SHORTEST_REST = Duration.ofSeconds(15);
@@ -48,7 +52,8 @@ final class LeaderBalancer {
     private final int self;
     private final Loop loop;
     private final NodeLoads loads;
-    private long fitAt;
+    private int inherited;
+    private long mayGiveAt;
     private long gaveAt;
     private long restNanos;
 
@@ -56,36 +61,55 @@ final class LeaderBalancer {
         this.self = machine.node();
         this.loop = machine.loop();
         this.loads = loads;
-        this.fitAt = loop.nanoTime();
-        this.gaveAt = fitAt;
+        this.mayGiveAt = loop.nanoTime();
+        this.gaveAt = mayGiveAt;
     }
 
     void onHeartbeat(Collection<Replica> replicas) {
         Set<Integer> peers = new TreeSet<>();
         double work = 0;
+        int inheritedBefore = inherited;
+        inherited = 0;
         for (Replica replica : replicas) {
             peers.addAll(replica.group().members().getVotersList());
             work += replica.rate().bytesPerSecond() * (replica.leads() ? 1 : FOLLOWERS_PART);
+            inherited += replica.leads() && replica.group().assignment().rank(self) > 0 ? 1 : 0;
         }
         peers.remove(self);
-        loads.report(work, peers);
-        long now = loop.nanoTime();
-        if (peers.stream().flatMap(node -> loads.of(node).stream()).noneMatch(loads::isFarSlowerThan)) {
-            fitAt = now;
-        } else if (now - fitAt >= DOUBT.toNanos() && now - gaveAt >= ROUND.toNanos()) {
+        loads.report(work, isResting(), peers);
+        if (inherited > inheritedBefore) {
+            giveNothingFor(SETTLING);
+        } else if (peers.stream().noneMatch(node -> asHeir(node).isPresent())) {
+            giveNothingFor(DOUBT);
+        } else if (loop.nanoTime() - mayGiveAt >= 0) {
             giveAway(replicas);
         }
     }
 
-    /** Whether this node has rested, and has room to lead the group. A leader that is to leave the group is never kept waiting. */
+    /**
+     * Whether this node has room to lead the group, and has rested or is now far better off than the leader. A leader that is to leave
+     * the group is never kept waiting.
+     */
     boolean mayTakeBack(Replica replica) {
         Stores.Leadership leader = replica.leadership();
         if (leader == null || !replica.group().assignment().target().contains(leader.node())) {
             return true;
         }
         LoadReport leaders = loads.of(leader.node()).orElse(loads.own());
-        return loop.nanoTime() - gaveAt >= restNanos
+        return (!isResting() || NodeLoads.isFarSlower(leaders, loads.own()))
                 && loads.own().getBusyShare() + costOf(replica, leaders) <= Math.max(AT_EASE, leaders.getBusyShare());
+    }
+
+    private boolean isResting() {
+        return loop.nanoTime() - gaveAt < restNanos;
+    }
+
+    private Optional<LoadReport> asHeir(int node) {
+        return loads.of(node).filter(peer -> !peer.getResting() && NodeLoads.isFarSlower(loads.own(), peer));
+    }
+
+    private void giveNothingFor(Duration time) {
+        mayGiveAt += Math.max(0, loop.nanoTime() + time.toNanos() - mayGiveAt);
     }
 
     /** The lightest go first, so that a hot group ends up alone on its node. */
@@ -95,12 +119,15 @@ final class LeaderBalancer {
                 .filter(replica -> replica.leads() && replica.rate().bytesPerSecond() > 0)
                 .sorted(Comparator.comparingLong(replica -> replica.rate().bytesPerSecond()))
                 .toList();
+        // Half may be enough for a node that is only a little slow.
+        int most = delayMillis >= GRAVE_MILLIS ? led.size() : Math.ceilDiv(led.size(), 2);
         Map<Integer, Double> added = new HashMap<>();
         int given = 0;
         for (Replica replica : led) {
             for (int node : replica.possibleHeirs()) {
-                LoadReport peer = loads.of(node).filter(loads::isFarSlowerThan).orElse(null);
+                LoadReport peer = asHeir(node).orElse(null);
                 if (peer != null
+                        && given < most
                         && !isTheTrouble(replica, peer)
                         && peer.getBusyShare() + added.getOrDefault(node, 0.0) + costOf(replica, peer)
                                 <= mostBusy(peer)) {
@@ -113,6 +140,7 @@ final class LeaderBalancer {
         }
         if (given > 0) {
             beginRest();
+            giveNothingFor(ROUND);
             LOG.warn(
                     "Handing {} of {} busy groups to nodes {}, since this node holds requests up for {} ms, of which {} on its links. Its loop is {}% busy",
                     given,

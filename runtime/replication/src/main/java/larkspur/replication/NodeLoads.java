@@ -29,11 +29,10 @@ final class NodeLoads {
     /** Idle nodes send nothing, and so count as fit. */
     private static final Duration IDLE_AFTER = Duration.ofMinutes(1);
 
-    /** The shortest of a second's round trips counts, since each also includes a wait for two loops. */
-    private static final int ROUND_TRIPS = 4;
+    private static final int REPORTS_A_SECOND = 4;
 
     private record Peer(LoadReport report, long heardAt, Samples roundTrips) {
-        /** A peer that is slow itself makes its link look slow. */
+        /** The shortest of a second's round trips counts, since each includes a wait for both loops. */
         int linkMillis() {
             long millis = NANOSECONDS.toMillis(roundTrips.reachedBy(1)) - report.getDelayMillis();
             return Math.clamp(millis, 0, (int) MEMORY.toMillis());
@@ -44,6 +43,7 @@ final class NodeLoads {
     private final LoadMonitor monitor;
     private final Network network;
     private final Map<Integer, Peer> peers = new HashMap<>();
+    private final Samples delays = new Samples(5 * REPORTS_A_SECOND);
     private long idleFrom;
     private LoadReport own = LoadReport.getDefaultInstance();
 
@@ -61,13 +61,18 @@ final class NodeLoads {
     }
 
     /** Takes this node's readings, and sends them to these peers. */
-    void report(double work, Collection<Integer> nodes) {
+    void report(double work, boolean resting, Collection<Integer> nodes) {
         long now = loop.nanoTime();
         peers.values().removeIf(peer -> now - peer.heardAt > MEMORY.toNanos());
+        int delayMillis = (int) monitor.usualDelay().toMillis();
+        int linkMillis =
+                peers.values().stream().mapToInt(Peer::linkMillis).min().orElse(0);
+        delays.add((long) delayMillis + linkMillis);
         own = LoadReport.newBuilder()
-                .setDelayMillis((int) monitor.usualDelay().toMillis())
-                .setLinkMillis(
-                        peers.values().stream().mapToInt(Peer::linkMillis).min().orElse(0))
+                .setDelayMillis(delayMillis)
+                .setLinkMillis(linkMillis)
+                .setWorstMillis((int) delays.reachedBy(0))
+                .setResting(resting)
                 .setBusyShare(monitor.isSaturated() ? 1 : (float) monitor.busyShare())
                 .setWork((float) work)
                 .setSentNanos(now)
@@ -96,20 +101,20 @@ final class NodeLoads {
         return Optional.ofNullable(peers.get(node)).map(Peer::report);
     }
 
-    /** Whether this node should give way to that one. If all are slow, none does. */
-    boolean isFarSlowerThan(LoadReport peer) {
-        return delayMillis(own) > Math.max(SLOW_MILLIS, 2 * delayMillis(peer));
+    /** Whether a node should give way to a peer. If all have lately been slow, none does. */
+    static boolean isFarSlower(LoadReport node, LoadReport peer) {
+        return delayMillis(node) > Math.max(SLOW_MILLIS, 2 * peer.getWorstMillis());
     }
 
     /** Whether that node should not be given a group that this one leads. */
     boolean isSlower(int node) {
         Peer peer = peers.get(node);
-        return peer != null && delayMillis(peer.report) > Math.max(FIT_MILLIS, 1.5 * delayMillis(own));
+        return peer != null && peer.report.getWorstMillis() > Math.max(FIT_MILLIS, 1.5 * own.getWorstMillis());
     }
 
     private void hear(int node, LoadReport report) {
         Peer known = peers.get(node);
-        Samples roundTrips = known == null ? new Samples(ROUND_TRIPS) : known.roundTrips;
+        Samples roundTrips = known == null ? new Samples(REPORTS_A_SECOND) : known.roundTrips;
         if (report.hasEchoNanos()) {
             roundTrips.add(loop.nanoTime() - report.getEchoNanos());
         }

@@ -42,6 +42,7 @@ class SickNodeTest {
     private final int[] slowness = {1, 1, 1};
     private Duration costOfNodeOnesWrites = WRITE_COST;
     private int weightOfGroupZero = 1;
+    private boolean leadingStalls;
     private boolean stolen;
     private int terms;
     private long slowestNanos;
@@ -57,9 +58,8 @@ class SickNodeTest {
     @EnumSource
     void groupsLeaveASickNodeAndReturnWhenItIsWell(Sickness sickness) {
         set(sickness, true);
-        assertThat(run(5)).isLessThan(Duration.ofSeconds(2));
+        assertThat(run(9)).isLessThan(Duration.ofSeconds(2));
         assertThat(led()).containsExactly(0, 6, 6);
-        assertThat(run(10)).isLessThan(LIMIT);
 
         assertThat(run(60)).isLessThan(LIMIT);
         assertThat(terms).as("changes of leader").isEqualTo(led().getFirst());
@@ -76,6 +76,16 @@ class SickNodeTest {
         assertThat(run(60)).isLessThan(LIMIT);
         assertThat(terms).isZero();
         assertThat(leaders).startsWith(0).containsOnlyOnce(0);
+    }
+
+    @Test
+    void troubleThatFollowsTheGroupsDoesNotChaseThemAround() {
+        set(Sickness.STOLEN_CORE, true);
+        run(9);
+        set(Sickness.STOLEN_CORE, false);
+        leadingStalls = true;
+        run(120);
+        assertThat(terms).isLessThanOrEqualTo(4);
     }
 
     @Test
@@ -117,7 +127,10 @@ class SickNodeTest {
         slowestNanos = 0;
         for (int step = 0; step < 100 * seconds; step++) {
             IntStream.range(0, 3).forEach(node -> cluster.process(node).spend(Duration.ofMillis(slowness[node])));
-            cluster.process(0).spend(Duration.ofMillis(stolen && step % 10 == 0 ? 33 : 0));
+            for (int node = 0; node < 3 && step % 10 == 0; node++) {
+                boolean stalls = (stolen && node == 0) || (leadingStalls && leaders.contains(node));
+                cluster.process(node).spend(Duration.ofMillis(stalls ? 33 : 0));
+            }
             simulation.runFor(Duration.ofMillis(10));
         }
         return Duration.ofNanos(slowestNanos);
