@@ -30,8 +30,6 @@ final class Http2ClientConnection extends Http2Endpoint<Call> implements ClientC
     private static final int MAX_BLOCKED_BYTES = 256 << 10;
     private static final int PING_AFTER_SECONDS = 2;
 
-    /** No shopper waits for a provider's answer, and an order's three steps can spare a tick each. It saves 4% of a node's work. */
-    private static final int TICKS_BETWEEN_POLLS = 2;
     /** Well before a server or a firewall would drop the connection, perhaps under a new call. */
     private static final int CLOSE_AFTER_IDLE_SECONDS = 20;
 
@@ -67,7 +65,7 @@ final class Http2ClientConnection extends Http2Endpoint<Call> implements ClientC
     }
 
     void open() {
-        var _ = new Inflow(client.loop, channel, TICKS_BETWEEN_POLLS);
+        var _ = new Inflow(client.loop, channel, Poller.Kind.ANSWERS);
         channel.pipeline().addLast(this);
         watch();
     }

@@ -48,7 +48,7 @@ final class Http2ServerConnection extends Http2Endpoint<Http2ServerConnection.St
     Http2ServerConnection(Caller caller) {
         super(true, caller.channel, caller.outflow);
         this.caller = caller;
-        this.inflow = new Inflow(caller.server.loop, channel, 1);
+        this.inflow = new Inflow(caller.server.loop, channel, Poller.Kind.REQUESTS);
     }
 
     /** The request that asked for an upgrade is handled once the client's preface has come. */

@@ -4,33 +4,23 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.nio.AbstractNioChannel;
-import larkspur.platform.Ticker;
 
-/**
- * Decides when a socket is read. A quiet one wakes the loop. A busy one is polled in each tick instead, as a network driver does
- * under load: what it brings would wait for the tick anyway, and code that runs once for a large batch finds the CPU's caches warm.
- * See journal/polling.md.
- */
-final class Inflow extends ChannelInboundHandlerAdapter {
-    /** As much as Netty reads in one turn. */
-    private static final int MOST_READS_IN_A_POLL = 16;
+/** Decides when a socket is read. A quiet one wakes the loop, and a busy one is left to the {@link Poller}. */
+final class Inflow extends ChannelInboundHandlerAdapter implements Poller.Socket {
 
     private final NettyLoop loop;
     private final Channel channel;
-    private final Ticker.Job poll;
-    private final int ticksBetweenPolls;
-    private int ticksToWait;
+    private final Poller.Kind kind;
     private boolean polling;
     private boolean paused;
     private boolean gotInput;
     private long wokenAtNanos;
 
     /** Installs itself. */
-    Inflow(NettyLoop loop, Channel channel, int ticksBetweenPolls) {
+    Inflow(NettyLoop loop, Channel channel, Poller.Kind kind) {
         this.loop = loop;
         this.channel = channel;
-        this.poll = loop.ticker().job(Ticker.Phase.READ, this::poll);
-        this.ticksBetweenPolls = ticksBetweenPolls;
+        this.kind = kind;
         this.wokenAtNanos = loop.nanoTime() - loop.pollingPeriodNanos();
         channel.pipeline().addLast(this);
     }
@@ -52,37 +42,38 @@ final class Inflow extends ChannelInboundHandlerAdapter {
             long now = loop.nanoTime();
             if (now - wokenAtNanos < loop.pollingPeriodNanos()) {
                 setPolling(true);
-                poll.request();
+                loop.poller().add(this);
             }
             wokenAtNanos = now;
         }
         ctx.fireChannelReadComplete();
     }
 
-    private void poll() {
-        if (--ticksToWait > 0) {
-            poll.request();
-            return;
-        }
-        ticksToWait = ticksBetweenPolls;
-        int reads = 0;
-        while (reads < MOST_READS_IN_A_POLL && read()) {
-            reads++;
-        }
-        if (reads > 0 && loop.pollingPeriodNanos() > 0) {
-            poll.request();
-        } else {
-            setPolling(false);
-        }
+    @Override
+    public Poller.Kind kind() {
+        return kind;
+    }
+
+    @Override
+    public void stopPolling() {
+        setPolling(false);
     }
 
     /** Netty has no other way to read at once: its own {@code read} only asks the selector to watch. */
-    private boolean read() {
+    @Override
+    public Poller.Read read() {
         gotInput = false;
+        AbstractNioChannel.NioUnsafe socket = ((AbstractNioChannel) channel).unsafe();
         if (!paused && channel.isOpen()) {
-            ((AbstractNioChannel) channel).unsafe().read();
+            socket.read();
         }
-        return gotInput;
+        if (!gotInput) {
+            return Poller.Read.NOTHING;
+        }
+        return socket.recvBufAllocHandle().lastBytesRead()
+                        == socket.recvBufAllocHandle().attemptedBytesRead()
+                ? Poller.Read.PART
+                : Poller.Read.ALL;
     }
 
     private void setPolling(boolean poll) {

@@ -30,8 +30,6 @@ import org.slf4j.LoggerFactory;
 public final class NettyLoop implements Loop, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(NettyLoop.class);
     private static final Duration TASK_SLICE = Duration.ofMillis(1);
-    /** With shorter ticks the node has little to do, and a poll would mostly find nothing. */
-    private static final Duration SHORTEST_POLLING_PERIOD = Duration.ofMillis(6);
 
     public static final int EXIT_INTERNAL_ERROR = 70;
 
@@ -39,6 +37,7 @@ public final class NettyLoop implements Loop, AutoCloseable {
     private final EventLoop thread;
     private final Ticker ticker;
     private final boolean polls;
+    private final Poller poller;
     private final Consumer<Throwable> onBug;
     private final Queue<Runnable> ownTasks = new ArrayDeque<>();
     private boolean draining;
@@ -74,6 +73,7 @@ public final class NettyLoop implements Loop, AutoCloseable {
                 executor -> new SleepTimer(NioIoHandler.newFactory().newHandler(executor), this::slept));
         thread = group.next();
         ticker = new Ticker(this, tickPeriod);
+        poller = new Poller(this, ticker);
     }
 
     public Ticker ticker() {
@@ -82,7 +82,11 @@ public final class NettyLoop implements Loop, AutoCloseable {
 
     /** A socket that wakes the loop twice within this time is polled from then on. Zero while none should be. */
     long pollingPeriodNanos() {
-        return polls && ticker.periodNanos() >= SHORTEST_POLLING_PERIOD.toNanos() ? ticker.periodNanos() : 0;
+        return polls ? poller.periodNanos() : 0;
+    }
+
+    Poller poller() {
+        return poller;
     }
 
     /** Made on first use, since only a node's loop needs its timer. */

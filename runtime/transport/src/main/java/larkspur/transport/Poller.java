@@ -1,0 +1,147 @@
+package larkspur.transport;
+
+import java.time.Duration;
+import java.util.LinkedHashSet;
+import java.util.SequencedSet;
+import java.util.Set;
+import larkspur.platform.Loop;
+import larkspur.platform.Ticker;
+
+/**
+ * Reads a loop's busy sockets in batches, as a network driver does under load. What they bring would wait for the tick anyway, and code
+ * that runs once for a large batch finds the CPU's caches warm. A tick reads for only a part of its period. All other reading happens
+ * between ticks, one buffer in each task, so that peers' entries and acknowledgements pass it. See journal/stalls-on-the-loop.md.
+ */
+final class Poller {
+    /** With shorter ticks the node has little to do, and a poll would mostly find nothing. */
+    private static final Duration SHORTEST_PERIOD = Duration.ofMillis(6);
+
+    /** As much as Netty reads in one turn. */
+    private static final int MOST_READS_IN_A_ROW = 16;
+
+    /** Commits wait for a tick's reading, here and on the peers that tick in step. */
+    private static final double MOST_OF_A_PERIOD = 0.5;
+
+    /** Requests that take this part of a period are read in two batches. For fewer, the second batch costs more than it shortens. */
+    private static final double WORTH_SPLITTING = 0.25;
+
+    enum Kind {
+        /** Read at the start of each tick. If that takes long, also halfway to the next. */
+        REQUESTS,
+
+        /** No shopper waits for a provider's answer. These are read halfway through every second period, when its commit is over. */
+        ANSWERS
+    }
+
+    enum Read {
+        NOTHING,
+        ALL,
+        /** The buffer was filled, so more may be waiting. */
+        PART
+    }
+
+    interface Socket {
+        Kind kind();
+
+        /** Reads and handles one buffer. */
+        Read read();
+
+        /** The socket must wake the loop from now on. */
+        void stopPolling();
+    }
+
+    private final Loop loop;
+    private final Ticker ticker;
+    private final Ticker.Job polling;
+    private final Set<Socket> polled = new LinkedHashSet<>();
+    private final SequencedSet<Socket> due = new LinkedHashSet<>();
+    private int readsInARow;
+    private long requestNanos;
+    private boolean answersAreDue;
+    private boolean readingOn;
+
+    Poller(Loop loop, Ticker ticker) {
+        this.loop = loop;
+        this.ticker = ticker;
+        this.polling = ticker.job(Ticker.Phase.READ, this::onTick);
+    }
+
+    /** A socket that wakes the loop twice within this time should be polled. Zero while none should be. */
+    long periodNanos() {
+        return ticker.periodNanos() >= SHORTEST_PERIOD.toNanos() ? ticker.periodNanos() : 0;
+    }
+
+    /** Polls the socket until a poll finds nothing. */
+    void add(Socket socket) {
+        polled.add(socket);
+        polling.request();
+    }
+
+    private void onTick() {
+        long budgetNanos = (long) (MOST_OF_A_PERIOD * ticker.periodNanos());
+        boolean requestsAreMany = requestNanos > WORTH_SPLITTING * ticker.periodNanos();
+        requestNanos = 0;
+        answersAreDue = !answersAreDue;
+        if (answersAreDue || requestsAreMany) {
+            boolean answers = answersAreDue;
+            loop.schedule(Duration.ofNanos(ticker.periodNanos() / 2), () -> readHalfway(answers, requestsAreMany));
+        }
+        makeDue(Kind.REQUESTS);
+        long endNanos = loop.nanoTime() + budgetNanos;
+        while (!due.isEmpty() && loop.nanoTime() - endNanos < 0) {
+            readNext();
+        }
+        readOnLater();
+        if (!polled.isEmpty()) {
+            polling.request();
+        }
+    }
+
+    private void readHalfway(boolean answers, boolean requests) {
+        if (requests) {
+            makeDue(Kind.REQUESTS);
+        }
+        if (answers) {
+            makeDue(Kind.ANSWERS);
+        }
+        readOnLater();
+    }
+
+    private void makeDue(Kind kind) {
+        for (Socket each : polled) {
+            if (each.kind() == kind) {
+                due.add(each);
+            }
+        }
+    }
+
+    private void readOnLater() {
+        if (!readingOn && !due.isEmpty()) {
+            readingOn = true;
+            loop.execute(() -> {
+                readingOn = false;
+                if (!due.isEmpty()) {
+                    readNext();
+                }
+                readOnLater();
+            });
+        }
+    }
+
+    private void readNext() {
+        Socket next = due.getFirst();
+        long startNanos = loop.nanoTime();
+        Read read = next.read();
+        if (next.kind() == Kind.REQUESTS) {
+            requestNanos += loop.nanoTime() - startNanos;
+        }
+        if (read == Read.NOTHING || periodNanos() == 0) {
+            polled.remove(next);
+            next.stopPolling();
+        }
+        if (read != Read.PART || ++readsInARow == MOST_READS_IN_A_ROW) {
+            due.removeFirst();
+            readsInARow = 0;
+        }
+    }
+}

@@ -1,0 +1,101 @@
+package larkspur.transport;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import larkspur.platform.LoadMonitor;
+import larkspur.platform.Loop;
+import larkspur.platform.Ticker;
+import larkspur.testkit.Simulation;
+import org.junit.jupiter.api.Test;
+
+/** Ticks are 12 ms apart on a made-up clock, and each buffer takes 2 ms. */
+class PollerTest {
+    private final Simulation simulation = new Simulation(1);
+    private final WorkingLoop loop = new WorkingLoop();
+    private final Ticker ticker = new Ticker(loop, () -> Duration.ofMillis(12));
+    private final Poller poller = new Poller(loop, ticker);
+    private final List<String> events = new ArrayList<>();
+    private final Ticker.Job sealing = ticker.job(Ticker.Phase.SEAL, () -> events.add("seal"));
+
+    @Test
+    void aTickSealsAfterHalfAPeriodAndTheRestOfABacklogIsReadAfterIt() {
+        poll(Poller.Kind.REQUESTS, 5);
+        run(1);
+        assertThat(events).containsExactly("read", "read", "read", "seal", "read", "read");
+    }
+
+    @Test
+    void answersAreReadBetweenTicks() {
+        poll(Poller.Kind.ANSWERS, 1);
+        run(5);
+        assertThat(events).isEmpty();
+        run(2);
+        assertThat(events).containsExactly("read");
+    }
+
+    @Test
+    void aSocketThatBringsNothingIsGivenBack() {
+        poll(Poller.Kind.REQUESTS, 1);
+        run(100);
+        assertThat(events).containsExactly("read", "seal", "given back");
+    }
+
+    private void run(int millis) {
+        simulation.runFor(Duration.ofMillis(millis));
+    }
+
+    private void poll(Poller.Kind kind, int buffers) {
+        poller.add(new Poller.Socket() {
+            private int left = buffers;
+
+            @Override
+            public Poller.Kind kind() {
+                return kind;
+            }
+
+            @Override
+            public Poller.Read read() {
+                if (left == 0) {
+                    return Poller.Read.NOTHING;
+                }
+                events.add("read");
+                loop.workedNanos += Duration.ofMillis(2).toNanos();
+                sealing.request();
+                return --left == 0 ? Poller.Read.ALL : Poller.Read.PART;
+            }
+
+            @Override
+            public void stopPolling() {
+                events.add("given back");
+            }
+        });
+    }
+
+    /** Simulated time stands still in a task, so the time of the work is added to the clock. */
+    private final class WorkingLoop implements Loop {
+        long workedNanos;
+
+        @Override
+        public long nanoTime() {
+            return simulation.loop().nanoTime() + workedNanos;
+        }
+
+        @Override
+        public LoadMonitor load() {
+            return simulation.loop().load();
+        }
+
+        @Override
+        public void execute(Runnable task) {
+            simulation.loop().execute(task);
+        }
+
+        @Override
+        public Timer schedule(Duration delay, Runnable task) {
+            return simulation.loop().schedule(delay, task);
+        }
+    }
+}
