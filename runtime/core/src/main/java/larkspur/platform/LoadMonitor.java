@@ -11,9 +11,10 @@ import java.time.Duration;
 public final class LoadMonitor {
     /** The kinds of work that give way as the load rises. Answers come before them all, and are never held back. */
     public enum Priority {
-        NEW_ORDERS(1),
-        BACKLOG(0.87),
-        UPKEEP(0.8);
+        /** Over 1, since a loop that never sleeps is still well if its turns are short. */
+        NEW_ORDERS(1.03),
+        BACKLOG(0.82),
+        UPKEEP(0.78);
 
         private final double mostBusy;
 
@@ -38,6 +39,9 @@ public final class LoadMonitor {
     /** Headroom leaves the loop enough to work off its waiting input in this time. */
     private static final Duration DRAIN_TIME = Duration.ofMillis(750);
 
+    /** A turn reads only so much from each socket. So a long stretch without sleep may hide a queue, however short its turns. */
+    private static final int STRETCH_PER_QUEUE = 8;
+
     /** Half a second. After a pause, the input that gathered counts as read once the loop has run for this long. */
     private static final int RECENT_BEATS = 5;
 
@@ -54,15 +58,21 @@ public final class LoadMonitor {
 
     private long beatAt;
     private long wokeAt;
+    private long polledAt;
     private long syncedAt;
     private long frozeAt;
     private boolean hasFrozen;
 
     private long sleptInBeatNanos;
-    private long longestWaitInBeatNanos;
+    private long longestStretchInBeatNanos;
+    private long longestTurnInBeatNanos;
 
     private double busyShare;
-    private long longestWaitNanos;
+
+    /** Without sleep, in the last beat. No input has waited for longer than that. */
+    private long longestStretchNanos;
+
+    private long queueNanos;
     private long usualDelayNanos;
     private long pauseNanos;
     private long stalledNanos;
@@ -74,15 +84,24 @@ public final class LoadMonitor {
         this.loop = loop;
         this.beatAt = loop.nanoTime();
         this.wokeAt = beatAt;
+        this.polledAt = beatAt;
         this.syncedAt = beatAt;
         loop.schedule(BEAT, this::beat);
     }
 
     /** The loop had nothing to do between these readings of its clock. */
     public void slept(long fromNanos, long untilNanos) {
-        longestWaitInBeatNanos = Math.max(longestWaitInBeatNanos, fromNanos - wokeAt);
+        longestStretchInBeatNanos = Math.max(longestStretchInBeatNanos, fromNanos - wokeAt);
         sleptInBeatNanos += untilNanos - fromNanos;
         wokeAt = untilNanos;
+        polled(fromNanos);
+        polledAt = untilNanos;
+    }
+
+    /** The loop is about to look at all its sockets. */
+    public void polled(long nowNanos) {
+        longestTurnInBeatNanos = Math.max(longestTurnInBeatNanos, nowNanos - polledAt);
+        polledAt = nowNanos;
     }
 
     /** A sync of the log took this long. */
@@ -96,20 +115,14 @@ public final class LoadMonitor {
         return busyShare;
     }
 
-    /** The loop's longest stretch without sleep in the last beat. No input has waited for longer than that. */
-    public Duration longestWait() {
-        return Duration.ofNanos(longestWaitNanos);
-    }
-
     /** By what factor work of this kind may grow. Under 1, it should shrink by that factor. */
     public double headroom(Priority priority) {
-        return Math.max(0, priority.mostBusy - (double) longestWaitNanos / DRAIN_TIME.toNanos())
-                / Math.max(busyShare, 0.01);
+        return Math.max(0, priority.mostBusy - (double) queueNanos / DRAIN_TIME.toNanos()) / Math.max(busyShare, 0.01);
     }
 
     /** Whether input may just have waited for longer than the latency limits allow. */
     public boolean isSaturated() {
-        return longestWaitNanos > LONGEST_GOOD_WAIT.toNanos();
+        return longestStretchNanos > LONGEST_GOOD_WAIT.toNanos();
     }
 
     /**
@@ -187,9 +200,12 @@ public final class LoadMonitor {
         if (now - syncedAt > BEATS_A_SECOND * BEAT.toNanos()) {
             synced(Duration.ZERO);
         }
-        longestWaitNanos = Math.max(longestWaitInBeatNanos, now - wokeAt);
-        longestWaitInBeatNanos = 0;
-        long delayNanos = Math.max(longestWaitNanos, syncs.reachedBy(0.25));
+        longestStretchNanos = Math.max(longestStretchInBeatNanos, now - wokeAt);
+        long longestTurnNanos = Math.max(longestTurnInBeatNanos, now - polledAt);
+        queueNanos = Math.max(longestTurnNanos, longestStretchNanos / STRETCH_PER_QUEUE);
+        longestStretchInBeatNanos = 0;
+        longestTurnInBeatNanos = 0;
+        long delayNanos = Math.max(longestStretchNanos, syncs.reachedBy(0.25));
         lastSecondsDelays.add(delayNanos);
         delays.add(delayNanos);
         usualDelayNanos = Math.max(

@@ -70,7 +70,7 @@ public final class NettyLoop implements Loop, AutoCloseable {
         group = new MultiThreadIoEventLoopGroup(
                 1,
                 new DefaultThreadFactory(threadName),
-                executor -> new SleepTimer(NioIoHandler.newFactory().newHandler(executor), this::slept));
+                executor -> new SleepTimer(NioIoHandler.newFactory().newHandler(executor), () -> load));
         thread = group.next();
         ticker = new Ticker(this, tickPeriod);
         poller = new Poller(this, ticker);
@@ -188,11 +188,5 @@ public final class NettyLoop implements Loop, AutoCloseable {
             }
         }
         draining = false;
-    }
-
-    private void slept(long fromNanos, long untilNanos) {
-        if (load != null) {
-            load.slept(fromNanos, untilNanos);
-        }
     }
 }

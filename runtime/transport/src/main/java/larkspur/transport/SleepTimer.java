@@ -4,8 +4,11 @@ import io.netty.channel.IoHandle;
 import io.netty.channel.IoHandler;
 import io.netty.channel.IoHandlerContext;
 import io.netty.channel.IoRegistration;
+import java.util.function.Supplier;
+import larkspur.platform.LoadMonitor;
+import org.jspecify.annotations.Nullable;
 
-/** Finds out when a loop sleeps. That is the time in Netty's wait for sockets, less what Netty then spends on serving them. */
+/** Tells a loop's monitor, if it has one, when the loop sleeps. That is the time in Netty's wait for sockets, less what Netty then spends on serving them. */
 final class SleepTimer implements IoHandler {
     /** A wait that finds input at once takes less. */
     private static final long SHORTEST_SLEEP_NANOS = 50_000;
@@ -13,30 +16,31 @@ final class SleepTimer implements IoHandler {
     /** A selector rounds its timeout up to a millisecond. A loop that wakes later than that was kept from running. */
     private static final long ROUNDING_NANOS = 1_200_000;
 
-    interface Listener {
-        void slept(long fromNanos, long untilNanos);
-    }
-
     private final IoHandler sockets;
-    private final Listener listener;
+    private final Supplier<@Nullable LoadMonitor> monitor;
 
-    SleepTimer(IoHandler sockets, Listener listener) {
+    SleepTimer(IoHandler sockets, Supplier<@Nullable LoadMonitor> monitor) {
         this.sockets = sockets;
-        this.listener = listener;
+        this.monitor = monitor;
     }
 
     @Override
     public int run(IoHandlerContext context) {
-        if (!context.canBlock()) {
+        LoadMonitor load = monitor.get();
+        if (load == null) {
             return sockets.run(context);
         }
         long fromNanos = System.nanoTime();
+        load.polled(fromNanos);
+        if (!context.canBlock()) {
+            return sockets.run(context);
+        }
         long longestNanos = context.delayNanos(fromNanos) + ROUNDING_NANOS;
         Turn turn = new Turn(context);
         int handled = sockets.run(turn);
         long sleptNanos = Math.min(System.nanoTime() - fromNanos - turn.activeNanos, longestNanos);
         if (sleptNanos >= SHORTEST_SLEEP_NANOS) {
-            listener.slept(fromNanos, fromNanos + sleptNanos);
+            load.slept(fromNanos, fromNanos + sleptNanos);
         }
         return handled;
     }

@@ -25,11 +25,11 @@ public final class Admission {
     /** At a low rate the load is mostly not that of orders, and says little of how many more would fit. */
     private static final double MOST_HEADROOM = 2;
 
-    /** Several ticks, whose orders arrive together. */
-    private static final double BURST_SECONDS = 0.05;
+    /** The orders of a stall arrive together. With less, each stall would turn some away from a node that has room. */
+    private static final double BURST_SECONDS = 0.25;
 
-    /** A node that stands still again and again gets its few orders in larger batches. */
-    private static final double FLOOR_BURST_SECONDS = 0.25;
+    /** Several ticks, in each of which a batch of orders arrives. */
+    private static final double OVERDRAFT_SECONDS = 0.05;
 
     private static final double LEAST_OVERDRAFT = 10;
 
@@ -95,7 +95,7 @@ public final class Admission {
     }
 
     private double overdraft() {
-        return Math.max(LEAST_OVERDRAFT, takenPerSecond * BURST_SECONDS);
+        return Math.max(LEAST_OVERDRAFT, takenPerSecond * OVERDRAFT_SECONDS);
     }
 
     private boolean admitsIf(boolean room) {
@@ -129,7 +129,6 @@ public final class Admission {
         }
         double headroom = Math.min(MOST_HEADROOM, load.headroom(LoadMonitor.Priority.NEW_ORDERS));
         double allowed = Math.max(floorPerSecond, headroom * takenPerSecond);
-        double burst = Math.max(allowed * BURST_SECONDS, floorPerSecond * FLOOR_BURST_SECONDS);
-        credit = Math.min(credit + allowed * seconds, burst);
+        credit = Math.min(credit + allowed * seconds, allowed * BURST_SECONDS);
     }
 }

@@ -7,7 +7,7 @@ import larkspur.testkit.SimulatedProcess;
 import larkspur.testkit.Simulation;
 import org.junit.jupiter.api.Test;
 
-/** A node that works off 5,000 orders a second, and sleeps when it has none. */
+/** A node that works off 5,000 orders a second. Each turn of its loop takes all that have gathered, and it sleeps when there are none. */
 class AdmissionTest {
     private static final int CAPACITY_A_MILLI = 5;
 
@@ -16,6 +16,7 @@ class AdmissionTest {
     private boolean slow;
     private final Admission admission = new Admission(process.loop(), 300);
     private int queued;
+    private int leftOfTurn;
     private int mostQueued;
 
     @Test
@@ -87,7 +88,11 @@ class AdmissionTest {
                 }
             }
             mostQueued = Math.max(mostQueued, queued);
-            for (int turn = 0; turn < CAPACITY_A_MILLI; turn++) {
+            for (int done = 0; done < CAPACITY_A_MILLI; done++) {
+                if (--leftOfTurn <= 0 && !slow) {
+                    process.loop().load().polled(process.loop().nanoTime());
+                    leftOfTurn = queued;
+                }
                 process.setSaturated(slow || queued > 0);
                 queued = Math.max(0, queued - 1);
                 simulation.runFor(Duration.ofMillis(1).dividedBy(CAPACITY_A_MILLI));
