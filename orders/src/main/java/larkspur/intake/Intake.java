@@ -246,6 +246,14 @@ public final class Intake implements RequestHandler<Request, Reply> {
     }
 
     @Override
+    public boolean awaitsBackup(Request request) {
+        return switch (request.getKindCase()) {
+            case PLACE, REPLAY, CANCEL, DISMISS, REFUND, START_JOB -> true;
+            default -> false;
+        };
+    }
+
+    @Override
     public boolean isServedWhileClosed(Request request) {
         return request.hasRecover() || request.hasReadBacklog();
     }
