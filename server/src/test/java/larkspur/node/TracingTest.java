@@ -109,7 +109,7 @@ class TracingTest {
     private Reply place(String trace) {
         var basket = Basket.newBuilder()
                 .setCurrency("USD")
-                .addLines(Line.newBuilder().setSku("TEAPOT").setQuantity(1));
+                .addLines(Line.newBuilder().setSku("TEAPOT").setQuantity(1).setUnitPrice(1));
         return node.ask(Request.newBuilder()
                 .setPlace(PlaceOrder.newBuilder()
                         .setCustomer("ada")

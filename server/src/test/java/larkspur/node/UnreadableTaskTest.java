@@ -105,8 +105,10 @@ class UnreadableTaskTest {
                                 .setPaymentToken("tok_1")
                                 .setBasket(Basket.newBuilder()
                                         .setCurrency("EUR")
-                                        .addLines(
-                                                Line.newBuilder().setSku("TEA").setQuantity(1))
+                                        .addLines(Line.newBuilder()
+                                                .setSku("TEA")
+                                                .setQuantity(1)
+                                                .setUnitPrice(1))
                                         .build()
                                         .toByteString())))
                 .getOrder();

@@ -120,6 +120,7 @@ final class Topic implements Plant {
         for (SeenOrder order : orders) {
             List<FeedEvent> events = eventsOf(order);
             String story = events.stream()
+                    .filter(event -> !event.hasRefund())
                     .map(event -> event.getKind().name().toLowerCase(Locale.ROOT))
                     .collect(Collectors.joining(" "));
             long replays = events.stream()
@@ -132,12 +133,30 @@ final class Topic implements Plant {
                     || (captureMayHaveParked
                             && story.matches(".*order_stuck (payment_authorized|stock_reserved|order_confirmed).*"))
                     || (captureMayHaveParked ? replays > order.getReplays() : replays != order.getReplays())
+                    || !tellsRefunds(events, order)
                     || events.getFirst().getTotal() != order.getTotal()
                     || events.getLast().getVersion() > order.getVersion()) {
                 differences.add("The topic tells '" + story + "' of " + order);
             }
         }
         return differences;
+    }
+
+    private static boolean tellsRefunds(List<FeedEvent> events, SeenOrder order) {
+        Map<String, List<FeedEvent.Kind>> told = events.stream()
+                .filter(FeedEvent::hasRefund)
+                .collect(Collectors.groupingBy(
+                        event -> event.getRefund().getId() + " "
+                                + event.getRefund().getAmount(),
+                        Collectors.mapping(FeedEvent::getKind, Collectors.toList())));
+        return told.equals(order.getRefundsList().stream()
+                .collect(Collectors.toMap(
+                        refund -> refund.getId() + " " + refund.getAmount(),
+                        refund -> List.of(
+                                FeedEvent.Kind.REFUND_ACCEPTED,
+                                refund.getStatus().equals("refunded")
+                                        ? FeedEvent.Kind.REFUND_PAID
+                                        : FeedEvent.Kind.REFUND_FAILED))));
     }
 
     private static String withoutPayment(String story) {
@@ -203,7 +222,10 @@ final class Topic implements Plant {
     /** As a consumer does that skips the ids which it has had. */
     private void consume(FeedEvent event) {
         List<FeedEvent> had = firstCopies.computeIfAbsent(new OrderRef(event.getOrder()).id(), _ -> new ArrayList<>());
-        if (RECURRING.contains(event.getKind()) || had.stream().noneMatch(each -> each.getKind() == event.getKind())) {
+        if (RECURRING.contains(event.getKind())
+                || had.stream()
+                        .noneMatch(each -> each.getKind() == event.getKind()
+                                && each.getRefund().equals(event.getRefund()))) {
             had.add(event);
         } else if (!allowsJumps) {
             flaws.add("After " + had + " came another " + event);
