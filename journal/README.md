@@ -17,6 +17,8 @@ Each bug that was fixed has its story in [bugs](bugs/).
 ## Orders and providers
 
 - [A hold, then a capture](hold-and-capture.md)
+- [Taking a real shop's orders](real-orders.md)
+- [Finding orders without an index](finding-orders.md)
 - [No holds for an item that is sold out](sold-out.md)
 - [Close a key in doubt, instead of sending it again](closing-keys.md)
 - [Keep a client's key for as long as its order](keeping-keys.md)

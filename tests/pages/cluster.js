@@ -83,7 +83,7 @@ export class Cluster {
   }
 
   /** Sends it again under the same key until it has a decision, as a storefront does. */
-  async place(customer, { sku = "TEAPOT-1", name = "A. Shopper" } = {}) {
+  async place(customer, { sku = "TEAPOT-1", name = "A. Shopper", ...fields } = {}) {
     const request = {
       method: "POST",
       headers: {
@@ -96,10 +96,11 @@ export class Cluster {
         currency: "USD",
         payment_token: "tok_1",
         ship_to: { name, line1: "1 High Street", city: "Springfield", postal_code: "12345", country: "US" },
+        ...fields,
       }),
     };
     for (;;) {
-      const response = await fetch(`${this.url(1)}/v1/customers/${customer}/orders`, request);
+      const response = await fetch(`${this.url(1)}/v1/customers/${encodeURIComponent(customer)}/orders`, request);
       const answer = await response.json();
       if (!["overloaded", "unavailable"].includes(answer.code)) {
         assert.equal(response.status, 202, answer.detail);

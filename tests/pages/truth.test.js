@@ -32,6 +32,15 @@ describe("with a long retry budget", () => {
     await inspect(page, "console-failing");
   });
 
+  test("a customer from an identity provider sees a free order with its discount", async () => {
+    const customer = "auth0|a+b/<i>ë</i> 100%#?";
+    await cluster.place(customer, { adjustments: [{ kind: "discount", amount: -3998, label: "GIFT-CARD" }] });
+    const page = await browser.open(`${cluster.url(2)}/orders#token=${cluster.token(customer)}`, PHONE);
+
+    await sees(page, "There is nothing to pay.");
+    assert.equal(await showing(page, "GIFT-CARD"), 1);
+  });
+
   test("all of 15 open orders are kept up to date, and none reads uncharged while the node is out of reach", async () => {
     await cluster.setFaults("payment", [{ fault: "refuse" }]);
     for (let n = 0; n < 15; n++) {

@@ -25,7 +25,8 @@ let account = null;
 
 function customerOf(jwt) {
   try {
-    return JSON.parse(atob(jwt.split(".")[1].replaceAll("-", "+").replaceAll("_", "/"))).sub ?? null;
+    const claims = atob(jwt.split(".")[1].replaceAll("-", "+").replaceAll("_", "/"));
+    return JSON.parse(new TextDecoder().decode(Uint8Array.from(claims, (byte) => byte.charCodeAt(0)))).sub ?? null;
   } catch {
     return null;
   }

@@ -51,7 +51,8 @@ export async function readJobs() {
       return;
     }
   }
-  const lists = await Promise.all(Object.values(VERBS).map((verb) => api(verb.jobs)));
+  const paths = Object.values(VERBS).flatMap((verb) => verb.jobs ?? []);
+  const lists = await Promise.all(paths.map((path) => api(path)));
   const unanswered_shards = [...new Set(lists.flatMap((each) => each.unanswered_shards))];
   const read = lists.flatMap((each) => each.jobs);
   [whole, listedAt] = [unanswered_shards.length === 0, Date.now()];
