@@ -220,7 +220,7 @@ final class LeaderStore implements Store {
             confirmation = consensus.confirm();
         }
         waiting.add(new Waiting(lastIndex, confirmation, tasks));
-        tasks = new ArrayList<>();
+        tasks = new ArrayList<>(tasks.size() + tasks.size() / 2);
         wantsSeal = false;
         wantsConfirmation = false;
     }

@@ -1,6 +1,7 @@
 package larkspur.storage;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.locks.ReadWriteLock;
@@ -19,6 +20,7 @@ final class FileSet implements AutoCloseable {
 
     private volatile List<SortedFile> files;
     private volatile Manifest manifest;
+    private volatile BitSet tables;
     private long lastNumber;
 
     FileSet(Disk disk, String folder, Manifest manifest) {
@@ -34,6 +36,18 @@ final class FileSet implements AutoCloseable {
             throw failure;
         }
         this.files = List.copyOf(opened);
+        this.tables = tablesIn(files);
+    }
+
+    private static BitSet tablesIn(List<SortedFile> files) {
+        BitSet tables = new BitSet(Key.TABLES);
+        files.stream().flatMap(file -> Stream.of(file.sections)).forEach(section -> tables.set(section.table));
+        return tables;
+    }
+
+    /** Each new order asks some tables that are nearly always empty. */
+    boolean mayHaveTable(int table) {
+        return tables.get(table);
     }
 
     /** Replaces a manifest that knows its files only by name. */
@@ -122,6 +136,7 @@ final class FileSet implements AutoCloseable {
                 nextNumber(), checkpoint, next.stream().map(Manifest.Entry::of).toList());
         later.write(disk, folder);
         files = next;
+        tables = tablesIn(next);
         manifest = later;
         disk.delete(folder + "/" + earlier.name());
     }

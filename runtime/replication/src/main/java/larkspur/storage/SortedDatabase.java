@@ -19,7 +19,7 @@ final class SortedDatabase implements Database {
     private final Runnable onDamage;
 
     // Only the loop uses these.
-    private final FilterPrefetch prefetch = new FilterPrefetch();
+    private final FileSieve sieve = new FileSieve();
     private final BlockPool blocks = new BlockPool();
     private final Block block = blocks.take();
 
@@ -34,12 +34,14 @@ final class SortedDatabase implements Database {
 
     @Override
     public @Nullable ByteString get(Key key) {
+        if (!files.mayHaveTable(key.table())) {
+            return null;
+        }
         long head = key.head();
         long hash = BloomFilter.hash(key.bytes(), 0, key.bytes().length);
         List<SortedFile> newestFirst = files.acquire();
         try {
-            prefetch.run(newestFirst, key, hash);
-            for (SortedFile file : newestFirst) {
+            for (SortedFile file : sieve.forKey(newestFirst, key, hash)) {
                 if (file.find(key, head, hash, block)) {
                     return block.row.kind() == Effect.Kind.DELETE ? null : block.row.value();
                 }
@@ -59,7 +61,7 @@ final class SortedDatabase implements Database {
     public Cursor cursor(Key from, Key to) {
         List<SortedFile> newestFirst = files.acquire();
         if (from.sharesPrefix(to)) {
-            prefetch.run(newestFirst, from, BloomFilter.prefixHash(from));
+            newestFirst = sieve.forPrefix(newestFirst, from, to);
         }
         return new LiveRows(new MergedFiles(newestFirst, from, to, blocks));
     }

@@ -133,7 +133,12 @@ final class SortedFile implements AutoCloseable {
 
     private int sectionThatMayHold(Key key, long head, long hash) {
         int number = sectionOf(key, head);
-        return number >= 0 && sections[number].table == key.table() && sections[number].mayHold(hash) ? number : -1;
+        return mayHold(number, key, hash) ? number : -1;
+    }
+
+    /** Whether that section, if there is one, is of the key's table and passes the hash of the key or of its prefix. */
+    boolean mayHold(int number, Key key, long hash) {
+        return number >= 0 && sections[number].table == key.table() && sections[number].mayHold(hash);
     }
 
     void load(Section section, int number, Block into) {

@@ -42,6 +42,7 @@ final class GrowthBench {
 
     private static final int REPORTS = 4;
     private static final int SLOTS = 252;
+    private static final ByteString ARCHIVED_KEYS = ByteString.copyFromUtf8("l");
 
     private final SaleOrders sale = new SaleOrders();
     private final SplittableRandom random = new SplittableRandom(1);
@@ -99,6 +100,7 @@ final class GrowthBench {
         for (int order = first; order < placed; order++) {
             addWrites(order, writes);
             keys.add(sale.idempotencyKey(order).toByteString());
+            keys.add(Key.of(ARCHIVED_KEYS.concat(keys.getLast().substring(1))).toByteString());
             if (random.nextInt(20) == 0) {
                 keys.add(sale.idempotencyKey(recent(first)).toByteString());
             }
