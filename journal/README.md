@@ -116,6 +116,7 @@ Each bug that was fixed has its story in [bugs](bugs/).
 - [Faults on real processes](chaos.md)
 - [What the outside check found](outside-check.md)
 - [How a simulator stores and serves its calls](simulators.md)
+- [Simulators that carry a whole sale](simulators-at-a-sales-rate.md)
 - [One provider in many processes](simulator-regions.md)
 - [Judging a recovery](judging-a-recovery.md)
 - [Judging by recorded faults, and across a recovery](checkers-after-recovery.md)

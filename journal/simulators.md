@@ -5,6 +5,8 @@ ledger line that survives SIGKILL before it is answered, and a look at a key tha
 
 ## Design
 
+This is the first design. Its store and collector were [later replaced](simulators-at-a-sales-rate.md).
+
 - **One loop decides.** A call's effect, its key and its line change in one task, so closing a key can't race with the call
   that it closes. The same classes run without threads on a `MemoryStore`.
 - **A line is written once, when the call is decided.** So `answered_at` is when the answer was due, not when it left. A

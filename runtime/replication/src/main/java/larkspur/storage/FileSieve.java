@@ -34,7 +34,9 @@ final class FileSieve {
         }
         long sum = 0;
         for (int age = 0; age < files.size(); age++) {
-            sum += sections[age] < 0 ? 0 : files.get(age).sections[sections[age]].firstFilterWord(hash);
+            sum += sections[age] < 0
+                    ? 0
+                    : files.get(age).sections[sections[age]].firstFilterWord(hash);
         }
         loaded = sum;
         List<SortedFile> picked = new ArrayList<>();
