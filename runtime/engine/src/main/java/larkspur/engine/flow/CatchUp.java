@@ -33,6 +33,9 @@ public final class CatchUp {
     /** The queue that a hiccup leaves goes at once: this many calls, or a second's worth. */
     private static final double BURST = 512;
 
+    /** The next timer is set only in the next tick. After a longer gap than this, no call was waiting meanwhile. */
+    private static final long LONGEST_GAP_NANOS = 100_000_000;
+
     private double extraPerSecond;
     /** Over about the last second. */
     private double joinsPerSecond;
@@ -80,13 +83,14 @@ public final class CatchUp {
 
     /** A timer has run, as one does every few milliseconds while calls wait. */
     public void polled(long setAt, long now, double headroom, int stores) {
-        extraPerSecond *= StrictMath.exp(-FADE * (setAt - polledAt) / 1e9);
+        long waitingSince = setAt - polledAt < LONGEST_GAP_NANOS ? polledAt : setAt;
+        extraPerSecond *= StrictMath.exp(-FADE * (waitingSince - polledAt) / 1e9);
         // Only up to when it was set, since the calls of a stall join after the timer that it delayed.
         joinsPerSecond = joinsPerSecond * StrictMath.exp(-(setAt - lastSetAt) / 1e9) + joinsSincePoll;
         lastSetAt = setAt;
         joinsSincePoll = 0;
         polledAt = now;
-        double seconds = (now - setAt) / 1e9;
+        double seconds = (now - waitingSince) / 1e9;
         double slope = Math.clamp(GAIN * (1 - 1 / headroom), -STEEPEST_FALL, GAIN);
 
         double mostCredit = Math.max(BURST, joinsPerSecond);

@@ -49,6 +49,15 @@ class CatchUpTest {
     }
 
     @Test
+    void theWaitForATickBetweenTwoPollsCountsAsTimeSpentOnTheBacklog() {
+        Node node = new Node(0, 8000);
+        node.otherLoad = 0.5;
+        node.untilTickNanos = 7_000_000;
+        node.run(30);
+        assertThat(node.run(30)).isGreaterThan(2500);
+    }
+
+    @Test
     void mostOfTheQueueOfASecondsHiccupGoesAtOnce() {
         CatchUp catchUp = new CatchUp(0);
         catchUp.caughtUp();
@@ -116,6 +125,7 @@ class CatchUpTest {
         /** As measured on a lightly loaded node. Timers are then 5 ms late at 70% of the capacity. */
         double idleLatenessMillis = 1.5;
 
+        long untilTickNanos;
         double otherLoad;
         double worstLatenessMillis;
         long now;
@@ -131,10 +141,12 @@ class CatchUpTest {
             for (long end = now + seconds * 1_000_000_000L; now < end; ) {
                 double latenessMillis = idleLatenessMillis / Math.max(0.001, 1 - busyShare);
                 worstLatenessMillis = Math.max(worstLatenessMillis, latenessMillis);
+                long before = now;
+                now += untilTickNanos;
                 long setAt = now;
                 now += POLL_NANOS + (long) (latenessMillis * 1e6);
                 catchUp.polled(setAt, now, 0.85 / (otherLoad + busyShare + latenessMillis / 250), 1);
-                started += work((now - setAt) / 1e9);
+                started += work((now - before) / 1e9);
             }
             return (double) started / seconds;
         }
