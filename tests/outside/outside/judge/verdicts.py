@@ -54,7 +54,7 @@ PROMISES = {
     "C2": "Between a copy and its restore, orders ended in every way, and lost keys were sent again",
 }
 # A busy machine can't break these, since they hold however long anything takes.
-UNTIMED_PROMISES = (*(f"P{number}" for number in (*range(1, 8), *range(14, 21))), "D2", "D4", "D6", "D19")
+UNTIMED_PROMISES = (*(f"P{number}" for number in (*range(1, 8), *range(14, 21))), "D2", "D4", "D6", "D18", "D19")
 STORIES_KEPT = 5
 
 
