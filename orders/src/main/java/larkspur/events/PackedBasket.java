@@ -1,5 +1,7 @@
 package larkspur.events;
 
+import com.google.protobuf.CodedInputStream;
+import java.io.IOException;
 import static com.google.protobuf.WireFormat.WIRETYPE_LENGTH_DELIMITED;
 import static com.google.protobuf.WireFormat.WIRETYPE_VARINT;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -72,8 +74,19 @@ public final class PackedBasket {
         return new PackedBasket().read(encoded);
     }
 
+    /** It passes over the lines without reading or copying them. */
     public static String currency(ByteString encoded) {
-        return of(encoded).currency();
+        CodedInputStream in = encoded.newCodedInput();
+        try {
+            int tag = in.readTag();
+            while (tag != 0 && tag != CURRENCY) {
+                in.skipField(tag);
+                tag = in.readTag();
+            }
+            return tag == 0 ? "" : in.readString();
+        } catch (IOException e) {
+            throw new UnreadableException("can't be decoded: " + e.getMessage());
+        }
     }
 
     /** False only for an order whose basket a restore has lost. Lines are the first field, so one byte tells. */

@@ -17,7 +17,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
 
 /**
- * Keeps checkpoints, merges and the compilers to a tenth of the core each while the loop wants it. As its equals they take a third to
+ * Keeps checkpoints, merges, TLS handshakes and the compilers to a tenth of the core each while the loop wants it. As its equals they take a third to
  * a half, and a loop that needs more than the rest falls behind. The compilers are spared until the code is warm, since the loop
  * would otherwise stay slow for minutes. It works only on Linux. See journal/stalls-on-the-loop.md.
  */
@@ -30,7 +30,7 @@ final class ThreadPriorities {
 
     private static final Duration PERIOD = Duration.ofSeconds(5);
     private static final Pattern LOOP = Pattern.compile("loop.*");
-    private static final Pattern STORAGE = Pattern.compile("checkpoints|merges");
+    private static final Pattern WORKERS = Pattern.compile("checkpoints|merges|handshakes.*");
     private static final Pattern COMPILERS = Pattern.compile("C[12] Compiler.*");
 
     /** The code is warm once the loop takes over this share of a core, and the compilers under half of that. */
@@ -70,7 +70,7 @@ final class ThreadPriorities {
         warm |= share(LOOP, now) > BUSY_SHARE && share(COMPILERS, now) < BUSY_SHARE / 2;
         before = now;
         return now.stream()
-                .filter(task -> STORAGE.matcher(task.name).matches()
+                .filter(task -> WORKERS.matcher(task.name).matches()
                         || (warm && COMPILERS.matcher(task.name).matches()))
                 .toList();
     }
