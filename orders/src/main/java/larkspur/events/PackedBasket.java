@@ -1,12 +1,12 @@
 package larkspur.events;
 
-import com.google.protobuf.CodedInputStream;
-import java.io.IOException;
 import static com.google.protobuf.WireFormat.WIRETYPE_LENGTH_DELIMITED;
 import static com.google.protobuf.WireFormat.WIRETYPE_VARINT;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedInputStream;
+import java.io.IOException;
 import java.util.Arrays;
 import larkspur.events.v1.Address;
 import larkspur.events.v1.Basket;

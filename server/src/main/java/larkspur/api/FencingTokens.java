@@ -6,7 +6,6 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.OptionalLong;
-import java.util.regex.Pattern;
 import larkspur.intake.v1.PlaceOrder;
 import larkspur.intake.v1.Refusal;
 import larkspur.intake.v1.Reply;
@@ -29,7 +28,6 @@ final class FencingTokens {
     static final String HEADER = "fencing-token";
 
     private static final String NAME = "Fencing-Token";
-    private static final Pattern NUMBER = Pattern.compile("\\d{1,18}");
     /** How long a request may have been on its way, since TCP goes on sending for a closed socket. */
     private static final Duration LONGEST_TRANSIT = Duration.ofMinutes(5);
 
@@ -60,10 +58,11 @@ final class FencingTokens {
             }
             return OptionalLong.empty();
         }
-        if (!NUMBER.matcher(text).matches()) {
+        long token = Query.wholeNumber(text);
+        if (token < 0) {
             throw Problem.invalid(NAME, "must be 0, or the number that an answer gave");
         }
-        return OptionalLong.of(Long.parseLong(text));
+        return OptionalLong.of(token);
     }
 
     /** Places an order for a caller that sent no token. The outcome is never a stale token. */

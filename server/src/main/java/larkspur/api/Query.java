@@ -159,7 +159,7 @@ final class Query {
     }
 
     /** Negative if the text is anything but a few ASCII digits. */
-    private static long wholeNumber(String text) {
+    static long wholeNumber(String text) {
         for (int i = 0; i < text.length(); i++) {
             if (i == MAX_DIGITS || text.charAt(i) < '0' || text.charAt(i) > '9') {
                 return -1;
