@@ -22,7 +22,8 @@ import larkspur.backup.BackupSettings;
 import larkspur.directory.Directory;
 import larkspur.directory.MapFile;
 import larkspur.engine.transactions.NodeContext;
-import larkspur.engine.transactions.Slots;
+import larkspur.engine.transactions.OldSlotRows;
+import larkspur.engine.transactions.SlotLog;
 import larkspur.engine.transactions.TableByte;
 import larkspur.feed.Feed;
 import larkspur.intake.v1.Reply;
@@ -51,7 +52,7 @@ final class LoneNode {
     /** By number. */
     private static final List<String> SERVICES = List.of("payment", "stock", "shipping", "intake");
 
-    /** Stands for the service in the rows of slots, whose tables are written as R for records and S for bodies. */
+    /** Stands for the service in the rows of slots, whose tables are written as L for the log, and R and S for earlier releases' records and bodies. */
     private static final String SLOTS = "slots";
 
     /** Stands for the service in the row of the group's fence, without which the rows would be an earlier release's. */
@@ -122,7 +123,7 @@ final class LoneNode {
 
     long bytesOfSlotBodies() {
         long[] bytes = {0};
-        ByteString table = Bytes.ofByte(Slots.BODIES);
+        ByteString table = Bytes.ofByte(SlotLog.TABLE);
         led.scan(table, table.concat(Bytes.of(-1)), (_, body) -> (bytes[0] += body.size()) > 0);
         return bytes[0];
     }
@@ -153,7 +154,7 @@ final class LoneNode {
     List<String> rows() {
         List<String> rows = new ArrayList<>();
         for (String service : Stream.concat(SERVICES.stream(), Stream.of(SLOTS)).toList()) {
-            for (char table : (service.equals(SLOTS) ? "RS" : TableByte.TABLES).toCharArray()) {
+            for (char table : (service.equals(SLOTS) ? "RSL" : TableByte.TABLES).toCharArray()) {
                 ByteString name = firstByte(service, table);
                 led.scan(
                         name,
@@ -231,7 +232,12 @@ final class LoneNode {
             return Bytes.ofByte(0);
         }
         if (service.equals(SLOTS)) {
-            return Bytes.ofByte(table == 'R' ? Slots.RECORDS : Slots.BODIES);
+            return Bytes.ofByte(
+                    switch (table) {
+                        case 'R' -> OldSlotRows.RECORDS;
+                        case 'S' -> OldSlotRows.BODIES;
+                        default -> SlotLog.TABLE;
+                    });
         }
         return Bytes.ofByte(TableByte.of(SERVICES.indexOf(service), table));
     }

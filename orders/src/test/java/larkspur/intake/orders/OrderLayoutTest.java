@@ -18,8 +18,8 @@ import larkspur.events.v1.Refund;
 import larkspur.events.v1.Step;
 import larkspur.intake.v1.OrderRow;
 import larkspur.intake.v1.Status;
+import larkspur.spi.RecordBuffer;
 import larkspur.spi.RecordReader;
-import larkspur.spi.RecordWriter;
 import larkspur.spi.Rows;
 import larkspur.spi.Subject;
 import org.jspecify.annotations.Nullable;
@@ -35,7 +35,7 @@ class OrderLayoutTest {
     @Test
     void everyFieldSurvivesTheRecord() throws ReflectiveOperationException {
         for (OrderState state : samples()) {
-            RecordWriter record = new RecordWriter();
+            RecordBuffer record = new RecordBuffer();
             OrderLayout.ORDERS.write(state, record);
 
             assertSame(OrderLayout.ORDERS.read(new RecordReader(record.view())), state);

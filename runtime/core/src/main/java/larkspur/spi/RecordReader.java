@@ -4,13 +4,14 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import java.io.IOException;
 
-/** Reads what a {@link RecordWriter} wrote. Every method throws {@link UnreadableException} if the record has ended. */
+/** Reads what a {@link RecordBuffer} wrote. Every method throws {@link UnreadableException} if the record has ended. */
 public final class RecordReader {
     /** The format in which this version writes records. Format 1 was release 0.2.0's, and 2 was 0.3.0's. */
     public static final int FORMAT = 3;
 
     private final CodedInputStream in;
     private final int format;
+    private final int size;
 
     public RecordReader(ByteString record) {
         this(record, FORMAT);
@@ -19,11 +20,16 @@ public final class RecordReader {
     public RecordReader(ByteString record, int format) {
         this.in = record.newCodedInput();
         this.format = format;
+        this.size = record.size();
     }
 
     /** Fields have no names, so their reader must know which ones an earlier format lacks. */
     public int format() {
         return format;
+    }
+
+    public boolean hasMore() {
+        return in.getTotalBytesRead() < size;
     }
 
     public long number() {

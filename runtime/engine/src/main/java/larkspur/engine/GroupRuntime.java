@@ -67,7 +67,9 @@ final class GroupRuntime implements Store.Leader {
         }
         this.siblings = new SiblingGroups(
                 services.stream().map(service -> service.store).toList(), others, router);
-        group.slots().recover(number -> numbered(number).dispatcher()::recover);
+        group.slots()
+                .recover((service, slot, record) ->
+                        numbered(service).dispatcher().recover(slot, record));
         services.forEach(ServiceRuntime::start);
         this.recovery =
                 new GroupRecovery(services.stream().map(ServiceRuntime::asPart).toList(), siblings, router);

@@ -19,7 +19,7 @@ import java.util.function.Function;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import larkspur.directory.Directory;
-import larkspur.engine.transactions.Slots;
+import larkspur.engine.transactions.SlotLog;
 import larkspur.engine.transactions.StoreId;
 import larkspur.engine.transactions.TableByte;
 import larkspur.engine.v1.StoredFence;
@@ -250,10 +250,8 @@ final class Leaders {
                     left.add(id + " still finds its provider down");
                 }
                 if (tables.containsKey('T')) {
-                    for (ByteString table : List.of(Bytes.ofByte(Slots.RECORDS), Bytes.ofByte(Slots.BODIES))) {
-                        term.store.scan(
-                                table, table.concat(Bytes.of(-1)), (_, _) -> !left.add(id + " still has slots"));
-                    }
+                    ByteString table = Bytes.ofByte(SlotLog.TABLE);
+                    term.store.scan(table, table.concat(Bytes.of(-1)), (_, _) -> !left.add(id + " still has slots"));
                 }
                 tables.forEach((table, contents) -> scan(term, service, table, (_, _) -> {
                     left.add(id + " still has " + contents);

@@ -1,6 +1,7 @@
 package larkspur.engine.transactions;
 
 import com.google.protobuf.ByteString;
+import larkspur.spi.RecordReader;
 import larkspur.spi.RecordWriter;
 import larkspur.spi.Subject;
 import org.jspecify.annotations.Nullable;
@@ -11,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Slot extends Subject {
     static final int UNLOGGED = -1;
+    static final @Nullable Object[] NO_STATES = new Object[TableByte.MOST_SERVICES];
 
     /** A call in flight. It is logged with its slot, and keeps the slot in memory. */
     public abstract static class Pin {
@@ -26,8 +28,18 @@ public final class Slot extends Subject {
         protected abstract void write(RecordWriter record);
     }
 
-    /** By service. */
-    final @Nullable Object[] states = new Object[TableByte.MOST_SERVICES];
+    /** Makes a pin of the record of a call that an earlier leader had in flight. */
+    public interface PinReader {
+        Pin read(int service, Slot slot, RecordReader record);
+    }
+
+    /** By service. The first change in each entry replaces the array. */
+    @Nullable
+    Object[] states = NO_STATES;
+
+    /** While it has changes that are not sealed: its states before them. */
+    @Nullable
+    Object[] sealedStates = NO_STATES;
 
     /** A bit for each service whose state is here, or is known to be absent. Its row, if any, is then out of date. */
     int held;
@@ -42,16 +54,24 @@ public final class Slot extends Subject {
     boolean listed;
 
     /** What the open entry is expected to gain by it, or 0 if it has not changed since the last seal. */
-    long unsealedBytes;
+    int unsealedBytes;
 
-    /** Names its two rows. */
-    int number = UNLOGGED;
+    /** The number of its image in the {@link SlotLog}. */
+    long image = UNLOGGED;
+
+    /** An earlier leader wrote that image, perhaps in another format. */
+    boolean inherited;
 
     /** The size of the body and the trace as they were logged. They can only grow from nothing. */
     int loggedBytes;
 
     Slot(ByteString key) {
         super(key);
+    }
+
+    void add(Pin pin) {
+        pin.next = pins;
+        pins = pin;
     }
 
     boolean holds(int service) {

@@ -1,21 +1,13 @@
 package larkspur.engine.transactions;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.UnsafeByteOperations;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.BiFunction;
-import java.util.function.IntFunction;
 import larkspur.replication.Store;
-import larkspur.spi.Bytes;
 import larkspur.spi.Layout;
-import larkspur.spi.RecordReader;
-import larkspur.spi.RecordWriter;
 import larkspur.spi.Rows;
 import org.jspecify.annotations.Nullable;
 
@@ -23,16 +15,10 @@ import org.jspecify.annotations.Nullable;
  * The subjects that a group's leader has in memory. They reach the log only when an entry is sealed, however many transactions
  * have changed them.
  *
- * <p>A slot with a call in flight is logged as two rows under a small number: its body, once, and one record of all its states and
- * calls. Any other is spilled to each service's own rows, and forgotten. So slots are bounded as calls in flight are, in number and
- * in bytes, and a backlog costs only disk. Replicas store these rows like any others, and the next leader reads them back.
+ * <p>A slot with a call in flight goes to the {@link SlotLog}. Any other is spilled to each service's own rows, and forgotten. So slots
+ * are bounded as calls in flight are, in number and in bytes, and a backlog costs only disk.
  */
 public final class Slots {
-    /** The first bytes of the two rows' keys. No {@link TableByte} is this high. */
-    public static final byte RECORDS = (byte) 250;
-
-    public static final byte BODIES = (byte) 251;
-
     /** A spill may write the body in a row of intake's, one of payment's and a task. */
     private static final int MOST_COPIES = 3;
 
@@ -41,25 +27,18 @@ public final class Slots {
     /** One service's side of the slots. */
     record Tenant(Layout<Object> layout, Rows rows) {}
 
-    private final Store store;
     private final Runnable requestSeal;
     private final @Nullable Tenant[] tenants = new Tenant[TableByte.MOST_SERVICES];
     private final Map<ByteString, Slot> byKey = new HashMap<>();
     private final List<Slot> changed = new ArrayList<>();
-    private final RecordWriter record = new RecordWriter();
-    private final ByteBuffer rowKey = ByteBuffer.allocate(1 + Integer.BYTES);
-    private final ByteString rowKeyView = UnsafeByteOperations.unsafeWrap(rowKey.array());
-
-    /** The number that was freed last is used first, since its rows' places are still in the CPU's cache. */
-    private int[] free = new int[16];
-
-    private int freeCount;
-    private int nextNumber;
+    private final SlotLog log;
+    private final OldSlotRows oldRows;
     private long unsealedBytes;
 
     Slots(Store store, Runnable requestSeal) {
-        this.store = store;
         this.requestSeal = requestSeal;
+        this.log = new SlotLog(store, this::layoutOf);
+        this.oldRows = new OldSlotRows(store);
     }
 
     @SuppressWarnings("unchecked") // A service's place holds only states of its own layout.
@@ -92,7 +71,10 @@ public final class Slots {
 
     /** The slot to use now for one that may have been spilled, or never listed, since it was obtained. */
     public Slot current(Slot slot) {
-        Slot listed = slot.listed ? slot : byKey.getOrDefault(slot.key(), slot);
+        if (slot.listed) {
+            return slot;
+        }
+        Slot listed = byKey.getOrDefault(slot.key(), slot);
         listed.learn(slot.body(), slot.traceparent());
         return listed;
     }
@@ -101,16 +83,17 @@ public final class Slots {
     public Slot change(Slot given) {
         Slot slot = current(given);
         if (!slot.listed) {
-            slot.listed = true;
-            byKey.put(slot.key(), slot);
+            list(slot);
         }
         if (slot.unsealedBytes == 0) {
+            slot.sealedStates = slot.states;
+            slot.states = slot.states.clone();
             changed.add(slot);
             requestSeal.run();
         }
         // The body may have been learnt since the entry's first change, as when intake hears of a capture that had
         // waited.
-        long bytes = RECORD_BYTES + (long) MOST_COPIES * slot.body().size();
+        int bytes = RECORD_BYTES + MOST_COPIES * slot.body().size();
         unsealedBytes += bytes - slot.unsealedBytes;
         slot.unsealedBytes = bytes;
         return slot;
@@ -119,8 +102,7 @@ public final class Slots {
     /** Returns the slot that has the pin. */
     public Slot pin(Slot given, Slot.Pin pin) {
         Slot slot = change(given);
-        pin.next = slot.pins;
-        slot.pins = pin;
+        slot.add(pin);
         return slot;
     }
 
@@ -156,29 +138,36 @@ public final class Slots {
     }
 
     void seal() {
+        if (changed.isEmpty()) {
+            return;
+        }
         for (Slot slot : changed) {
+            oldRows.delete(slot);
+            if (slot.pins != null) {
+                log.write(slot);
+            }
             slot.unsealedBytes = 0;
+            slot.sealedStates = Slot.NO_STATES;
+        }
+        for (Slot slot : changed) {
             if (slot.pins == null) {
                 spill(slot);
-            } else {
-                log(slot);
             }
         }
+        log.seal();
         changed.clear();
         unsealedBytes = 0;
     }
 
-    private void log(Slot slot) {
-        if (slot.number == Slot.UNLOGGED) {
-            slot.number = freeCount > 0 ? free[--freeCount] : nextNumber++;
-            store.insert(keyOf(BODIES, slot), bodyOf(slot));
-            store.insert(keyOf(RECORDS, slot), recordOf(slot));
-            return;
-        }
-        if (slot.loggedBytes != slot.constantBytes()) {
-            store.put(keyOf(BODIES, slot), bodyOf(slot));
-        }
-        store.put(keyOf(RECORDS, slot), recordOf(slot));
+    /** Reads the slots that earlier leaders have logged. */
+    public void recover(Slot.PinReader pins) {
+        oldRows.recover(this::layoutOf, pins, this::list);
+        log.recover(pins, this::list);
+    }
+
+    private void list(Slot slot) {
+        slot.listed = true;
+        byKey.put(slot.key(), slot);
     }
 
     private void spill(Slot slot) {
@@ -186,101 +175,17 @@ public final class Slots {
             Tenant tenant = tenants[service];
             if (tenant != null && slot.holds(service)) {
                 tenant.layout.store(tenant.rows, slot, slot.states[service], (slot.loaded & 1 << service) != 0);
-                slot.states[service] = null;
             }
         }
-        if (slot.number != Slot.UNLOGGED) {
-            store.delete(keyOf(BODIES, slot));
-            store.delete(keyOf(RECORDS, slot));
-            release(slot.number);
-        }
+        log.end(slot);
         byKey.remove(slot.key());
+        slot.states = Slot.NO_STATES;
         slot.listed = false;
         slot.held = 0;
         slot.loaded = 0;
-        slot.number = Slot.UNLOGGED;
     }
 
-    private ByteString bodyOf(Slot slot) {
-        slot.loggedBytes = slot.constantBytes();
-        return record.clear()
-                .number(RecordReader.FORMAT)
-                .bytes(slot.key())
-                .bytes(slot.body())
-                .text(slot.traceparent())
-                .view();
-    }
-
-    private ByteString recordOf(Slot slot) {
-        record.clear().number(slot.held).number(slot.loaded);
-        for (int service = 0; service < tenants.length; service++) {
-            Object state = slot.states[service];
-            if (state != null) {
-                tenantOf(service).layout.write(state, record.number(service + 1L));
-            }
-        }
-        record.number(0);
-        for (Slot.Pin pin = slot.pins; pin != null; pin = pin.next) {
-            pin.write(record.number(pin.service + 1L));
-        }
-        return record.number(0).view();
-    }
-
-    /** Reads the slots that earlier leaders have logged. Each service's reader makes a pin of a call's record. */
-    public void recover(IntFunction<BiFunction<Slot, RecordReader, Slot.Pin>> pinReaders) {
-        store.scan(Bytes.ofByte(RECORDS), Bytes.ofByte(BODIES), (key, row) -> {
-            int number = key.asReadOnlyByteBuffer().slice().getInt(1);
-            RecordReader body = new RecordReader(Objects.requireNonNull(
-                    store.get(Bytes.ofByte(BODIES).concat(key.substring(1))), "a slot has no body"));
-            int format = body.count();
-            Slot slot = readBody(body, format);
-            RecordReader in = new RecordReader(row, format);
-            slot.held = in.count();
-            slot.loaded = in.count();
-            for (int service = in.count() - 1; service >= 0; service = in.count() - 1) {
-                slot.states[service] = tenantOf(service).layout.read(in);
-            }
-            for (int service = in.count() - 1; service >= 0; service = in.count() - 1) {
-                Slot.Pin pin = pinReaders.apply(service).apply(slot, in);
-                pin.next = slot.pins;
-                slot.pins = pin;
-            }
-            while (nextNumber < number) {
-                release(nextNumber++);
-            }
-            slot.number = nextNumber++;
-            slot.listed = true;
-            byKey.put(slot.key(), slot);
-            return true;
-        });
-    }
-
-    private static Slot readBody(RecordReader in, int format) {
-        if (format > RecordReader.FORMAT) {
-            throw new IllegalStateException(
-                    "a slot has format " + format + ", and this version reads only up to " + RecordReader.FORMAT);
-        }
-        Slot slot = new Slot(in.bytes());
-        slot.learn(in.bytes(), in.text());
-        // The body names the record's format, so an older one is written again together with the next record.
-        slot.loggedBytes = format == RecordReader.FORMAT ? slot.constantBytes() : -1;
-        return slot;
-    }
-
-    private void release(int number) {
-        if (freeCount == free.length) {
-            free = Arrays.copyOf(free, 2 * freeCount);
-        }
-        free[freeCount++] = number;
-    }
-
-    private Tenant tenantOf(int service) {
-        return Objects.requireNonNull(tenants[service], "a slot holds the state of a service that keeps none");
-    }
-
-    /** Good until the next call. */
-    private ByteString keyOf(byte table, Slot slot) {
-        rowKey.put(0, table).putInt(1, slot.number);
-        return rowKeyView;
+    private Layout<Object> layoutOf(int service) {
+        return Objects.requireNonNull(tenants[service], "a slot holds the state of a service that keeps none").layout;
     }
 }

@@ -1,0 +1,182 @@
+package larkspur.engine.transactions;
+
+import com.google.protobuf.ByteString;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.function.Consumer;
+import java.util.function.IntFunction;
+import larkspur.replication.Store;
+import larkspur.spi.Bytes;
+import larkspur.spi.Layout;
+import larkspur.spi.RecordBuffer;
+import larkspur.spi.RecordReader;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps a group's slots in its store, as a log. All that an entry changes in any of them is one row, so a follower pays for a row and
+ * not for each slot. The next leader reads the rows in order.
+ *
+ * <p>The oldest row is deleted once every slot that began in it has ended. A slot that keeps too many rows alive begins anew.
+ */
+public final class SlotLog {
+    /** The first byte of the rows' keys. No {@link TableByte} is this high. */
+    public static final byte TABLE = (byte) 252;
+
+    /** A row is cut after this size, so that the storage's blocks stay small. */
+    private static final int ROW_BYTES = 14 << 10;
+
+    /** What the log may hold for each slot, besides twice its body. It lets a slot last a few times as long as most do. */
+    private static final int ALLOWANCE_BYTES = 1536;
+
+    /** @param images how many the log has had, up to the end of this row */
+    private record Row(ByteString key, long images, int bytes) {}
+
+    private final Store store;
+    private final IntFunction<Layout<Object>> layouts;
+    private final SlotFormat format;
+    private final Queue<Row> rows = new ArrayDeque<>();
+    private final RecordBuffer openRow = new RecordBuffer();
+
+    /** A ring of the slots by the numbers of their images, from {@link #oldest} up to {@link #images}. Those that have ended are null. */
+    private @Nullable Slot[] ring = new Slot[16];
+
+    private long oldest;
+    private long images;
+    private long nextRow;
+    private long storedBytes;
+    private long allowedBytes = ROW_BYTES;
+    private long bytesBeforeEntry;
+
+    SlotLog(Store store, IntFunction<Layout<Object>> layouts) {
+        this.store = store;
+        this.layouts = layouts;
+        this.format = new SlotFormat(layouts);
+    }
+
+    void write(Slot slot) {
+        if (slot.image != Slot.UNLOGGED && !slot.inherited && slot.loggedBytes == slot.constantBytes()) {
+            format.writeChange(slot, images - slot.image, nextItem());
+        } else {
+            beginAnew(slot);
+        }
+    }
+
+    /** Does nothing if the slot is not in the log. */
+    void end(Slot slot) {
+        if (slot.image != Slot.UNLOGGED) {
+            format.writeEnd(images - slot.image, nextItem());
+            ring[placeOf(slot.image)] = null;
+            allowedBytes -= allowanceOf(slot);
+            slot.image = Slot.UNLOGGED;
+            slot.inherited = false;
+        }
+    }
+
+    /** Ends an entry, once every slot that it changes has been written. */
+    void seal() {
+        // Moving about as much as the entry has written keeps up with the log's growth, and bounds the entry.
+        long mayMove = storedBytes + openRow.size() - bytesBeforeEntry;
+        for (Slot slot = trim(); slot != null && storedBytes > allowedBytes && mayMove > 0; slot = trim()) {
+            long before = storedBytes + openRow.size();
+            beginAnew(slot);
+            mayMove -= storedBytes + openRow.size() - before;
+        }
+        if (oldest < images && openRow.size() > 0) {
+            storeRow();
+        }
+        openRow.clear();
+        format.release();
+        bytesBeforeEntry = storedBytes;
+    }
+
+    /** Reads what earlier leaders have written. */
+    void recover(Slot.PinReader pins, Consumer<Slot> found) {
+        List<SlotFormat.@Nullable Logged> read = new ArrayList<>();
+        store.scan(keyOf(0), keyOf(-1), (key, row) -> {
+            RecordReader in = new RecordReader(row);
+            int rowFormat = SlotFormat.readFormat(in);
+            while (in.hasMore()) {
+                SlotFormat.readItem(in, rowFormat, read);
+            }
+            nextRow = Bytes.longAt(key, 1);
+            rows.add(new Row(keyOf(nextRow++), read.size(), row.size()));
+            storedBytes += row.size();
+            return true;
+        });
+        bytesBeforeEntry = storedBytes;
+        for (SlotFormat.Logged logged : read) {
+            Slot slot = logged == null ? null : logged.decode(layouts, pins);
+            add(slot);
+            if (slot != null) {
+                slot.inherited = true;
+                found.accept(slot);
+            }
+        }
+    }
+
+    private void beginAnew(Slot slot) {
+        end(slot);
+        format.writeImage(slot, nextItem());
+        add(slot);
+    }
+
+    private void add(@Nullable Slot slot) {
+        if (images - oldest == ring.length) {
+            @Nullable Slot[] full = ring;
+            ring = new Slot[2 * full.length];
+            for (Slot each : full) {
+                if (each != null) {
+                    ring[placeOf(each.image)] = each;
+                }
+            }
+        }
+        if (slot != null) {
+            slot.image = images;
+            slot.loggedBytes = slot.constantBytes();
+            allowedBytes += allowanceOf(slot);
+        }
+        ring[placeOf(images++)] = slot;
+    }
+
+    /** Deletes the rows that no slot needs, and returns the slot that keeps the next one. */
+    private @Nullable Slot trim() {
+        while (oldest < images && ring[placeOf(oldest)] == null) {
+            oldest++;
+        }
+        while (!rows.isEmpty() && rows.element().images <= oldest) {
+            Row row = rows.remove();
+            store.delete(row.key);
+            storedBytes -= row.bytes;
+        }
+        return ring[placeOf(oldest)];
+    }
+
+    private RecordBuffer nextItem() {
+        if (openRow.size() >= ROW_BYTES) {
+            storeRow();
+        }
+        return openRow.size() == 0 ? openRow.number(RecordReader.FORMAT) : openRow;
+    }
+
+    private void storeRow() {
+        Row row = new Row(keyOf(nextRow++), images, openRow.size());
+        store.insert(row.key, openRow.view());
+        rows.add(row);
+        storedBytes += row.bytes;
+        openRow.clear();
+    }
+
+    private int placeOf(long image) {
+        return (int) image & (ring.length - 1);
+    }
+
+    private static long allowanceOf(Slot slot) {
+        return ALLOWANCE_BYTES + 2L * slot.loggedBytes;
+    }
+
+    private static ByteString keyOf(long row) {
+        return Bytes.ofByte(TABLE).concat(Bytes.of(row));
+    }
+}
