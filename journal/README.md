@@ -74,6 +74,9 @@ Each bug that was fixed has its story in [bugs](bugs/).
 - [HTTP/2, where Netty leaves it to us](http2-rules.md)
 - [HTTP/2 without Netty's stream objects](http2-streams.md)
 - [The way of a request, and the JSON of an order](request-path.md)
+- [Shorter reads, and 304](shorter-reads.md)
+- [An order's state, with its rare parts in records](order-state.md)
+- [Ordinary storefronts: nginx, TLS and large baskets](ordinary-storefronts.md)
 - [One budget for what clients make a node hold](memory-budget.md)
 - [The client](client.md)
 - [Pages, and the tokens that they need](pages.md)

@@ -1,0 +1,39 @@
+# Ordinary storefronts: nginx, TLS and large baskets
+
+The sale is measured with a client that keeps one HTTP/2 connection to each shard's leader. Most shops will instead send HTTP/1.1 over TLS through a load balancer.
+`bench/cost --nginx` puts Debian's nginx 1.22 between the load and the nodes, hides the routing map and drops `Fencing-Token`.
+
+## The worst gap is a storm of handshakes
+
+We expected a higher cost for each order. What we found was a collapse. With no limit on its connections, nginx opens one for each request that finds none free. Cold nodes are slow, so it opens thousands.
+The handshakes then take the core, requests time out, and each request that times out takes its connection with it.
+
+Three nodes had a core each. The load began at 666 orders a second on nodes that had served no TLS yet, and rose to 2,000. OpenSSL on that machine prefers P-384, which the JDK computes slowly, and nginx spoke TLS 1.2.
+
+In the first profile the handshakes' thread had 42% of the node's CPU, and all of it went into *first* steps. The queue held 4,096 steps in order of arrival, and a second step joined its end, so no handshake ended before its caller had given up.
+
+| Change | Why |
+|---|---|
+| A handshake that has begun goes first | Its first step is otherwise wasted |
+| Of the others, the newest goes first | Its request has the most time left, and the proxy keeps the connection afterwards |
+| A connection that closes takes its step out of the queue | It took time, and room for which live ones were refused. nginx answers a refusal by taking the node for dead |
+| The thread has the priority of checkpoints | A slower loop makes the proxy open more connections. This was not timed by itself |
+
+| One run of each, after 65 s | Before | With the first three changes |
+|---|---|---|
+| Orders accepted, of 112,650 | 2,587, and none after the 20th second | 6,336, and rising |
+| The handshakes' share of the node's CPU | 48% | 22% |
+| nginx's "no live upstreams" | 209,984 | 0 |
+
+**So this helps, and does not cure it.** The one nginx process also ran out of its 16,000 connections, and the load resets its own connection to a proxy that stalls, which closes every busy connection behind it. We did not separate those from the nodes' part.
+A balancer must limit its connections to each node, and the manual now says so. Two things are left to try: a rehearsal that includes handshakes, and BoringSSL for callers, which needs no compiler to be fast. [The earlier comparison](tls.md) timed only connections that were open already.
+
+## Runs that told nothing
+
+- nginx first allowed 1,000 streams on a connection. The rest queued in the load, and left when their time was nearly up, so nothing could have recovered.
+- Four runs on two cores collapsed too. The load, both simulators and nginx shared one of them, and filled it.
+
+## Smaller gaps
+
+- **Accepts after a refusal** no longer wait for a delayed acknowledgement ([the rule](lending-a-token.md)). The median was 10.6 ms after 300 refusals, and 18.2 ms before them on colder nodes.
+- **HTTP/1.1 itself** costs the loop about 17 µs for a read in plain text, over a fake cluster with 50 connections. System calls are a third of that, and Netty's decoder and encoder about an eighth each. A writer of our own might save 1.5 µs, and was not built.
