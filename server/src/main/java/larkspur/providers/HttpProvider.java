@@ -1,5 +1,8 @@
 package larkspur.providers;
 
+import java.time.ZoneOffset;
+import com.ethlo.time.ITU;
+import com.google.protobuf.ByteString;
 import java.time.DateTimeException;
 import java.time.Duration;
 import java.time.Instant;
@@ -31,6 +34,9 @@ public final class HttpProvider implements Provider {
     private static final int MOST_DOUBLINGS = 3;
 
     private static final String LOOK_UP = "/v1/lookup";
+
+    /** The last time that RFC 3339 can spell in UTC. */
+    private static final long LATEST_MILLIS = Instant.parse("9999-12-31T23:59:59.999Z").toEpochMilli();
 
     private final List<HttpClient> regions;
     private Duration timeout;
@@ -83,19 +89,16 @@ public final class HttpProvider implements Provider {
         if (holdExpiresAt != 0) {
             // However slow the call is, the goods must not move once the hold has ended.
             headers = headers.with(
-                    "execute-before", Instant.ofEpochMilli(holdExpiresAt).toString());
+                    "execute-before", ITU.formatUtcMilli(Instant.ofEpochMilli(Math.min(holdExpiresAt, LATEST_MILLIS)).atOffset(ZoneOffset.UTC)));
         }
-        exchange(
-                order,
-                new HttpRequest("POST", path, "", headers, bodies.of(order, id, call)),
-                patienceFor(call),
-                response -> answerToCall(path, key, holdExpiresAt, response),
-                callback);
+        HttpRequest request = new HttpRequest("POST", path, "", headers, bodies.of(order, id, call));
+        regions.get(regionOf(order)).send(request, patienceFor(call), result -> callback.accept(
+                result instanceof HttpResponse response ? answerToCall(path, order, call, response) : unanswered(path, result)));
     }
 
     @Override
     public void close(Subject order, Call call, Origin origin, Consumer<Answer> callback) {
-        String key = call.key().text(new OrderRef(order.key()).id(), call.operation());
+        String key = keyOf(order, call);
         lookUp(order, key, headersOf(origin), json -> verdicts.find(json, key), callback);
     }
 
@@ -147,12 +150,9 @@ public final class HttpProvider implements Provider {
     private void lookUp(
             Subject order, String close, Headers headers, Function<byte[], Answer> reader, Consumer<Answer> callback) {
         byte[] body = bodies.lookUp(order, new OrderRef(order.key()).id(), close);
-        exchange(
-                order,
-                HttpRequest.post(LOOK_UP, traced(order, headers), body),
-                timeout,
-                response -> answerToLookUp(response, reader),
-                callback);
+        HttpRequest request = HttpRequest.post(LOOK_UP, traced(order, headers), body);
+        regions.get(regionOf(order)).send(request, timeout, result -> callback.accept(
+                result instanceof HttpResponse response ? answerToLookUp(response, reader) : unanswered(LOOK_UP, result)));
     }
 
     /**
@@ -164,28 +164,24 @@ public final class HttpProvider implements Provider {
         return doublings == 0 ? timeout : timeout.multipliedBy(1L << doublings);
     }
 
-    private void exchange(
-            Subject order,
-            HttpRequest request,
-            Duration patience,
-            Function<HttpResponse, Answer> reader,
-            Consumer<Answer> callback) {
-        HttpClient region = regions.get(regionOf(order));
-        // The request itself is not kept for as long as the provider takes.
-        String path = request.path();
-        region.send(request, patience, result -> {
-            Answer answer = switch (result) {
-                case HttpClient.NotSent(String cause) -> new Refused(path + " was not sent: " + cause);
-                case HttpClient.InDoubt(String cause) -> new InDoubt(path + " was not answered: " + cause);
-                case HttpResponse response -> reader.apply(response);
-            };
-            callback.accept(answer);
-        });
+    private static Answer unanswered(String path, HttpClient.Result failure) {
+        return failure instanceof HttpClient.NotSent(String cause)
+                ? new Refused(path + " was not sent: " + cause)
+                : new InDoubt(path + " was not answered: " + ((HttpClient.InDoubt) failure).cause());
+    }
+
+    private static String keyOf(Subject order, Call call) {
+        return call.key().text(new OrderRef(order.key()).id(), call.operation());
     }
 
     @Override
     public int regionOf(Subject order) {
-        return Buckets.shardOf(new OrderRef(order.key()).bucket(), regions.size());
+        return regionOf(order.key(), regions.size());
+    }
+
+    /** With one region the order's key need not be fetched from memory. */
+    static int regionOf(ByteString order, int regions) {
+        return regions == 1 ? 0 : Buckets.shardOf(new OrderRef(order).bucket(), regions);
     }
 
     private static Headers traced(Subject order, Headers headers) {
@@ -193,14 +189,15 @@ public final class HttpProvider implements Provider {
     }
 
     /** A proxy can give any status after it has passed the call on, so only the body can show that nothing executed. */
-    private Answer answerToCall(String path, String key, long holdExpiresAt, HttpResponse response) {
+    private Answer answerToCall(String path, Subject order, Call call, HttpResponse response) {
         if (response.status() == 200) {
             Answer answer = verdicts.read(response.body());
+            long holdExpiresAt = CallRequest.in(call).holdExpiresAt();
             return answer instanceof Blocked && holdExpiresAt != 0
                     ? new Blocked(isDatedFrom(holdExpiresAt, response))
                     : answer;
         }
-        boolean inDoubt = !verdicts.saysNotExecuted(response.body(), key);
+        boolean inDoubt = !verdicts.saysNotExecuted(response.body(), keyOf(order, call));
         String error = describe(path, response);
         return switch (response.status()) {
             case 400 -> new Invalid(error, inDoubt);

@@ -68,7 +68,7 @@ public final class PaymentClocks implements ProviderTime {
     }
 
     private ProviderClock clockOf(ByteString order) {
-        return clocks.get(Buckets.shardOf(new OrderRef(order).bucket(), clocks.size()));
+        return clocks.get(HttpProvider.regionOf(order, clocks.size()));
     }
 
     private void probeIfQuiet(int region, long answersBefore) {

@@ -1,5 +1,6 @@
 package larkspur.providers;
 
+import java.nio.ByteBuffer;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
 import static larkspur.providers.AnswerReader.required;
@@ -30,12 +31,19 @@ final class Verdicts {
     /** RFC 3339 sets no limit on decimals, and the parser takes nine. */
     private static final Pattern FINER_THAN_NANOS = Pattern.compile("(\\.\\d{9})\\d+");
 
+    private static final int LENGTH_WITH_NANOS = "2027-01-12T09:30:00.123456789Z".length();
+
     /** Of a result, an operation, a reason or a key, all of which get stored. A key may be this long. */
     private static final int MOST_FIELD_BYTES = 255;
     /** Room for a link. Intake counts on this bound when it estimates the size of an order. */
     private static final int MOST_TRACKING_BYTES = 512;
     /** Of the stored fields of a look-up's verdicts together. An order makes a handful of calls, and this holds hundreds. */
     private static final int MOST_LIST_BYTES = 64 << 10;
+
+    /** Room for a result, and for no second field. */
+    private static final int BARE_BYTES = 32;
+
+    private static final int MOST_BARE_ANSWERS = 64;
 
     private static final class Body {
         @Nullable
@@ -65,7 +73,20 @@ final class Verdicts {
 
     private final AnswerReader reader = new AnswerReader();
 
+    /** Most answers have only a result, and so are the same bytes each time. */
+    private final Map<ByteBuffer, Answer> bareAnswers = new HashMap<>();
+
     Answer read(byte[] json) {
+        if (json.length > BARE_BYTES) {
+            return parse(json);
+        }
+        if (bareAnswers.size() > MOST_BARE_ANSWERS) {
+            bareAnswers.clear();
+        }
+        return bareAnswers.computeIfAbsent(ByteBuffer.wrap(json), _ -> parse(json));
+    }
+
+    private Answer parse(byte[] json) {
         Answer answer = reader.read(
                 json,
                 in -> verdict(in).<Answer>map(Provider.Decided::new).orElseGet(Provider.Blocked::new),
@@ -227,7 +248,7 @@ final class Verdicts {
     /** Zero if it is not a time after 1970. */
     private static long epochMillis(String time) {
         try {
-            String readable = time.indexOf('.') < 0
+            String readable = time.length() <= LENGTH_WITH_NANOS
                     ? time
                     : FINER_THAN_NANOS.matcher(time).replaceFirst("$1");
             return Math.max(0, ITU.parseDateTime(readable).toInstant().toEpochMilli());

@@ -10,6 +10,7 @@ public class Subject {
     private final ByteString key;
     private ByteString body = ByteString.EMPTY;
     private String traceparent = "";
+    private int bodyBytes;
 
     public Subject(ByteString key) {
         this.key = key;
@@ -24,6 +25,11 @@ public class Subject {
         return body;
     }
 
+    /** The body's size, without fetching the body from memory. */
+    public final int bodyBytes() {
+        return bodyBytes;
+    }
+
     /** The W3C trace that it belongs to, or "". */
     public final String traceparent() {
         return traceparent;
@@ -31,8 +37,9 @@ public class Subject {
 
     /** Takes whichever of the two it lacks. They are facts, so a transaction that fails need not take them back. */
     public final void learn(ByteString knownBody, String knownTraceparent) {
-        if (body.isEmpty()) {
+        if (bodyBytes == 0) {
             body = knownBody;
+            bodyBytes = knownBody.size();
         }
         if (traceparent.isEmpty()) {
             traceparent = knownTraceparent;

@@ -79,7 +79,7 @@ public final class Dispatcher {
 
     /** Reads a call that an earlier leader had in flight. */
     public Slot.Pin recover(Slot subject, RecordReader record) {
-        return Task.read(store.number(), caller.callFormat(), subject, record);
+        return Task.read(store.number(), outlet, subject, record);
     }
 
     /** Sends the recovered calls back to their places, to pass this node's gate. */
@@ -98,7 +98,7 @@ public final class Dispatcher {
     public void add(Slot subject, Call call) {
         Task task = new Task(
                 store.number(),
-                caller.callFormat(),
+                outlet,
                 subject,
                 call,
                 new Place(0, store.header().nextTask()));
@@ -466,7 +466,7 @@ public final class Dispatcher {
             return null;
         }
         Gate.Permit permit =
-                lanes.circuit.tryAcquire(lanes.laneOf(task), task.throttles, task.traitsAt(outlet.provider()));
+                lanes.circuit.tryAcquire(lanes.laneOf(task), task.throttles, task);
         if (permit != null && isForward) {
             outage.called();
         }

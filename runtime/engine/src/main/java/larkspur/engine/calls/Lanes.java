@@ -24,23 +24,20 @@ final class Lanes {
 
     final List<TaskQueue> queues;
 
-    private final Provider provider;
     private final boolean forward;
 
     Lanes(ServiceStore store, ProviderBinding outlet, CallFences fences, Call.Operation operation) {
         this.operation = operation;
-        this.provider = outlet.provider();
         this.circuit = new FencedCircuit(outlet.gate().circuit(operation.word()), fences, operation);
         this.forward = operation.equals(outlet.caller().forwardOperation());
-        Call.Format format = outlet.caller().callFormat();
         this.pairs = (forward
                         ? Stream.of(Lane.SECOND, Lane.RETRY, Lane.FIRST, Lane.REPLAY)
                         : Stream.of(Lane.SECOND, Lane.RETRY, Lane.URGENT))
                 .map(lane -> new Pair(
-                        new TaskQueue(store, format, operation, lane, Kind.MAIN),
-                        new TaskQueue(store, format, operation, lane, Kind.ASIDE)))
+                        new TaskQueue(store, outlet, operation, lane, Kind.MAIN),
+                        new TaskQueue(store, outlet, operation, lane, Kind.ASIDE)))
                 .toList();
-        this.held = new TaskQueue(store, format, operation, Lane.FIRST, Kind.HELD);
+        this.held = new TaskQueue(store, outlet, operation, Lane.FIRST, Kind.HELD);
         this.queues = Stream.concat(pairs.stream().flatMap(pair -> Stream.of(pair.main, pair.aside)), Stream.of(held))
                 .toList();
     }
@@ -68,7 +65,7 @@ final class Lanes {
     }
 
     boolean suspects(Task task) {
-        return circuit.suspects(task.traitsAt(provider));
+        return circuit.suspects(task);
     }
 
     boolean isEmpty() {

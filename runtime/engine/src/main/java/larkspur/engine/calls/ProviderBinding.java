@@ -1,5 +1,6 @@
 package larkspur.engine.calls;
 
+import larkspur.spi.Call;
 import java.time.Duration;
 import java.util.function.Supplier;
 import larkspur.engine.gate.Gate;
@@ -7,6 +8,10 @@ import larkspur.spi.Caller;
 
 /** A service's way to its provider. The retry budget is how long a forward call may spend failing. */
 public record ProviderBinding(Caller caller, Provider provider, Gate gate, Supplier<Duration> budgets) {
+    Call.Format format() {
+        return caller.callFormat();
+    }
+
     public Duration retryBudget() {
         return budgets.get();
     }

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * A call that has not had its verdict. While it waits it is a row of a {@link TaskQueue}. In flight it is part of its subject's
  * slot, and that alone says that it is in doubt.
  */
-final class Task extends Slot.Pin {
+final class Task extends Slot.Pin implements Traits {
     static final long NOT_FAILING = Long.MIN_VALUE;
 
     private static final int OWN_BYTES = 256;
@@ -31,7 +31,7 @@ final class Task extends Slot.Pin {
         }
     }
 
-    private final Call.Format format;
+    private final ProviderBinding outlet;
 
     Slot subject;
 
@@ -65,20 +65,20 @@ final class Task extends Slot.Pin {
 
     private int @Nullable [] traits;
 
-    Task(int service, Call.Format format, Slot subject, Call call, Place place) {
+    Task(int service, ProviderBinding outlet, Slot subject, Call call, Place place) {
         super(service);
-        this.format = format;
+        this.outlet = outlet;
         this.subject = subject;
         this.call = call;
         this.place = place;
     }
 
     /** One that an earlier leader had in flight. */
-    static Task read(int service, Call.Format format, Slot subject, RecordReader record) {
-        Call call = format.read(record);
+    static Task read(int service, ProviderBinding outlet, Slot subject, RecordReader record) {
+        Call call = outlet.format().read(record);
         Task task = new Task(
                 service,
-                format,
+                outlet,
                 subject,
                 call.inDoubt() ? call : call.withDoubt(true),
                 new Place(record.number(), record.number()));
@@ -91,7 +91,7 @@ final class Task extends Slot.Pin {
 
     @Override
     protected void write(RecordWriter record) {
-        format.write(call, record);
+        outlet.format().write(call, record);
         record.number(place.dueMillis)
                 .number(place.number)
                 .flag(retryLane != null)
@@ -104,14 +104,14 @@ final class Task extends Slot.Pin {
     }
 
     static Task load(
-            int service, Call.Format format, Call.Operation operation, Slot subject, Place place, StoredTask row) {
+            int service, ProviderBinding outlet, Call.Operation operation, Slot subject, Place place, StoredTask row) {
         Call call;
         try {
-            call = format.load(subject, row.getCall());
+            call = outlet.format().load(subject, row.getCall());
         } catch (UnreadableException | IllegalArgumentException _) {
-            call = format.salvage(operation, row.getCall());
+            call = outlet.format().salvage(operation, row.getCall());
         }
-        Task task = new Task(service, format, subject, call, place);
+        Task task = new Task(service, outlet, subject, call, place);
         task.outageMillis = row.getOutageMillis();
         task.failingSince = row.hasFailingSince() ? row.getFailingSince() : NOT_FAILING;
         task.unusableSince = row.getUnusableSince();
@@ -123,7 +123,7 @@ final class Task extends Slot.Pin {
 
     StoredTask toRow() {
         StoredTask.Builder row = StoredTask.newBuilder()
-                .setCall(format.store(subject, call))
+                .setCall(outlet.format().store(subject, call))
                 .setOutageMillis(outageMillis)
                 .setUnusableSince(unusableSince)
                 .setThrottles(throttles)
@@ -139,17 +139,16 @@ final class Task extends Slot.Pin {
                 && call.deadline() <= time.millis(subject.key());
     }
 
-    Traits traitsAt(Provider provider) {
-        return () -> {
-            if (traits == null) {
-                traits = provider.traitsOf(subject, call);
-            }
-            return traits;
-        };
+    @Override
+    public int[] hashes() {
+        if (traits == null) {
+            traits = outlet.provider().traitsOf(subject, call);
+        }
+        return traits;
     }
 
     /** About what it takes in memory, or in a request. */
     int bytes() {
-        return OWN_BYTES + subject.body().size();
+        return OWN_BYTES + subject.bodyBytes();
     }
 }

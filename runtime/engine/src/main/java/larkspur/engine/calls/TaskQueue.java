@@ -51,7 +51,7 @@ final class TaskQueue {
     private record Waiting(Task task, int bytes) {}
 
     private final ServiceStore store;
-    private final Call.Format format;
+    private final ProviderBinding outlet;
     private final Call.Operation operation;
     private final Lane lane;
     private final ByteString prefix;
@@ -67,9 +67,9 @@ final class TaskQueue {
 
     private long nextSweepMillis;
 
-    TaskQueue(ServiceStore store, Call.Format format, Call.Operation operation, Lane lane, Kind kind) {
+    TaskQueue(ServiceStore store, ProviderBinding outlet, Call.Operation operation, Lane lane, Kind kind) {
         this.store = store;
-        this.format = format;
+        this.outlet = outlet;
         this.operation = operation;
         this.lane = lane;
         this.prefix = ByteString.copyFromUtf8(operation.word()
@@ -191,7 +191,7 @@ final class TaskQueue {
                 return true;
             }
             Task task =
-                    Task.load(store.number(), format, operation, store.slots().of(subject), place, row);
+                    Task.load(store.number(), outlet, operation, store.slots().of(subject), place, row);
             task.rowKey = key;
             task.retryLane = lane.isFirstAttempt() ? null : lane;
             bytes[0] += task.bytes();

@@ -213,7 +213,7 @@ public final class AdaptiveGate implements Gate {
             private final Traits traits;
             private final boolean probe;
             private final boolean scout;
-            private final Room.Place place;
+            private final int place;
             private final RetryShare retries;
             private final @Nullable Rate kindsRate;
 
@@ -269,7 +269,7 @@ public final class AdaptiveGate implements Gate {
                     throw new IllegalStateException("A permit was finished twice");
                 }
                 finished = true;
-                room.free(place);
+                room.free(lane, place);
                 scouts -= scout ? 1 : 0;
                 long now = clock.getAsLong();
                 if (reported == Result.THROTTLED) {

@@ -1,5 +1,10 @@
 package larkspur.engine.gate;
 
+import org.jspecify.annotations.Nullable;
+import java.util.stream.IntStream;
+import java.util.Objects;
+import java.util.Comparator;
+import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
 import java.util.function.IntSupplier;
@@ -22,20 +27,20 @@ final class Room {
     private static final double MOST = 0.75;
     private static final long LOOK_AGAIN_NANOS = 100_000_000;
 
-    /** One call in flight. */
-    static final class Place {
-        private final Lane lane;
-        private final Traits traits;
-
-        private Place(Lane lane, Traits traits) {
-            this.lane = lane;
-            this.traits = traits;
-        }
-    }
-
     private final IntSupplier concurrency;
-    private final SequencedSet<Place> taken = new LinkedHashSet<>();
     private final Likeness oldest = new Likeness(10 * LOOK_AGAIN_NANOS);
+
+    /** By place, with null for a free one. A call is only an index here, so its end touches no other call's memory. */
+    private @Nullable Traits[] calls = {};
+
+    /** By place: how many calls had been let in before that one. */
+    private long[] serials = {};
+
+    /** The places from {@link #inFlight} on are free, and the one that was freed last is used first. */
+    private int[] free = {};
+
+    private long everTaken;
+    private int inFlight;
     private int troubled;
     private long lookAt;
 
@@ -44,7 +49,7 @@ final class Room {
     }
 
     int inFlight() {
-        return taken.size();
+        return inFlight;
     }
 
     boolean admits(Lane lane, Traits traits, long now) {
@@ -54,7 +59,7 @@ final class Room {
         if (now >= lookAt) {
             lookAt = now + LOOK_AGAIN_NANOS;
             oldest.clear();
-            taken.stream().limit(Likeness.MOST_CALLS).forEach(place -> oldest.add(place.traits, now));
+            IntStream.range(0, calls.length).filter(place -> calls[place] != null).boxed().sorted(Comparator.comparingLong(place -> serials[place])).limit(Likeness.MOST_CALLS).forEach(place -> oldest.add(Objects.requireNonNull(calls[place]), now));
         }
         return fits(lane, PART_FOR_OTHER_KINDS) && oldest.explains(MOST, now) && !oldest.includes(traits);
     }
@@ -64,21 +69,30 @@ final class Room {
         return oldest.explains(MOST, now) && oldest.includes(traits);
     }
 
-    Place take(Lane lane, Traits traits) {
-        Place place = new Place(lane, traits);
-        taken.add(place);
+    /** Returns the call's place. */
+    int take(Lane lane, Traits traits) {
+        if (inFlight == calls.length) {
+            int places = 2 * inFlight + 1;
+            calls = Arrays.copyOf(calls, places);
+            serials = Arrays.copyOf(serials, places);
+            free = IntStream.range(0, places).toArray();
+        }
+        int place = free[inFlight++];
+        calls[place] = traits;
+        serials[place] = everTaken++;
         troubled += lane.hasHadTrouble() ? 1 : 0;
         return place;
     }
 
-    void free(Place place) {
-        taken.remove(place);
-        troubled -= place.lane.hasHadTrouble() ? 1 : 0;
+    void free(Lane lane, int place) {
+        calls[place] = null;
+        free[--inFlight] = place;
+        troubled -= lane.hasHadTrouble() ? 1 : 0;
     }
 
     private boolean fits(Lane lane, double extra) {
         int most = concurrency.getAsInt();
-        return taken.size() < (lane == Lane.URGENT ? most : most * (PART_UNLESS_URGENT + extra))
+        return inFlight < (lane == Lane.URGENT ? most : most * (PART_UNLESS_URGENT + extra))
                 && (!lane.hasHadTrouble() || troubled < most * (PART_FOR_TROUBLED + extra));
     }
 }

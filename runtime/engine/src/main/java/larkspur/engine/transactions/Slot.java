@@ -83,6 +83,6 @@ public final class Slot extends Subject {
     }
 
     int constantBytes() {
-        return body().size() + traceparent().length();
+        return bodyBytes() + traceparent().length();
     }
 }

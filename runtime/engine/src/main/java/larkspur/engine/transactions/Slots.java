@@ -93,7 +93,7 @@ public final class Slots {
         }
         // The body may have been learnt since the entry's first change, as when intake hears of a capture that had
         // waited.
-        int bytes = RECORD_BYTES + MOST_COPIES * slot.body().size();
+        int bytes = RECORD_BYTES + MOST_COPIES * slot.bodyBytes();
         unsealedBytes += bytes - slot.unsealedBytes;
         slot.unsealedBytes = bytes;
         return slot;
