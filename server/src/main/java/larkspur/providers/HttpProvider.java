@@ -1,11 +1,11 @@
 package larkspur.providers;
 
-import java.time.ZoneOffset;
 import com.ethlo.time.ITU;
 import com.google.protobuf.ByteString;
 import java.time.DateTimeException;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -36,7 +36,8 @@ public final class HttpProvider implements Provider {
     private static final String LOOK_UP = "/v1/lookup";
 
     /** The last time that RFC 3339 can spell in UTC. */
-    private static final long LATEST_MILLIS = Instant.parse("9999-12-31T23:59:59.999Z").toEpochMilli();
+    private static final long LATEST_MILLIS =
+            Instant.parse("9999-12-31T23:59:59.999Z").toEpochMilli();
 
     private final List<HttpClient> regions;
     private Duration timeout;
@@ -89,11 +90,19 @@ public final class HttpProvider implements Provider {
         if (holdExpiresAt != 0) {
             // However slow the call is, the goods must not move once the hold has ended.
             headers = headers.with(
-                    "execute-before", ITU.formatUtcMilli(Instant.ofEpochMilli(Math.min(holdExpiresAt, LATEST_MILLIS)).atOffset(ZoneOffset.UTC)));
+                    "execute-before",
+                    ITU.formatUtcMilli(Instant.ofEpochMilli(Math.min(holdExpiresAt, LATEST_MILLIS))
+                            .atOffset(ZoneOffset.UTC)));
         }
         HttpRequest request = new HttpRequest("POST", path, "", headers, bodies.of(order, id, call));
-        regions.get(regionOf(order)).send(request, patienceFor(call), result -> callback.accept(
-                result instanceof HttpResponse response ? answerToCall(path, order, call, response) : unanswered(path, result)));
+        regions.get(regionOf(order))
+                .send(
+                        request,
+                        patienceFor(call),
+                        result -> callback.accept(
+                                result instanceof HttpResponse response
+                                        ? answerToCall(path, order, call, response)
+                                        : unanswered(path, result)));
     }
 
     @Override
@@ -151,8 +160,14 @@ public final class HttpProvider implements Provider {
             Subject order, String close, Headers headers, Function<byte[], Answer> reader, Consumer<Answer> callback) {
         byte[] body = bodies.lookUp(order, new OrderRef(order.key()).id(), close);
         HttpRequest request = HttpRequest.post(LOOK_UP, traced(order, headers), body);
-        regions.get(regionOf(order)).send(request, timeout, result -> callback.accept(
-                result instanceof HttpResponse response ? answerToLookUp(response, reader) : unanswered(LOOK_UP, result)));
+        regions.get(regionOf(order))
+                .send(
+                        request,
+                        timeout,
+                        result -> callback.accept(
+                                result instanceof HttpResponse response
+                                        ? answerToLookUp(response, reader)
+                                        : unanswered(LOOK_UP, result)));
     }
 
     /**

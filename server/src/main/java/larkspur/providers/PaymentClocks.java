@@ -6,8 +6,6 @@ import java.time.InstantSource;
 import java.util.List;
 import java.util.stream.IntStream;
 import larkspur.engine.transactions.ProviderTime;
-import larkspur.events.OrderRef;
-import larkspur.platform.Buckets;
 import larkspur.platform.Loop;
 import larkspur.transport.HttpClient;
 import larkspur.transport.HttpRequest;

@@ -1,12 +1,12 @@
 package larkspur.providers;
 
-import java.nio.ByteBuffer;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
 import static larkspur.providers.AnswerReader.required;
 
 import com.ethlo.time.ITU;
 import com.ethlo.time.LeapSecondException;
+import java.nio.ByteBuffer;
 import java.time.DateTimeException;
 import java.util.HashMap;
 import java.util.List;

@@ -465,8 +465,7 @@ public final class Dispatcher {
                 || (isForward && !(outage.allowsCall() && laterSteps.admit(task, forwardBytesInFlight)))) {
             return null;
         }
-        Gate.Permit permit =
-                lanes.circuit.tryAcquire(lanes.laneOf(task), task.throttles, task);
+        Gate.Permit permit = lanes.circuit.tryAcquire(lanes.laneOf(task), task.throttles, task);
         if (permit != null && isForward) {
             outage.called();
         }

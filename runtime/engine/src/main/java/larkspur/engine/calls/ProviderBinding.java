@@ -1,9 +1,9 @@
 package larkspur.engine.calls;
 
-import larkspur.spi.Call;
 import java.time.Duration;
 import java.util.function.Supplier;
 import larkspur.engine.gate.Gate;
+import larkspur.spi.Call;
 import larkspur.spi.Caller;
 
 /** A service's way to its provider. The retry budget is how long a forward call may spend failing. */

@@ -1,14 +1,12 @@
 package larkspur.engine.gate;
 
-import org.jspecify.annotations.Nullable;
-import java.util.stream.IntStream;
-import java.util.Objects;
-import java.util.Comparator;
 import java.util.Arrays;
-import java.util.LinkedHashSet;
-import java.util.SequencedSet;
+import java.util.Comparator;
+import java.util.Objects;
 import java.util.function.IntSupplier;
+import java.util.stream.IntStream;
 import larkspur.engine.gate.Gate.Lane;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Limits the calls in flight to what the connections carry. A call that waited for one would spend its time-out there, and its wait
@@ -59,7 +57,12 @@ final class Room {
         if (now >= lookAt) {
             lookAt = now + LOOK_AGAIN_NANOS;
             oldest.clear();
-            IntStream.range(0, calls.length).filter(place -> calls[place] != null).boxed().sorted(Comparator.comparingLong(place -> serials[place])).limit(Likeness.MOST_CALLS).forEach(place -> oldest.add(Objects.requireNonNull(calls[place]), now));
+            IntStream.range(0, calls.length)
+                    .filter(place -> calls[place] != null)
+                    .boxed()
+                    .sorted(Comparator.comparingLong(place -> serials[place]))
+                    .limit(Likeness.MOST_CALLS)
+                    .forEach(place -> oldest.add(Objects.requireNonNull(calls[place]), now));
         }
         return fits(lane, PART_FOR_OTHER_KINDS) && oldest.explains(MOST, now) && !oldest.includes(traits);
     }
