@@ -2,9 +2,11 @@ package larkspur.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
+import larkspur.load.v1.Exchange;
 import larkspur.load.v1.SeenOrder;
 import larkspur.simulation.Sale.Call;
 import larkspur.simulation.Sale.Order;
@@ -49,6 +51,28 @@ class OutagesTest {
             assertThat(count(calls, 30, 120, _ -> true) + healthRequests)
                     .as("calls in the outage")
                     .isLessThan(90 * rate / 100);
+        });
+    }
+
+    @Test
+    void aNewOrderPassesABacklogThatWaitsOnlyForCpuAndTheBacklogStillDrains() {
+        Shop.run(Shop.small(Duration.ofMinutes(15), Duration.ofSeconds(1), 10_000), Plant.NONE, shop -> {
+            shop.fail("refuse authorize");
+            shop.sell(40);
+            shop.world.plan.founders().forEach(node -> shop.world.fleet.setOverloaded(node, true));
+            shop.heal();
+            for (int second = 0; second < 30 && shop.backlog("moving") > 5000; second++) {
+                shop.idle(1);
+            }
+
+            List<Exchange> late = shop.place(1);
+            shop.idle(1);
+
+            assertThat(shop.read(late)).extracting(SeenOrder::getStatus).containsExactly("confirmed");
+            assertThat(shop.backlog("moving")).isPositive();
+            shop.idle(10);
+            assertThat(shop.backlog("moving")).isLessThan(100);
+            shop.world.plan.founders().forEach(node -> shop.world.fleet.setOverloaded(node, false));
         });
     }
 

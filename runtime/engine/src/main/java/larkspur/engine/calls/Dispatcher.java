@@ -279,7 +279,8 @@ public final class Dispatcher {
     /** Starts a new task, unless others wait before it or the gate is shut. */
     private boolean launch(Task task) {
         Lanes lanes = lanesOf(task.call);
-        Gate.Permit permit = lanes.hasOthersBefore(task) ? null : tryAcquire(lanes, task);
+        // One that queued would cost more CPU, so it passes a queue that only the lack of CPU holds back.
+        Gate.Permit permit = lanes.hasOthersBefore(task) && catchUp.allows() ? null : tryAcquire(lanes, task);
         if (permit != null) {
             start(task, permit);
         }
