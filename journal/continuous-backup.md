@@ -59,7 +59,7 @@ Zstandard at level 1 took 6 ns a byte and left 41%. LZ4 took 4.4 ns and left 57%
 
 The second sale held by `bench/cost`'s measure, with a median p99 of 48 ms to accept, but its worst p99 was 225 ms. Its nodes were nearly saturated and changed leaders about a hundred times, and
 there was no run without a backup on that build to compare with. With `--backup-wait`, on the first version, the p99 of a warm sale was 50 to 90 ms, but 21,000 of 400,000 orders timed out while the JVMs
-warmed up. Two runs without a backup lost 5,000 and 13,000 in that way.
+warmed up. In two runs without a backup, 5,000 and 13,000 did.
 
 ## Restoring
 
@@ -68,7 +68,7 @@ warmed up. Two runs without a backup lost 5,000 and 13,000 in that way.
 | 1.31 million orders of a real sale, in 6 shards | 23 s |
 | The same copied eightfold, so 10.5 million orders in 48 shards | 58 s, and 31 s more until `up` returned |
 
-A third of that backup was log, and the rest bases. The store was in memory and the folders on disk. `recover` was not timed at that size. Its work depends on the last seconds' orders, and not on the total.
+Nearly half of that backup was log, and the rest bases. The store was in memory and the folders on disk. `recover` was not timed at that size. Its work depends on the last seconds' orders, and not on the total.
 
 With every node killed and its folder deleted under 300 orders a second, the restore was at most 0.6 s behind. With services apart it was at most 1.8 s behind, and with `--backup-wait` it lost no order. `verify` passed each time.
 
