@@ -209,13 +209,18 @@ class LiveSettingsTest {
     void theKeysOutlastANewClusterSecret() {
         KeyedCluster cluster = new KeyedCluster(3);
         cluster.join(3);
+        // Node 3 still has the old key from its join, and must not fall back on that.
+        cluster.roll(FOUNDERS, NEW);
         cluster.secret = "another-secret";
-        FOUNDERS.forEach(founder -> cluster.start(founder, OLD));
+
+        FOUNDERS.forEach(founder -> cluster.start(founder, NEW));
         cluster.start(3);
 
         List<Integer> all = List.of(0, 1, 2, 3);
-        assertThat(cluster.watch(15, all, OLD).get(OLD)).containsOnly(503, 200);
-        assertOnlyKey(cluster, all, OLD, NEW);
+        Map<String, List<Integer>> seen = cluster.watch(15, all, OLD, NEW);
+        assertThat(seen.get(NEW)).isSubsetOf(503, 200);
+        assertThat(seen.get(OLD)).isSubsetOf(503, 401);
+        assertOnlyKey(cluster, all, NEW, OLD);
     }
 
     @Test

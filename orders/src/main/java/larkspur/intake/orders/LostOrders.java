@@ -10,7 +10,6 @@ import larkspur.intake.v1.Copy;
 import larkspur.intake.v1.OrderRow;
 import larkspur.intake.v1.Reattach;
 import larkspur.spi.Bytes;
-import larkspur.spi.Rows;
 import larkspur.spi.Subject;
 import larkspur.spi.Transaction;
 
@@ -51,19 +50,34 @@ public final class LostOrders {
         return true;
     }
 
-    /** A slot or a step may still have a lost order's basket without lines, after its row has been given the whole one. */
-    static ByteString basketOf(Rows rows, Subject order) {
-        if (PackedBasket.hasLines(order.body())) {
-            return order.body();
+    /**
+     * A subject's body never changes, so a slot or a step may still have a lost order's basket without lines. The order's state then carries the
+     * whole one, since a spill must read no row.
+     */
+    static ByteString basketOf(Subject order, OrderState state) {
+        ByteString carried = state.laterFields.isEmpty()
+                ? ByteString.EMPTY
+                : Bytes.decode(OrderRow.parser(), state.laterFields).getBasket();
+        return carried.isEmpty() ? order.body() : carried;
+    }
+
+    static void carryIfMissing(Subject order, OrderState state, ByteString basket) {
+        if (!PackedBasket.hasLines(basketOf(order, state)) && PackedBasket.hasLines(basket)) {
+            state.laterFields = state.laterFields.concat(
+                    OrderRow.newBuilder().setBasket(basket).build().toByteString());
         }
-        ByteString stored = Tables.ORDERS.getOrEmpty(rows, order.key()).getBasket();
-        return PackedBasket.hasLines(stored) ? stored : order.body();
     }
 
     private static void giveBasket(Transaction tx, OrderRef order, OrderRow stored, ByteString basket) {
         if (PackedBasket.hasLines(basket) && !PackedBasket.hasLines(stored.getBasket())) {
             Tables.ORDERS.put(
                     tx, order.key(), stored.toBuilder().setBasket(basket).build());
+            Subject subject = tx.subject(order.key());
+            OrderState inSlot = tx.getIfInSlot(OrderLayout.ORDERS, subject);
+            if (inSlot != null) {
+                carryIfMissing(subject, inSlot, basket);
+                tx.set(OrderLayout.ORDERS, subject, inSlot);
+            }
             if (UndecidedOrders.find(tx, order) != null) {
                 UndecidedOrders.take(tx, order, note -> note.setWasArchived(true));
             }

@@ -82,6 +82,7 @@ enum OrderLayout implements Layout<OrderState> {
         order.holdExpiresAt = row.hasOpen() ? open.getHoldExpiresAt() : row.getOwedHoldExpiresAt();
         order.holdUntimed = row.getHoldUntimed();
         order.laterFields = laterFieldsIn(row);
+        LostOrders.carryIfMissing(subject, order, row.getBasket());
         if (hasRareParts(row)) {
             loadRareParts(order, row);
         }
@@ -115,7 +116,7 @@ enum OrderLayout implements Layout<OrderState> {
         OrderRow.Builder row = order.laterFields.isEmpty()
                 ? OrderRow.newBuilder()
                 : Bytes.decode(OrderRow.parser(), order.laterFields).toBuilder();
-        row.setBasket(LostOrders.basketOf(rows, subject))
+        row.setBasket(LostOrders.basketOf(subject, order))
                 .setTotal(order.total)
                 .setFree(order.free)
                 .setPaymentReference(order.paymentReference)

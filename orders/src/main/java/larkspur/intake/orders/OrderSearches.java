@@ -43,7 +43,7 @@ public final class OrderSearches {
             if (goesOn && mayMatch(search, new OrderRef(key).stamp())) {
                 StoredOrder order = StoredOrder.scanned(tx, key, row);
                 if (isInTime(search, key, order.state().stampAheadMillis)) {
-                    goesOn = room.takes(LostOrders.basketOf(tx, order.subject())) && found.add(order);
+                    goesOn = room.takes(order.basket()) && found.add(order);
                 }
             }
             if (!goesOn) {

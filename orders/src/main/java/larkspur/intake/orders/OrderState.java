@@ -67,7 +67,7 @@ final class OrderState implements Cloneable {
     /** See {@link Refunds}. */
     List<Refund> refunds = List.of();
 
-    /** The fields of its row that a later release has added, as an encoded row. They are written back as they came. */
+    /** An OrderRow with the fields that a later release has added, and any basket that {@link LostOrders} has it carry. */
     ByteString laterFields = ByteString.EMPTY;
 
     boolean isFinal() {

@@ -112,7 +112,7 @@ public final class StoredOrder {
         List<StoredOrder> orders = new ArrayList<>();
         Tables.ORDERS.scan(tx, OrderRef.prefixOf(customer), from, (key, row) -> {
             orders.add(scanned(tx, key, row));
-            return room.takes(LostOrders.basketOf(tx, orders.getLast().subject));
+            return room.takes(orders.getLast().basket());
         });
         return orders;
     }
@@ -128,6 +128,10 @@ public final class StoredOrder {
 
     Subject subject() {
         return subject;
+    }
+
+    ByteString basket() {
+        return LostOrders.basketOf(subject, state);
     }
 
     OrderRef ref() {
@@ -244,13 +248,7 @@ public final class StoredOrder {
     /** For a caller that has the order's customer and id at hand. */
     Order show(String customer, String id) {
         Overdue.note(this);
-        return view(
-                subject,
-                LostOrders.basketOf(tx, subject),
-                customer,
-                id,
-                Attempts.settled(tx, subject.key(), state),
-                Versions.range(tx));
+        return view(subject, basket(), customer, id, Attempts.settled(tx, subject.key(), state), Versions.range(tx));
     }
 
     public static Order view(Copy archived, int range) {

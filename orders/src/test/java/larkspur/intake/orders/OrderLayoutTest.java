@@ -86,6 +86,25 @@ class OrderLayoutTest {
     }
 
     @Test
+    void aBasketFromTheArchiveOutlastsASlotThatHasTheOneWithoutLines() {
+        Basket.Builder basket = Basket.newBuilder().setCurrency("EUR");
+        Subject slot = new Subject(KEY);
+        slot.learn(basket.build().toByteString(), "");
+        basket.addLinesBuilder().setSku("kettle").setQuantity(1);
+        OrderRow whole = OrderRow.newBuilder()
+                .setStatus(Status.CONFIRMED)
+                .setBasket(basket.build().toByteString())
+                .build();
+        RecordBuffer record = new RecordBuffer();
+
+        OrderLayout.ORDERS.write(OrderLayout.stateIn(whole, slot), record);
+
+        assertThat(stored(slot, OrderLayout.ORDERS.read(new RecordReader(record.view())))
+                        .getBasket())
+                .isEqualTo(whole.getBasket());
+    }
+
+    @Test
     void anOrderWithoutLinesKeepsItsTotal() {
         Subject subject = new Subject(KEY);
         subject.learn(Basket.newBuilder().setCurrency("EUR").build().toByteString(), "");
