@@ -280,9 +280,10 @@ class RestartInOutageTest {
             restoreWith(shop, copy, PAYMENT);
             shop.idle(PARKING_SECONDS);
             assertThat(shop.intervene("cancel", order).getHttpStatus()).isEqualTo(503);
-            shop.heal();
+            shop.fail("refuse book");
             shop.awaitRecovery();
             assertThat(shop.intervene("cancel", order).getHttpStatus()).isEqualTo(202);
+            shop.heal();
             shop.idle(70);
 
             assertThat(shop.executed()).containsExactlyInAnyOrder("authorize", "reserve", "release", "void");

@@ -19,7 +19,7 @@ class RestartTest {
     private static final int SELLING_SECONDS = 15;
     private static final int CAPACITY = 200;
 
-    /** With the short budget the backlog is stuck, and with the long one it waits. */
+    /** With the short budget the backlog is stuck in the copy and replayed since, and with the long one it waits. */
     @ParameterizedTest
     @ValueSource(ints = {2, 900})
     void aBacklogIsRecoveredAtAPaceThatTheProvidersCanStand(int budgetSeconds) {
@@ -57,7 +57,7 @@ class RestartTest {
                     .isZero();
             assertThat(orders)
                     .extracting(SeenOrder::getCharge)
-                    .containsOnly(budgetSeconds < SELLING_SECONDS ? "uncharged" : "charged");
+                    .containsOnly("charged");
             assertThat(calls.stream()
                             .filter(call -> call.getResult().equals("throttled"))
                             .count())
