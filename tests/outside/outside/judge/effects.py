@@ -139,6 +139,10 @@ def calls_are_as_ordered(evidence: Evidence, verdicts: Verdicts) -> None:
             for entry, _ in order.effects[operation]:
                 same = all(entry.contents.get(name) == value for name, value in wanted.items())
                 verdicts.expect("P19", same, "a call differs from the order", order.intent, entry)
+        goods = _contents(order.intent)["reserve"]
+        for entry in (entry for entry in order.entries if entry.operation == "check"):
+            same = all(entry.contents.get(name) == value for name, value in goods.items())
+            verdicts.expect("P19", same, "a check differs from the order", order.intent, entry)
         for step, needs in (("reserve", ["authorize"]), ("book", ["authorize", "reserve"]), ("capture", list(UNDO))):
             for entry, _ in order.effects[step]:
                 # A cancellation may void the hold while the warehouse sits on a reservation, but not on a booking.

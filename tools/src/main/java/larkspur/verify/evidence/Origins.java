@@ -117,11 +117,11 @@ final class Origins {
     private static boolean isSame(OrderEvidence order, Place request) {
         boolean showsNoBasket = showsNoBasket(order);
         if (showsNoBasket && order.calls("authorize").isEmpty()) {
-            // A free order has no card, so only its reservation tells whose it is.
+            // With no card on record, only its first call to the warehouse tells whose it is.
             Contents asked = request.getContents();
-            return Requests.total(asked) == 0
-                    && order.calls("reserve").stream()
-                            .anyMatch(call -> Requests.units(call).equals(Requests.units(asked))
+            long total = Requests.total(asked);
+            return order.calls(total == 0 ? "reserve" : "check").stream()
+                            .anyMatch(call -> call.getAmount() == total && Requests.units(call).equals(Requests.units(asked))
                                     && Requests.hasMetadataOf(asked, call));
         }
         return hasCard(order, request)
