@@ -328,7 +328,10 @@ class FeedIT {
                         placed.path("customer").asString(), placed.path("order").asString()));
         String expected = switch (order.path("reason").asString("")) {
             case "payment_declined" -> "order.rejected";
-            case "out_of_stock" -> order.path("payment_reference").isNull() ? "order.rejected" : "payment.authorized order.rejected payment.released";
+            case "out_of_stock" ->
+                order.path("payment_reference").isNull()
+                        ? "order.rejected"
+                        : "payment.authorized order.rejected payment.released";
             case "undeliverable" -> "payment.authorized stock.reserved order.rejected payment.released";
             default -> "payment.authorized stock.reserved order.confirmed payment.captured";
         };

@@ -22,6 +22,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.databind.JsonNode;
 
 /** A provider fails some orders and serves the rest. The rest must not notice. */
 class BadOrdersTest {
@@ -262,16 +263,19 @@ class BadOrdersTest {
             shop.world.providers.put(PAYMENT, "faults", "[{'fault':'" + fault + "','match':'" + BAD_TOKEN + "'}]");
             shop.world.fleet.restartAll();
             shop.awaitNodes();
-            String job =
-                    "/v1/replays/" + shop.post("/v1/replays", "{}").get("id").asString();
+            // A few callers give up within a millisecond. Without a key, trying again would start a second job.
+            JsonNode started =
+                    shop.world.insist("replay", then -> shop.world.clients.startJob("/v1/replays", "{}", "all", then));
+            String job = "/v1/replays/" + started.get("id").asString();
             shop.idle(15);
             assertThat(shop.read(healthy)).extracting(SeenOrder::getCharge).containsOnly("charged");
 
             shop.heal();
             assertThat(shop.await(job, state -> state.get("state").asString().equals("finished"))
                             .get("done")
-                            .asInt())
-                    .isEqualTo(4 * RATE);
+                            .asLong())
+                    .isEqualTo(shop.backlog("accepted"))
+                    .isGreaterThan(healthy.size());
         });
     }
 

@@ -55,9 +55,7 @@ class RestartTest {
                     .filteredOn(order -> !lookedUp.contains(order.getId()))
                     .size()
                     .isZero();
-            assertThat(orders)
-                    .extracting(SeenOrder::getCharge)
-                    .containsOnly("charged");
+            assertThat(orders).extracting(SeenOrder::getCharge).containsOnly("charged");
             assertThat(calls.stream()
                             .filter(call -> call.getResult().equals("throttled"))
                             .count())

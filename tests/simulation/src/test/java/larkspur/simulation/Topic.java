@@ -42,7 +42,7 @@ final class Topic implements Plant {
     boolean allowsJumps;
     /** How much longer each acknowledgement takes. */
     Duration hang = Duration.ZERO;
-    /** A planted bug. */
+    /** A planted bug: it acknowledges each order's second event, and drops it. */
     boolean lying;
 
     private final Dice dice;
@@ -196,7 +196,7 @@ final class Topic implements Plant {
                 if (failingShare < 1 && dice.chance(0.5)) {
                     outside.schedule(dice.millis(1, 10_000), () -> append(event));
                 }
-            } else if (!lying || dice.chance(0.9)) {
+            } else if (!lying || event.getSequence() != 2) {
                 outside.schedule(dice.upTo(way), () -> append(event));
             }
         }

@@ -121,8 +121,9 @@ final class Origins {
             Contents asked = request.getContents();
             long total = Requests.total(asked);
             return order.calls(total == 0 ? "reserve" : "check").stream()
-                            .anyMatch(call -> call.getAmount() == total && Requests.units(call).equals(Requests.units(asked))
-                                    && Requests.hasMetadataOf(asked, call));
+                    .anyMatch(call -> call.getAmount() == total
+                            && Requests.units(call).equals(Requests.units(asked))
+                            && Requests.hasMetadataOf(asked, call));
         }
         return hasCard(order, request)
                 ? showsNoBasket || hasContents(order, request)
