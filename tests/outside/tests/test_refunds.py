@@ -39,3 +39,13 @@ class RefundsTest(unittest.TestCase):
     def test_a_refund_that_was_paid_ends_refunded(self) -> None:
         for status in (None, "pending", "failed"):
             self.assertIn("D19", judge(refunded_record(status_at_the_end=status)).broken)
+
+    def test_a_refusal_needs_a_reason(self) -> None:
+        for code, amount, wrong in (
+            ("not_charged", 1, True),
+            ("refund_too_large", 2, True),
+            ("refund_too_large", 3, False),
+        ):
+            record = refunded_record()
+            record.calls.append(call("refund", 60, status=409, code=code, order="good", refund_key="b", amount=amount))
+            self.assertEqual(wrong, "D19" in judge(record).broken)

@@ -25,6 +25,18 @@ def refunds_are_paid_once_and_shown_truly(evidence: Evidence, verdicts: Verdicts
         if asked or paid:
             _judge_payments(order, asked, paid, verdicts)
         _judge_answers(order, asked, evidence.slack_s, verdicts)
+        for refused in (call for call in asked if call.status == 409):
+            verdicts.expect("D19", _deserved(refused, order, asked), "refused for no reason", refused, *asked)
+
+
+def _deserved(refused: Call, order: Order, asked: list[Call]) -> bool:
+    if any(call.refund and call.refund_key == refused.refund_key and call.end < refused.start for call in asked):
+        return False
+    if refused.code == "not_charged":
+        return not any(seen.view.charge == "charged" and seen.end < refused.start for seen in order.sightings)
+    total = order.latest().total
+    others = (call for call in asked if call.status != 409 and call.refund_key != refused.refund_key)
+    return sum({call.refund_key: call.amount or total for call in others}.values()) + (refused.amount or 1) > total
 
 
 def _judge_payments(order: Order, asked: list[Call], paid: list[Entry], verdicts: Verdicts) -> None:

@@ -304,7 +304,9 @@ class ChoreographyTest {
             if (now.getCharge() == Charge.CHARGED) {
                 assertThat(captures).isOne();
             }
-            if (noted) {
+            if (noted && !cancelsWhileMoving) {
+                assertThat(now.getStatus()).isIn(Status.STUCK, Status.CANCELLED);
+            } else if (noted) {
                 assertThat(now.getStatus()).isNotIn(Status.CONFIRMED, Status.REJECTED);
             } else {
                 assertThat(now.getStatus()).isNotEqualTo(Status.CANCELLED);

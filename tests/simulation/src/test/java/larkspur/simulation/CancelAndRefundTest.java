@@ -13,6 +13,7 @@ import larkspur.transport.HttpResponse;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Orders that change after checkout, through outages and restores. */
 class CancelAndRefundTest {
@@ -78,6 +79,26 @@ class CancelAndRefundTest {
                     shop.heal();
                 }))
                 .hasMessageContaining("a refund was paid twice");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"not_charged", "refund_too_large"})
+    void theJudgeCatchesARefundThatIsRefusedForNoReason(String code) {
+        assertThatThrownBy(() -> Shop.run(plan(false), Plant.NONE, shop -> {
+                    SeenOrder order = shop.placeHeldUpBy();
+                    shop.awaitRest();
+                    long after = shop.readOnce(order).getAnsweredMicros();
+                    shop.world
+                            .clients
+                            .history()
+                            .add(Clients.refunding(order, "return", 1)
+                                    .setSentMicros(after + 1000)
+                                    .setAnsweredMicros(after + 2000)
+                                    .setHttpStatus(409)
+                                    .setProblem(code)
+                                    .build());
+                }))
+                .hasMessageContaining(code + " for no reason");
     }
 
     private static Plan plan(boolean servicesApart) {

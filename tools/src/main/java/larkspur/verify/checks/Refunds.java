@@ -50,6 +50,9 @@ final class Refunds {
     static void check(OrderEvidence order, Terms terms, Findings findings) {
         Refunds refunds = new Refunds(order, terms, findings);
         order.states().forEach(refunds::checkSum);
+        refunds.requests.stream()
+                .filter(request -> request.getHttpStatus() == 409)
+                .forEach(refunds::checkRefusal);
         if (!refunds.paid.isEmpty() || !refunds.told.isEmpty()) {
             findings.count(P29, refunds.ids().size());
             refunds.checkLedger();
@@ -68,6 +71,45 @@ final class Refunds {
         if (sum != state.order().getAmountRefunded()) {
             flag(Words.of(state.first()) + " with an amount_refunded that is not the " + sum + " of its refunds");
         }
+    }
+
+    private void checkRefusal(Exchange refused) {
+        AskedRefund asked = refused.getRead().getRefund();
+        boolean wasAccepted = requests.stream()
+                .anyMatch(earlier -> earlier.hasRefund()
+                        && earlier.getRead().getRefund().equals(asked)
+                        && terms.before(earlier.getAnsweredMicros(), refused.getSentMicros()));
+        boolean deserved = switch (refused.getProblem()) {
+            case "not_charged" ->
+                order.states().stream()
+                        .noneMatch(state -> state.order().getCharge().equals("charged")
+                                && terms.before(state.first().answeredMicros(), refused.getSentMicros()));
+            case "refund_too_large" -> mayHaveBeenTooLarge(asked);
+            default -> true;
+        };
+        if (wasAccepted || !deserved) {
+            flag(Words.of(refused) + " got " + refused.getProblem() + " for no reason");
+        }
+    }
+
+    /** A request that got no decision may have set its amount aside, although a restore has dropped it since. */
+    private boolean mayHaveBeenTooLarge(AskedRefund asked) {
+        Sighting end = order.end();
+        if (end == null) {
+            return true;
+        }
+        long total = end.order().getTotal();
+        long shown = end.order().getRefundsList().stream()
+                .mapToLong(SeenRefund::getAmount)
+                .sum();
+        long wished = requests.stream()
+                .filter(request -> request.getHttpStatus() != 409)
+                .map(request -> request.getRead().getRefund())
+                .distinct()
+                .filter(other -> !other.equals(asked))
+                .mapToLong(other -> other.getAmount() == 0 ? total : other.getAmount())
+                .sum();
+        return Math.max(shown, wished) + Math.max(1, asked.getAmount()) > total;
     }
 
     private void checkLedger() {
