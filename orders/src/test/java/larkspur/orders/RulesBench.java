@@ -40,7 +40,7 @@ import larkspur.spi.CallKey;
 import larkspur.spi.Caller;
 import larkspur.spi.Layout;
 import larkspur.spi.Message;
-import larkspur.spi.RecordBuffer;
+import larkspur.spi.RecordWriter;
 import larkspur.spi.RecordReader;
 import larkspur.spi.RecordWriter;
 import larkspur.spi.Service;
@@ -373,7 +373,7 @@ public final class RulesBench {
         }
 
         private static RecordReader recordOf(Consumer<RecordWriter> writer) {
-            RecordBuffer record = new RecordBuffer();
+            RecordWriter record = new RecordWriter();
             writer.accept(record);
             return new RecordReader(record.view());
         }

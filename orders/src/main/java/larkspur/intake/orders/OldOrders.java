@@ -30,7 +30,7 @@ final class OldOrders {
 
     /** Reads a slot's record of format 1 or 2. */
     static OrderState read(RecordReader record) {
-        OrderState order = OrderRecord.readStart(record);
+        OrderState order = OrderRecord.readStart(new OrderState(), record);
         long failingMillis = record.number();
         order.outage = new OutageReading(record.number(), record.number(), record.number());
         order.countedAt = record.number();
@@ -45,7 +45,7 @@ final class OldOrders {
         boolean parkedClean = record.flag();
         boolean mayRenew = record.flag();
         record.skip(1);
-        OrderRecord.readTextsAndHistory(order, record);
+        OrderRecord.readTextsAndHistory(new OrderState(), order, record);
         order.trouble = new Trouble(readList(record, Letter.parser()), parkedClean, null, dismissed);
         order.replays = new ReplayState(
                 replays,

@@ -26,6 +26,8 @@ import org.jspecify.annotations.Nullable;
 enum OrderLayout implements Layout<OrderState> {
     ORDERS;
 
+    private static final OrderState BLANK = new OrderState();
+
     /** A stored renewal's list of steps begins with this, so that it is never empty. */
     private static final Letter RENEWAL = DeadLetters.letter(Step.PAYMENT, Reason.NO_REASON, true);
 
@@ -36,12 +38,22 @@ enum OrderLayout implements Layout<OrderState> {
 
     @Override
     public void write(OrderState order, RecordWriter record) {
-        OrderRecord.write(order, record);
+        writeChange(null, order, record);
     }
 
     @Override
     public OrderState read(RecordReader record) {
-        return record.format() < 3 ? OldOrders.read(record) : OrderRecord.read(record);
+        return record.format() < 3 ? OldOrders.read(record) : readChange(null, record);
+    }
+
+    @Override
+    public void writeChange(@Nullable OrderState earlier, OrderState order, RecordWriter record) {
+        OrderRecord.write(earlier == null ? BLANK : earlier, order, record);
+    }
+
+    @Override
+    public OrderState readChange(@Nullable OrderState earlier, RecordReader record) {
+        return OrderRecord.read(earlier == null ? BLANK : earlier, record);
     }
 
     @Override

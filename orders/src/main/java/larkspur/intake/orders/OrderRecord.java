@@ -18,7 +18,10 @@ import larkspur.spi.Bytes;
 import larkspur.spi.RecordReader;
 import larkspur.spi.RecordWriter;
 
-/** An order's state as it is logged while the order is in a slot. Its first number says which of the rare parts follow at its end. */
+/**
+ * An order's state as it is logged while the order is in a slot. It leaves out the long fields that the earlier state has too. Its
+ * first number says which of the rare parts follow at its end.
+ */
 final class OrderRecord {
     private static final int FREE = 1;
     private static final int HOLD_UNTIMED = 1 << 1;
@@ -33,7 +36,7 @@ final class OrderRecord {
 
     private OrderRecord() {}
 
-    static void write(OrderState order, RecordWriter record) {
+    static void write(OrderState earlier, OrderState order, RecordWriter record) {
         int parts = partsOf(order);
         record.number(parts)
                 .number(order.status.getNumber())
@@ -42,36 +45,37 @@ final class OrderRecord {
                 .number(order.hold.getNumber())
                 .number(order.charge.getNumber())
                 .number(order.version)
-                .number(order.total)
+                .number(order.total, earlier.total)
                 .number(order.stampAheadMillis)
-                .number(order.holdExpiresAt);
-        record.number(order.countedAt).number(order.feedEvents);
-        record.text(order.paymentReference).text(order.declineCode);
-        record.text(order.trackingNumber).bytes(order.keyDigest).number(order.history.length);
-        for (long entry : order.history) {
-            record.number(entry);
+                .number(order.holdExpiresAt, earlier.holdExpiresAt);
+        // Two times that are near each other differ only in their low bits.
+        record.number(order.countedAt ^ earlier.countedAt).number(order.feedEvents);
+        record.text(order.paymentReference, earlier.paymentReference).text(order.declineCode);
+        record.text(order.trackingNumber).bytes(order.keyDigest, earlier.keyDigest).number(order.history.length);
+        for (int index = 0; index < order.history.length; index++) {
+            record.number(order.history[index], entryOf(earlier, index));
         }
         if (parts >= OUTAGE) {
             writeRareParts(order, parts, record);
         }
     }
 
-    static OrderState read(RecordReader record) {
+    static OrderState read(OrderState earlier, RecordReader record) {
         int parts = record.count();
-        OrderState order = readStart(record);
+        OrderState order = readStart(earlier, record);
         order.free = (parts & FREE) != 0;
         order.holdUntimed = (parts & HOLD_UNTIMED) != 0;
-        order.countedAt = record.number();
+        order.countedAt = record.number() ^ earlier.countedAt;
         order.feedEvents = record.count();
-        order.paymentReference = record.text();
+        order.paymentReference = record.text(earlier.paymentReference);
         order.declineCode = record.text();
-        readTextsAndHistory(order, record);
+        readTextsAndHistory(earlier, order, record);
         readRareParts(order, parts, record);
         return order;
     }
 
     /** Every format has these fields alike. */
-    static OrderState readStart(RecordReader record) {
+    static OrderState readStart(OrderState earlier, RecordReader record) {
         OrderState order = new OrderState();
         order.status = Status.forNumber(record.count());
         order.step = Step.forNumber(record.count());
@@ -79,18 +83,24 @@ final class OrderRecord {
         order.hold = Hold.forNumber(record.count());
         order.charge = Charge.forNumber(record.count());
         order.version = record.number();
-        order.total = record.number();
+        order.total = record.number(earlier.total);
         order.stampAheadMillis = record.number();
-        order.holdExpiresAt = record.number();
+        order.holdExpiresAt = record.number(earlier.holdExpiresAt);
         return order;
     }
 
     /** Every format has these fields alike. */
-    static void readTextsAndHistory(OrderState order, RecordReader record) {
+    static void readTextsAndHistory(OrderState earlier, OrderState order, RecordReader record) {
         order.trackingNumber = record.text();
-        order.keyDigest = record.bytes();
-        order.history =
-                LongStream.generate(record::number).limit(record.number()).toArray();
+        order.keyDigest = record.bytes(earlier.keyDigest);
+        order.history = new long[record.count()];
+        for (int index = 0; index < order.history.length; index++) {
+            order.history[index] = record.number(entryOf(earlier, index));
+        }
+    }
+
+    private static long entryOf(OrderState order, int index) {
+        return index < order.history.length ? order.history[index] : 0;
     }
 
     static List<ByteString> readList(RecordReader record) {

@@ -18,7 +18,7 @@ import larkspur.events.v1.Refund;
 import larkspur.events.v1.Step;
 import larkspur.intake.v1.OrderRow;
 import larkspur.intake.v1.Status;
-import larkspur.spi.RecordBuffer;
+import larkspur.spi.RecordWriter;
 import larkspur.spi.RecordReader;
 import larkspur.spi.Rows;
 import larkspur.spi.Subject;
@@ -33,9 +33,24 @@ class OrderLayoutTest {
     private static final String TRACE = "00-0af7651916cd43dd8448eb211c80319c-b7ad6b7169203331-01";
 
     @Test
+    void everyFieldSurvivesAChangeFromAnyOtherState() throws ReflectiveOperationException {
+        for (OrderState earlier : samples()) {
+            for (OrderState state : samples()) {
+                RecordWriter record = new RecordWriter();
+                OrderLayout.ORDERS.writeChange(earlier, state, record);
+                OrderLayout.ORDERS.writeChange(state, new OrderState(), record);
+
+                RecordReader in = new RecordReader(record.view());
+                assertSame(OrderLayout.ORDERS.readChange(earlier, in), state);
+                assertSame(OrderLayout.ORDERS.readChange(state, in), new OrderState());
+            }
+        }
+    }
+
+    @Test
     void everyFieldSurvivesTheRecord() throws ReflectiveOperationException {
         for (OrderState state : samples()) {
-            RecordBuffer record = new RecordBuffer();
+            RecordWriter record = new RecordWriter();
             OrderLayout.ORDERS.write(state, record);
 
             assertSame(OrderLayout.ORDERS.read(new RecordReader(record.view())), state);

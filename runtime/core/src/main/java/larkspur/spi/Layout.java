@@ -15,6 +15,16 @@ public interface Layout<S> {
 
     S read(RecordReader record);
 
+    /** Writes a state that replaces one which was logged before, if any. It may leave out what the two share. */
+    default void writeChange(@Nullable S earlier, S state, RecordWriter record) {
+        write(state, record);
+    }
+
+    /** The log passes over a change by reading it onto another state, so the fields that are read must not depend on {@code earlier}. */
+    default S readChange(@Nullable S earlier, RecordReader record) {
+        return read(record);
+    }
+
     /** Reads the subject's row, if it has one, and lets the subject learn its body and trace from it. */
     @Nullable
     S load(Rows rows, Subject subject);

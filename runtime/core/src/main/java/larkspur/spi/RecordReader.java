@@ -4,14 +4,20 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import java.io.IOException;
 
-/** Reads what a {@link RecordBuffer} wrote. Every method throws {@link UnreadableException} if the record has ended. */
+/** Reads what a {@link RecordWriter} wrote. Every method throws {@link UnreadableException} if the record has ended. */
 public final class RecordReader {
     /** The format in which this version writes records. Format 1 was release 0.2.0's, and 2 was 0.3.0's. */
     public static final int FORMAT = 3;
 
+    /** Earlier formats have each field's value, and a number for each flag. */
+    private static final int FIRST_WITH_BITS = 3;
+
     private final CodedInputStream in;
     private final int format;
     private final int size;
+
+    /** Those that have yet to be read of the latest byte of bits, below a 1. */
+    private int bits;
 
     public RecordReader(ByteString record) {
         this(record, FORMAT);
@@ -33,10 +39,14 @@ public final class RecordReader {
     }
 
     public long number() {
+        return number(0);
+    }
+
+    public long number(long usual) {
         try {
-            return in.readRawVarint64();
+            return hasValue() ? in.readRawVarint64() : usual;
         } catch (IOException e) {
-            throw new UnreadableException("a record ends too soon");
+            throw ended();
         }
     }
 
@@ -44,7 +54,7 @@ public final class RecordReader {
         return Math.toIntExact(number());
     }
 
-    /** Passes over so many numbers or flags. */
+    /** Passes over so many numbers. */
     public void skip(int numbers) {
         for (int index = 0; index < numbers; index++) {
             number();
@@ -52,18 +62,44 @@ public final class RecordReader {
     }
 
     public boolean flag() {
-        return number() != 0;
+        if (format < FIRST_WITH_BITS) {
+            return number() != 0;
+        }
+        try {
+            bits = bits > 1 ? bits : Byte.toUnsignedInt(in.readRawByte()) | 1 << Byte.SIZE;
+        } catch (IOException e) {
+            throw ended();
+        }
+        boolean flag = (bits & 1) != 0;
+        bits >>= 1;
+        return flag;
     }
 
     public ByteString bytes() {
+        return bytes(ByteString.EMPTY);
+    }
+
+    public ByteString bytes(ByteString usual) {
         try {
-            return in.readBytes();
+            return hasValue() ? in.readBytes() : usual;
         } catch (IOException e) {
-            throw new UnreadableException("a record ends too soon");
+            throw ended();
         }
     }
 
     public String text() {
-        return bytes().toStringUtf8();
+        return text("");
+    }
+
+    public String text(String usual) {
+        return bytes(ByteString.copyFromUtf8(usual)).toStringUtf8();
+    }
+
+    private boolean hasValue() {
+        return format < FIRST_WITH_BITS || flag();
+    }
+
+    private static UnreadableException ended() {
+        return new UnreadableException("a record ends too soon");
     }
 }

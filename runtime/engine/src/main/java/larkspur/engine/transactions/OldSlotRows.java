@@ -30,8 +30,9 @@ public final class OldSlotRows {
     void recover(IntFunction<Layout<Object>> layouts, Slot.PinReader pins, Consumer<Slot> found) {
         store.scan(Bytes.ofByte(RECORDS), Bytes.ofByte(BODIES), (key, row) -> {
             ByteString number = ByteString.copyFrom(key.substring(1).toByteArray());
+            // A body is the same in both formats, and names its record's.
             RecordReader body = new RecordReader(
-                    Objects.requireNonNull(store.get(Bytes.ofByte(BODIES).concat(number)), "a slot has no body"));
+                    Objects.requireNonNull(store.get(Bytes.ofByte(BODIES).concat(number)), "a slot has no body"), 1);
             RecordReader in = new RecordReader(row, SlotFormat.readFormat(body));
             Slot slot = new Slot(body.bytes());
             slot.learn(body.bytes(), body.text());

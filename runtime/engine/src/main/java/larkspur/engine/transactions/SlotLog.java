@@ -10,7 +10,7 @@ import java.util.function.IntFunction;
 import larkspur.replication.Store;
 import larkspur.spi.Bytes;
 import larkspur.spi.Layout;
-import larkspur.spi.RecordBuffer;
+import larkspur.spi.RecordWriter;
 import larkspur.spi.RecordReader;
 import org.jspecify.annotations.Nullable;
 
@@ -34,10 +34,9 @@ public final class SlotLog {
     private record Row(ByteString key, long images, int bytes) {}
 
     private final Store store;
-    private final IntFunction<Layout<Object>> layouts;
     private final SlotFormat format;
     private final Queue<Row> rows = new ArrayDeque<>();
-    private final RecordBuffer openRow = new RecordBuffer();
+    private final RecordWriter openRow = new RecordWriter();
 
     /** A ring of the slots by the numbers of their images, from {@link #oldest} up to {@link #images}. Those that have ended are null. */
     private @Nullable Slot[] ring = new Slot[16];
@@ -51,7 +50,6 @@ public final class SlotLog {
 
     SlotLog(Store store, IntFunction<Layout<Object>> layouts) {
         this.store = store;
-        this.layouts = layouts;
         this.format = new SlotFormat(layouts);
     }
 
@@ -87,18 +85,17 @@ public final class SlotLog {
             storeRow();
         }
         openRow.clear();
-        format.release();
         bytesBeforeEntry = storedBytes;
     }
 
     /** Reads what earlier leaders have written. */
     void recover(Slot.PinReader pins, Consumer<Slot> found) {
-        List<SlotFormat.@Nullable Logged> read = new ArrayList<>();
+        List<@Nullable Slot> read = new ArrayList<>();
         store.scan(keyOf(0), keyOf(-1), (key, row) -> {
-            RecordReader in = new RecordReader(row);
-            int rowFormat = SlotFormat.readFormat(in);
+            RecordReader in = new RecordReader(row, SlotFormat.readFormat(new RecordReader(row)));
+            in.skip(1);
             while (in.hasMore()) {
-                SlotFormat.readItem(in, rowFormat, read);
+                format.readItem(in, pins, read);
             }
             nextRow = Bytes.longAt(key, 1);
             rows.add(new Row(keyOf(nextRow++), read.size(), row.size()));
@@ -106,8 +103,7 @@ public final class SlotLog {
             return true;
         });
         bytesBeforeEntry = storedBytes;
-        for (SlotFormat.Logged logged : read) {
-            Slot slot = logged == null ? null : logged.decode(layouts, pins);
+        for (Slot slot : read) {
             add(slot);
             if (slot != null) {
                 slot.inherited = true;
@@ -153,7 +149,7 @@ public final class SlotLog {
         return ring[placeOf(oldest)];
     }
 
-    private RecordBuffer nextItem() {
+    private RecordWriter nextItem() {
         if (openRow.size() >= ROW_BYTES) {
             storeRow();
         }
