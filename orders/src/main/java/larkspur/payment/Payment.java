@@ -1,5 +1,6 @@
 package larkspur.payment;
 
+import java.util.function.LongSupplier;
 import java.util.List;
 import java.util.Optional;
 import larkspur.events.CallRequest;
@@ -71,7 +72,7 @@ public final class Payment implements StepRules {
     }
 
     @Override
-    public Outcome outcome(Result result, Verdict verdict, CallRequest request, long now) {
+    public Outcome outcome(Result result, Verdict verdict, CallRequest request, LongSupplier now) {
         return switch (result) {
             case AUTHORIZED ->
                 new Succeeded(

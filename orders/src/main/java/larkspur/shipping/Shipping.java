@@ -1,5 +1,6 @@
 package larkspur.shipping;
 
+import java.util.function.LongSupplier;
 import java.util.List;
 import java.util.Optional;
 import larkspur.events.CallRequest;
@@ -55,10 +56,10 @@ public final class Shipping implements StepRules {
     }
 
     @Override
-    public Outcome outcome(Result result, Verdict verdict, CallRequest request, long now) {
+    public Outcome outcome(Result result, Verdict verdict, CallRequest request, LongSupplier now) {
         return switch (result) {
             case BOOKED ->
-                Holds.hasExpired(request.holdExpiresAt(), now)
+                Holds.hasExpired(request.holdExpiresAt(), now.getAsLong())
                         ? new Unpaid()
                         : new Succeeded(new ShipmentBooked(verdict.getReceipt(), request.holdExpiresAt()));
             case UNDELIVERABLE -> new Rejected(new Undeliverable());

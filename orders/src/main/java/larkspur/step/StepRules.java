@@ -1,5 +1,6 @@
 package larkspur.step;
 
+import java.util.function.LongSupplier;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BiConsumer;
@@ -36,7 +37,7 @@ public interface StepRules {
     }
 
     /** Reads the provider's answer, which is one that the operation can have. */
-    Outcome outcome(Result result, Verdict verdict, CallRequest request, long now);
+    Outcome outcome(Result result, Verdict verdict, CallRequest request, LongSupplier now);
 
     /** What tells the next step that this one has stopped for a cancellation. The last step has none, and begins the undoing. */
     default Optional<OrderEvent> stopped() {

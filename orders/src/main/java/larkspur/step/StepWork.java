@@ -151,7 +151,7 @@ public final class StepWork {
         Operation operation = Operation.of(call);
         CallRequest request = CallRequest.in(call);
         String answer = operation.word() + " was answered " + verdict.getResult();
-        switch (step.rules.outcome(operation.resultIn(verdict), verdict, request, step.providerMillis())) {
+        switch (step.rules.outcome(operation.resultIn(verdict), verdict, request, step::providerMillis)) {
             case StepRules.Succeeded(OrderEvent event) -> {
                 if (step.existing().phase() == Phase.CALLING) {
                     made(call, event);

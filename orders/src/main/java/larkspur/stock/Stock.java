@@ -1,5 +1,6 @@
 package larkspur.stock;
 
+import java.util.function.LongSupplier;
 import java.util.List;
 import java.util.Optional;
 import larkspur.events.CallRequest;
@@ -54,7 +55,7 @@ public final class Stock implements StepRules {
     }
 
     @Override
-    public Outcome outcome(Result result, Verdict verdict, CallRequest request, long now) {
+    public Outcome outcome(Result result, Verdict verdict, CallRequest request, LongSupplier now) {
         return switch (result) {
             case RESERVED -> new Succeeded(new StockReserved(request.holdExpiresAt()));
             case OUT_OF_STOCK -> new Rejected(new OutOfStock());

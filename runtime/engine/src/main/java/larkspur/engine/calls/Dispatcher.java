@@ -232,15 +232,22 @@ public final class Dispatcher {
     private void ended(CallAttempt attempt, Outcome outcome) {
         Task task = attempt.task;
         addBytesInFlight(task.call, -attempt.bytes);
-        if (store.isCurrent()) {
-            store.backpressure().whenRoom(() -> {
-                switch (outcomes.settle(task, outcome, store.elapsedMillis() - attempt.startMillis)) {
-                    case null -> land(task);
-                    case RetryPolicy.Requeue _ -> putBack(task);
-                    case RetryPolicy.Wait wait -> putOff(task, wait);
-                    case RetryPolicy.GiveUp(RetryPolicy.Wait wait) -> putOff(task, wait);
-                }
-            });
+        if (!store.isCurrent()) {
+            return;
+        }
+        if (store.backpressure().isFlowing()) {
+            settle(task, outcome, attempt.startMillis);
+        } else {
+            store.backpressure().whenRoom(() -> settle(task, outcome, attempt.startMillis));
+        }
+    }
+
+    private void settle(Task task, Outcome outcome, long startMillis) {
+        switch (outcomes.settle(task, outcome, store.elapsedMillis() - startMillis)) {
+            case null -> land(task);
+            case RetryPolicy.Requeue _ -> putBack(task);
+            case RetryPolicy.Wait wait -> putOff(task, wait);
+            case RetryPolicy.GiveUp(RetryPolicy.Wait wait) -> putOff(task, wait);
         }
     }
 

@@ -59,7 +59,7 @@ final class LateCalls {
 
     /** The task's call can no longer execute. */
     void forget(Task task) {
-        if (task.call.deadline() != 0) {
+        if (!watches.isEmpty() && task.call.deadline() != 0) {
             forget(task.subject);
         }
     }

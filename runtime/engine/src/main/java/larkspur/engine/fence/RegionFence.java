@@ -35,7 +35,7 @@ public final class RegionFence {
     private @Nullable Failure lastFailure;
     private boolean lost;
     private @Nullable Origin origin;
-    private @Nullable LogPosition originWrite;
+    private long originIndex;
 
     private record Failure(long sentNanos, String error) {}
 
@@ -69,8 +69,8 @@ public final class RegionFence {
     /** For a request that leaves now. */
     public Origin origin() {
         LogPosition write = group.lastWrite();
-        if (origin == null || !Objects.equals(write, originWrite)) {
-            originWrite = write;
+        if (origin == null || write.getIndex() != originIndex) {
+            originIndex = write.getIndex();
             origin = new Origin(caller, new Position(group.fence(), write.getTerm(), write.getIndex()).text());
         }
         return origin;
