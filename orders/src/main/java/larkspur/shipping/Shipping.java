@@ -1,8 +1,8 @@
 package larkspur.shipping;
 
-import java.util.function.LongSupplier;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.LongSupplier;
 import larkspur.events.CallRequest;
 import larkspur.events.Decision;
 import larkspur.events.Effect;

@@ -1,10 +1,10 @@
 package larkspur.step;
 
-import java.util.function.LongSupplier;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import larkspur.events.CallRequest;
 import larkspur.events.Effect;
 import larkspur.events.Operation;

@@ -1,8 +1,8 @@
 package larkspur.stock;
 
-import java.util.function.LongSupplier;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.LongSupplier;
 import larkspur.events.CallRequest;
 import larkspur.events.Effect;
 import larkspur.events.Operation;

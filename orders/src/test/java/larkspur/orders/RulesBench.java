@@ -40,7 +40,6 @@ import larkspur.spi.CallKey;
 import larkspur.spi.Caller;
 import larkspur.spi.Layout;
 import larkspur.spi.Message;
-import larkspur.spi.RecordWriter;
 import larkspur.spi.RecordReader;
 import larkspur.spi.RecordWriter;
 import larkspur.spi.Service;

@@ -123,8 +123,9 @@ final class LoneNode {
 
     long bytesOfSlotBodies() {
         long[] bytes = {0};
-        ByteString table = Bytes.ofByte(SlotLog.TABLE);
-        led.scan(table, table.concat(Bytes.of(-1)), (_, body) -> (bytes[0] += body.size()) > 0);
+        for (ByteString table : List.of(Bytes.ofByte(SlotLog.TABLE), Bytes.ofByte(SlotLog.LARGE_BODIES))) {
+            led.scan(table, table.concat(Bytes.of(-1)), (_, body) -> (bytes[0] += body.size()) > 0);
+        }
         return bytes[0];
     }
 

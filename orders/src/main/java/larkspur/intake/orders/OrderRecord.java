@@ -4,7 +4,6 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.Parser;
 import java.util.List;
 import java.util.function.Function;
-import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import larkspur.events.v1.Reason;
 import larkspur.events.v1.Refund;
@@ -51,7 +50,9 @@ final class OrderRecord {
         // Two times that are near each other differ only in their low bits.
         record.number(order.countedAt ^ earlier.countedAt).number(order.feedEvents);
         record.text(order.paymentReference, earlier.paymentReference).text(order.declineCode);
-        record.text(order.trackingNumber).bytes(order.keyDigest, earlier.keyDigest).number(order.history.length);
+        record.text(order.trackingNumber)
+                .bytes(order.keyDigest, earlier.keyDigest)
+                .number(order.history.length);
         for (int index = 0; index < order.history.length; index++) {
             record.number(order.history[index], entryOf(earlier, index));
         }

@@ -250,8 +250,10 @@ final class Leaders {
                     left.add(id + " still finds its provider down");
                 }
                 if (tables.containsKey('T')) {
-                    ByteString table = Bytes.ofByte(SlotLog.TABLE);
-                    term.store.scan(table, table.concat(Bytes.of(-1)), (_, _) -> !left.add(id + " still has slots"));
+                    for (ByteString table : List.of(Bytes.ofByte(SlotLog.TABLE), Bytes.ofByte(SlotLog.LARGE_BODIES))) {
+                        term.store.scan(
+                                table, table.concat(Bytes.of(-1)), (_, _) -> !left.add(id + " still has slots"));
+                    }
                 }
                 tables.forEach((table, contents) -> scan(term, service, table, (_, _) -> {
                     left.add(id + " still has " + contents);

@@ -1,7 +1,6 @@
 package larkspur.engine.fence;
 
 import java.time.Duration;
-import java.util.Objects;
 import java.util.Optional;
 import larkspur.engine.v1.StoredFence;
 import larkspur.platform.Loop;

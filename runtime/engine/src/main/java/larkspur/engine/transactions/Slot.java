@@ -62,6 +62,9 @@ public final class Slot extends Subject {
     /** An earlier leader wrote that image, perhaps in another format. */
     boolean inherited;
 
+    /** Its body is large, and is stored beside the log. */
+    boolean hasBodyRow;
+
     /** The size of the body and the trace as they were logged. They can only grow from nothing. */
     int loggedBytes;
 

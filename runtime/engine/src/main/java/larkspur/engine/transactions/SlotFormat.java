@@ -28,7 +28,8 @@ final class SlotFormat {
     }
 
     void writeImage(Slot slot, RecordWriter out) {
-        out.number(IMAGE).bytes(slot.key()).bytes(slot.body()).text(slot.traceparent());
+        out.number(IMAGE).bytes(slot.key()).flag(slot.hasBodyRow);
+        out.bytes(slot.hasBodyRow ? ByteString.EMPTY : slot.body()).text(slot.traceparent());
         writeContents(slot, Slot.NO_STATES, out);
     }
 
@@ -45,6 +46,7 @@ final class SlotFormat {
         long head = in.number();
         if (head == IMAGE) {
             Slot slot = new Slot(in.bytes());
+            slot.hasBodyRow = in.flag();
             slot.learn(in.bytes(), in.text());
             readContents(slot, in, pins);
             images.add(slot);

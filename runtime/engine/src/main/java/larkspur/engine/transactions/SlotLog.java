@@ -4,14 +4,16 @@ import com.google.protobuf.ByteString;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
+import larkspur.engine.flow.Share;
 import larkspur.replication.Store;
 import larkspur.spi.Bytes;
 import larkspur.spi.Layout;
-import larkspur.spi.RecordWriter;
 import larkspur.spi.RecordReader;
+import larkspur.spi.RecordWriter;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,6 +25,9 @@ import org.jspecify.annotations.Nullable;
 public final class SlotLog {
     /** The first byte of the rows' keys. No {@link TableByte} is this high. */
     public static final byte TABLE = (byte) 252;
+
+    /** Likewise for large bodies, by their subjects' keys. In the log, those of ended slots would take much room between the others. */
+    public static final byte LARGE_BODIES = (byte) 253;
 
     /** A row is cut after this size, so that the storage's blocks stay small. */
     private static final int ROW_BYTES = 14 << 10;
@@ -63,6 +68,14 @@ public final class SlotLog {
 
     /** Does nothing if the slot is not in the log. */
     void end(Slot slot) {
+        if (slot.hasBodyRow) {
+            store.delete(bodyKeyOf(slot));
+            slot.hasBodyRow = false;
+        }
+        endImage(slot);
+    }
+
+    private void endImage(Slot slot) {
         if (slot.image != Slot.UNLOGGED) {
             format.writeEnd(images - slot.image, nextItem());
             ring[placeOf(slot.image)] = null;
@@ -104,6 +117,9 @@ public final class SlotLog {
         });
         bytesBeforeEntry = storedBytes;
         for (Slot slot : read) {
+            if (slot != null && slot.hasBodyRow) {
+                slot.learn(Objects.requireNonNull(store.get(bodyKeyOf(slot)), "a slot has no body"), "");
+            }
             add(slot);
             if (slot != null) {
                 slot.inherited = true;
@@ -113,7 +129,11 @@ public final class SlotLog {
     }
 
     private void beginAnew(Slot slot) {
-        end(slot);
+        if (slot.bodyBytes() > Share.ORDINARY_BYTES && !slot.hasBodyRow) {
+            store.insert(bodyKeyOf(slot), slot.body());
+            slot.hasBodyRow = true;
+        }
+        endImage(slot);
         format.writeImage(slot, nextItem());
         add(slot);
     }
@@ -169,7 +189,11 @@ public final class SlotLog {
     }
 
     private static long allowanceOf(Slot slot) {
-        return ALLOWANCE_BYTES + 2L * slot.loggedBytes;
+        return ALLOWANCE_BYTES + 2L * Math.min(slot.loggedBytes, Share.ORDINARY_BYTES);
+    }
+
+    private static ByteString bodyKeyOf(Slot slot) {
+        return Bytes.ofByte(LARGE_BODIES).concat(slot.key());
     }
 
     private static ByteString keyOf(long row) {

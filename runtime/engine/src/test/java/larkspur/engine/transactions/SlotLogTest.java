@@ -113,6 +113,9 @@ class SlotLogTest {
                     switch (method.getName()) {
                         case "insert" ->
                             rows.putIfAbsent(key, ByteString.copyFrom(((ByteString) args[1]).toByteArray()));
+                        case "get" -> {
+                            return rows.get(key);
+                        }
                         case "delete" -> rows.remove(key);
                         default ->
                             rows.subMap(key, (ByteString) args[1])
