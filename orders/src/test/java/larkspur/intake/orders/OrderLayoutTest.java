@@ -110,7 +110,7 @@ class OrderLayoutTest {
                 .setStatus(Status.CONFIRMED)
                 .setBasket(basket.build().toByteString())
                 .build();
-        RecordBuffer record = new RecordBuffer();
+        RecordWriter record = new RecordWriter();
 
         OrderLayout.ORDERS.write(OrderLayout.stateIn(whole, slot), record);
 
