@@ -30,6 +30,9 @@ Each bug that was fixed has its story in [bugs](bugs/).
 - [The gate](gate.md)
 - [Connections to providers](provider-connections.md)
 - [Settling orders under overload](overload.md)
+- [One measure of a node's load](load-monitor.md)
+- [Work leaves a sick or hot node](leaving-a-sick-node.md)
+- [Draining a backlog beside a sale](draining-beside-a-sale.md)
 - [Telling other systems about orders](feed.md)
 - [Getting finished orders off the nodes](archive.md)
 - [Where finished orders are kept](finished-orders.md)

@@ -132,6 +132,7 @@ final class NodeProcess {
             }
             LOG.info("Started {}", settings);
             ThreadPriorities.start();
+            StolenTime.reportTo(loop);
             if (admission.isPresent()) {
                 admission
                         .get()

@@ -68,6 +68,7 @@ public final class LoadMonitor {
     private long longestTurnInBeatNanos;
 
     private double busyShare;
+    private double stolenShare;
 
     /** Without sleep, in the last beat. No input has waited for longer than that. */
     private long longestStretchNanos;
@@ -108,6 +109,15 @@ public final class LoadMonitor {
     public void synced(Duration time) {
         syncs.add(time.toNanos());
         syncedAt = beatAt;
+    }
+
+    public void setStolenShare(double share) {
+        stolenShare = share;
+    }
+
+    /** The part of the CPU that this machine wants which its host keeps from it, where the system tells. */
+    public double stolenShare() {
+        return stolenShare;
     }
 
     /** The part of about the last half second in which the loop was awake. */

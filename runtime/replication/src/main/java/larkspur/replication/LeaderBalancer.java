@@ -44,25 +44,25 @@ final class LeaderBalancer {
     /** Taking groups over makes a node slow for a moment. */
     private static final Duration SETTLING = Duration.ofSeconds(4);
 
-    /** A node that lacks CPU may look well while it leads nothing. So its rest doubles each time that it soon needs another. */
-    private static final Duration SHORTEST_REST = Duration.ofSeconds(15);
+    /** A node that loses this much more of its CPU to its host than a peer does is fast only while it leads nothing. */
+    private static final double MORE_STOLEN = 0.15;
 
-    private static final Duration LONGEST_REST = Duration.ofMinutes(8);
+    /** Times the work of the median group. */
+    private static final int HOT = 4;
 
     private final int self;
     private final Loop loop;
     private final NodeLoads loads;
+    private final Rest rest;
     private int inherited;
     private long mayGiveAt;
-    private long gaveAt;
-    private long restNanos;
 
     LeaderBalancer(Machine machine, NodeLoads loads) {
         this.self = machine.node();
         this.loop = machine.loop();
         this.loads = loads;
         this.mayGiveAt = loop.nanoTime();
-        this.gaveAt = mayGiveAt;
+        this.rest = new Rest(loop);
     }
 
     void onHeartbeat(Collection<Replica> replicas) {
@@ -76,7 +76,7 @@ final class LeaderBalancer {
             inherited += replica.leads() && replica.group().assignment().rank(self) > 0 ? 1 : 0;
         }
         peers.remove(self);
-        loads.report(work, isResting(), peers);
+        loads.report(work, !rest.isOver(1), peers);
         if (inherited > inheritedBefore) {
             giveNothingFor(SETTLING);
         } else if (peers.stream().noneMatch(node -> asHeir(node).isPresent())) {
@@ -87,25 +87,37 @@ final class LeaderBalancer {
     }
 
     /**
-     * Whether this node has room to lead the group, and has rested or is now far better off than the leader. A leader that is to leave
-     * the group is never kept waiting.
+     * Whether this node has room to lead the group, and is likely to be well. It tries sooner for a leader that has been overloaded for
+     * seconds. A leader that is to leave the group is never kept waiting.
      */
     boolean mayTakeBack(Replica replica) {
         Stores.Leadership leader = replica.leadership();
         if (leader == null || !replica.group().assignment().target().contains(leader.node())) {
             return true;
         }
-        LoadReport leaders = loads.of(leader.node()).orElse(loads.own());
-        return (!isResting() || NodeLoads.isFarSlower(leaders, loads.own()))
-                && loads.own().getBusyShare() + costOf(replica, leaders) <= Math.max(AT_EASE, leaders.getBusyShare());
+        LoadReport own = loads.own();
+        LoadReport leaders = loads.of(leader.node()).orElse(own);
+        boolean needed = leaders.getBestMillis() >= GRAVE_MILLIS && NodeLoads.isFarSlower(leaders, own);
+        return (needed ? rest.isOver(0.25) : rest.isOver(1) && !losesMoreCpu(own, leaders))
+                && own.getBusyShare() + costOf(replica, leaders) <= Math.max(AT_EASE, leaders.getBusyShare());
     }
 
-    private boolean isResting() {
-        return loop.nanoTime() - gaveAt < restNanos;
+    /** This node has asked for a group back. */
+    void noteInvitation() {
+        rest.noteTry();
     }
 
+    /** A peer that rests may be worse off once it leads. That is worth the risk only if the trouble here is grave, and is not load. */
     private Optional<LoadReport> asHeir(int node) {
-        return loads.of(node).filter(peer -> !peer.getResting() && NodeLoads.isFarSlower(loads.own(), peer));
+        LoadReport own = loads.own();
+        boolean sick = NodeLoads.delayMillis(own) >= GRAVE_MILLIS && own.getBusyShare() <= AT_EASE;
+        return loads.of(node)
+                .filter(peer -> NodeLoads.isFarSlower(own, peer))
+                .filter(peer -> sick || !(peer.getResting() || losesMoreCpu(peer, own)));
+    }
+
+    private static boolean losesMoreCpu(LoadReport node, LoadReport peer) {
+        return node.getStolenShare() > peer.getStolenShare() + MORE_STOLEN;
     }
 
     private void giveNothingFor(Duration time) {
@@ -119,6 +131,7 @@ final class LeaderBalancer {
                 .filter(replica -> replica.leads() && replica.rate().bytesPerSecond() > 0)
                 .sorted(Comparator.comparingLong(replica -> replica.rate().bytesPerSecond()))
                 .toList();
+        long usualBytes = replicas.stream().mapToLong(replica -> replica.rate().lastingBytesPerSecond()).sorted().toArray()[replicas.size() / 2];
         // Half may be enough for a node that is only a little slow.
         int most = delayMillis >= GRAVE_MILLIS ? led.size() : Math.ceilDiv(led.size(), 2);
         Map<Integer, Double> added = new HashMap<>();
@@ -128,7 +141,7 @@ final class LeaderBalancer {
                 LoadReport peer = asHeir(node).orElse(null);
                 if (peer != null
                         && given < most
-                        && !isTheTrouble(replica, peer)
+                        && !isTheTrouble(replica, usualBytes, peer)
                         && peer.getBusyShare() + added.getOrDefault(node, 0.0) + costOf(replica, peer)
                                 <= mostBusy(peer)) {
                     added.merge(node, costOf(replica, peer), Double::sum);
@@ -139,7 +152,7 @@ final class LeaderBalancer {
             }
         }
         if (given > 0) {
-            beginRest();
+            rest.begin();
             giveNothingFor(ROUND);
             LOG.warn(
                     "Handing {} of {} busy groups to nodes {}, since this node holds requests up for {} ms, of which {} on its links. Its loop is {}% busy",
@@ -160,20 +173,12 @@ final class LeaderBalancer {
         return NodeLoads.delayMillis(loads.own()) >= GRAVE_MILLIS ? MOST_BUSY_HEIR_IF_GRAVE : MOST_BUSY_HEIR;
     }
 
-    /** Whether the group is so hot that it would slow the peer down as it does this node. */
-    private boolean isTheTrouble(Replica replica, LoadReport peer) {
-        return replica.rate().bytesPerSecond() > peer.getWork() / 2.0
-                && loads.own().getBusyShare() > AT_EASE
-                && priceAt(loads.own()) < 2 * priceAt(peer);
-    }
-
-    private void beginRest() {
-        long sinceRestNanos = loop.nanoTime() - gaveAt - restNanos;
-        if (sinceRestNanos >= 0) {
-            long doubled = sinceRestNanos < LONGEST_REST.toNanos() ? 2 * restNanos : 0;
-            restNanos = Math.clamp(doubled, SHORTEST_REST.toNanos(), LONGEST_REST.toNanos());
-        }
-        gaveAt = loop.nanoTime();
+    /** Whether the group is so hot that it would slow the peer down too. Shedding hides that, so its work over minutes counts as well. */
+    private boolean isTheTrouble(Replica replica, long usualLastingBytes, LoadReport peer) {
+        LoadReport own = loads.own();
+        boolean hotNow = replica.rate().bytesPerSecond() > peer.getWork() / 2.0 && priceAt(own) < 2 * priceAt(peer);
+        boolean hotOfLate = replica.rate().lastingBytesPerSecond() > HOT * usualLastingBytes && peer.getBusyShare() > AT_EASE / 3;
+        return (hotNow || hotOfLate) && own.getBusyShare() > AT_EASE && !losesMoreCpu(own, peer);
     }
 
     /** The share of a loop that leading the group adds. The cheaper node sets the price, since an idle or a starved one overstates it. */

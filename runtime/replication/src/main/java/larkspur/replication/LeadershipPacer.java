@@ -58,6 +58,7 @@ final class LeadershipPacer {
         if (invited == null && settled && !repairing && !queue.isEmpty()) {
             invited = queue.getFirst();
             invitedAt = pulse.now();
+            balancer.noteInvitation();
             invited.tellLeader();
         }
     }

@@ -72,7 +72,7 @@ final class NodeLoads {
                 .setDelayMillis(delayMillis)
                 .setLinkMillis(linkMillis)
                 .setWorstMillis((int) delays.reachedBy(0))
-                .setResting(resting)
+                .setBestMillis((int) delays.reachedBy(1)).setStolenShare((float) monitor.stolenShare()).setResting(resting)
                 .setBusyShare(monitor.isSaturated() ? 1 : (float) monitor.busyShare())
                 .setWork((float) work)
                 .setSentNanos(now)

@@ -42,7 +42,7 @@ class SickNodeTest {
     private final int[] slowness = {1, 1, 1};
     private Duration costOfNodeOnesWrites = WRITE_COST;
     private int weightOfGroupZero = 1;
-    private boolean leadingStalls;
+    private final List<Integer> stallsIfLeading = new ArrayList<>();
     private boolean stolen;
     private int terms;
     private long slowestNanos;
@@ -83,9 +83,32 @@ class SickNodeTest {
         set(Sickness.STOLEN_CORE, true);
         run(9);
         set(Sickness.STOLEN_CORE, false);
-        leadingStalls = true;
+        stallsIfLeading.addAll(List.of(0, 1, 2));
         run(120);
         assertThat(terms).isLessThanOrEqualTo(4);
+    }
+
+    @Test
+    void aNodeThatIsSlowOnlyWhileItLeadsTriesEverMoreRarely() {
+        stallsIfLeading.add(0);
+        run(100);
+        run(150);
+        assertThat(terms).isZero();
+        assertThat(led()).containsExactly(0, 6, 6);
+    }
+
+    @Test
+    void aNodeTakesNothingBackWhileItsHostStealsItsCore() {
+        cluster.process(0).loop().load().setStolenShare(0.35);
+        stallsIfLeading.add(0);
+        run(10);
+        assertThat(run(40)).isLessThan(LIMIT);
+        assertThat(terms).isZero();
+
+        cluster.process(0).loop().load().setStolenShare(0);
+        stallsIfLeading.clear();
+        run(10);
+        assertThat(led()).containsExactly(4, 4, 4);
     }
 
     @Test
@@ -128,7 +151,7 @@ class SickNodeTest {
         for (int step = 0; step < 100 * seconds; step++) {
             IntStream.range(0, 3).forEach(node -> cluster.process(node).spend(Duration.ofMillis(slowness[node])));
             for (int node = 0; node < 3 && step % 10 == 0; node++) {
-                boolean stalls = (stolen && node == 0) || (leadingStalls && leaders.contains(node));
+                boolean stalls = (stolen && node == 0) || (stallsIfLeading.contains(node) && leaders.contains(node));
                 cluster.process(node).spend(Duration.ofMillis(stalls ? 33 : 0));
             }
             simulation.runFor(Duration.ofMillis(10));

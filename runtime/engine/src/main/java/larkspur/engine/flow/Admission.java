@@ -16,8 +16,8 @@ public final class Admission {
     /** As long as a refused shopper may be told to wait, so a shorter spell of saturation is better waited out. */
     private static final double RESERVE_SECONDS = 3;
 
-    /** At the floor's rate. A node that has just been given its shards has no recent rate, and is at its slowest. */
-    private static final double LEAST_RESERVE_SECONDS = 8;
+    /** At the floor's rate, which makes three seconds of a sale. When one begins, a node has a low recent rate and is at its slowest. */
+    private static final double LEAST_RESERVE_SECONDS = 20;
 
     /** Longer than the load's own memory, since most of an order's cost comes up to a second after it is taken. */
     private static final double MEMORY_SECONDS = 1;

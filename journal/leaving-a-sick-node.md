@@ -1,0 +1,47 @@
+# Work leaves a sick or hot node
+
+## The problem
+
+Leaders were spread by count, and a node handed over only when its syncs passed 100 ms. So a slightly sick node hurt far more than a dead one: it kept its shards and turned their orders away, beside idle peers.
+On rented machines this needs no fault. A host took a third of one node's core for minutes.
+
+## Who decides
+
+| Option | For | Against |
+|---|---|---|
+| The directory reorders the targets | One view of the whole fleet | A heartbeat, a commit and a map away, and the directory's leader may be the sick node. Not built |
+| **The leader and its followers** | Two seconds, with no third party | Each node sees only its peers, so the rules must be stable by themselves |
+
+Nodes that share a group exchange the readings of their [load monitors](load-monitor.md) four times a second, and time those messages to measure their links. The map's targets don't change, so the planner has nothing to undo.
+A forwarded answer names the leader in a header. A fresh map would not do, since a node outside the shard goes by the target.
+
+The directory does the slow part. A shard that has logged four times the median for minutes counts as several, stays where it is, and has other replicas moved off its nodes. Only unit tests cover that.
+
+## The rules, and the runs that forced them
+
+The first version had one rule: a node that is slow, and twice as slow as a peer, gives that peer all that it has room for. It passed every single fault at the first try. Everything else came from runs in which several things were wrong at once.
+
+| What happened | Rule |
+|---|---|
+| In the simulation all disks turned slow together, and the leader noticed first | Wait for two more reports |
+| A payment outage made all nodes compile new code. A node that had just given its groups away looked fit, and was handed all of its heir's. That made 860 terms in five minutes, and 200,000 orders got no decision | A resting node is no heir. An heir must have been fast for 5 s. A new leader settles for 4 s. A node that is only a little slow gives half at a time |
+| On three separate machines one lost 35% of its core. It took a group back every 10 to 25 s, whenever its heir was slow for a moment, and each try cost seconds of a p99 over 200 ms | Only an heir that is overloaded for 5 s shortens the rest. Each failed try quadruples it. A node with much stolen time does not try |
+| A hot shard was shed so hard that it looked light, and went from node to node | Its work over minutes counts too |
+| A node with a slow link kept its groups for 20 s, since both peers were resting | Grave trouble that is not load may go to a resting peer |
+
+The lesson is that a node's speed says little unless it is doing the work. Stolen time is the one reading that holds either way: it was 22% to 58% of the CPU that the sick machine wanted, whether it led or not, and mostly under 10% on the others.
+
+## Measurements
+
+`bench/sick-node/run.py` ran three one-core nodes with 24 shards at 6,250 `flash` orders a second. Each fault lasted 25 s. Other work kept the machine's other cores and its one disk busy. Each row is one run, and the p99 is that of accepts in the median second.
+
+| Fault | Build | p99 | Slowest accept | Undecided |
+|---|---|---|---|---|
+| None | Before | 42 ms | 0.3 s | 0 |
+| Stopped for 30 ms in every 90 | Before | 71 ms | 0.3 s | 0 |
+| | First version | 42 ms | 0.6 s | 0 |
+| Syncs of 80 ms | Before | 13,435 ms | 17.7 s | 27,097 |
+| | First version | 40 ms | 1.5 s | 0 |
+| A quarter of a core | Before | 10,814 ms | 16.3 s | 16,702 |
+| | First version | 41 ms | 1.0 s | 0 |
+| Links delayed by 50 ms | Before | 1,114 ms | 9.8 s | 0 |

@@ -1,0 +1,44 @@
+package larkspur.replication;
+
+import java.time.Duration;
+import larkspur.platform.Loop;
+
+/**
+ * The time for which a node that has given groups away takes none. A node that lacks CPU may look well while it leads nothing, and only
+ * a try shows otherwise. Each try that fails costs shoppers a few slow seconds, so each makes the next rest much longer.
+ */
+final class Rest {
+    private static final Duration SHORTEST = Duration.ofSeconds(15);
+    private static final Duration LONGEST = Duration.ofMinutes(8);
+    private static final int GROWTH = 4;
+
+    private final Loop loop;
+    private long beganAt;
+    private long lengthNanos;
+    private boolean tried;
+
+    Rest(Loop loop) {
+        this.loop = loop;
+        this.beganAt = loop.nanoTime();
+    }
+
+    /** The node has given groups away. It is a relapse if it has held them for less than twice its last rest, and a minute. */
+    void begin() {
+        if (tried || isOver(1)) {
+            boolean relapse = loop.nanoTime() - beganAt < 3 * lengthNanos + Duration.ofMinutes(1).toNanos();
+            lengthNanos = Math.clamp(relapse ? GROWTH * lengthNanos : 0, SHORTEST.toNanos(), LONGEST.toNanos());
+        }
+        tried = false;
+        beganAt = loop.nanoTime();
+    }
+
+    /** The node has asked for a group back. */
+    void noteTry() {
+        tried = true;
+    }
+
+    /** Whether this part of it has passed. */
+    boolean isOver(double part) {
+        return loop.nanoTime() - beganAt >= (long) (part * lengthNanos);
+    }
+}
