@@ -1,5 +1,7 @@
 package larkspur.testkit;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -8,14 +10,13 @@ import org.junit.jupiter.api.Test;
 
 /** A node with a slow disk or cold code votes, and leaves the lead to a peer that is better off. */
 class UnfitLeaderTest {
-    private static final Duration SLOW_SYNC = Duration.ofMillis(80);
-
     private final Office office = new Office(1, 3, Office.TINY);
 
-    @Test
-    void aSlowDiskLosesItsGroupsOnceAndGetsThemBackWhenItIsMended() {
+    @ParameterizedTest
+    @ValueSource(ints = {80, 400})
+    void aSlowDiskLosesItsGroupsOnceAndGetsThemBackWhenItIsMended(int syncMillis) {
         office.awaitLeader(0);
-        office.cluster.delaySyncs(0, SLOW_SYNC);
+        office.cluster.delaySyncs(0, Duration.ofMillis(syncMillis));
         office.run(5);
         office.awaitLeader(1);
         assertNoLeaderChanges();
@@ -24,9 +25,10 @@ class UnfitLeaderTest {
         office.checkEveryReplica();
     }
 
-    @Test
-    void nothingMovesIfAllDisksAreSlow() {
-        office.nodes.forEach(node -> office.cluster.delaySyncs(node, SLOW_SYNC));
+    @ParameterizedTest
+    @ValueSource(ints = {80, 400})
+    void nothingMovesIfAllDisksAreSlow(int syncMillis) {
+        office.nodes.forEach(node -> office.cluster.delaySyncs(node, Duration.ofMillis(syncMillis)));
         office.awaitLeader(0);
         office.run(5);
         assertNoLeaderChanges();

@@ -38,6 +38,9 @@ class CrowdTest {
                 });
             }
             crowdFor(2);
+            if (round == 0) {
+                assertThat(waiting).as("those turned away as newcomers").hasSizeGreaterThan(8);
+            }
         }
 
         assertThat(waiting).isEmpty();

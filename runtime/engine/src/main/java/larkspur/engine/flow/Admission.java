@@ -55,7 +55,7 @@ public final class Admission {
         this.loop = loop;
         this.load = loop.load();
         this.floorPerSecond = floorPerSecond;
-        this.reserve = floorPerSecond;
+        this.reserve = LEAST_RESERVE_SECONDS * floorPerSecond;
         this.countedAt = loop.nanoTime();
     }
 
@@ -119,9 +119,8 @@ public final class Admission {
         refusedPerSecond /= fading;
         if (!load.isSaturated()) {
             // A surge drains it before the saturation shows.
-            double refilled =
-                    Math.min(reserve + MOST_HEADROOM * takenPerSecond * seconds, RESERVE_SECONDS * takenPerSecond);
-            reserve = Math.max(LEAST_RESERVE_SECONDS * floorPerSecond, refilled);
+            double full = Math.max(LEAST_RESERVE_SECONDS * floorPerSecond, RESERVE_SECONDS * takenPerSecond);
+            reserve = Math.clamp(reserve + (floorPerSecond + MOST_HEADROOM * takenPerSecond) * seconds, 0, full);
         }
         if (!inSpell && (reserve > 0 || !load.isSaturated())) {
             credit = Double.POSITIVE_INFINITY;
