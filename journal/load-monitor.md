@@ -57,6 +57,7 @@ We took the second row, with 1.03. Release 0.3.0 had a read p99 of 3.6 s in such
 ## Returning shoppers
 
 A node in a spell remembers the hashes of the keys that it has refused, and lets those overdraw its credit. So a crowd that does not retry can't keep a patient shopper out, as `CrowdTest` shows.
+At first only the node that read the request remembered, so forwarded orders had no priority. The test hid that, since its one overloaded node simply handed the shard on.
 If everybody retries and the overload lasts, returning shoppers alone exceed the capacity, and some still get no decision.
 
 ## What stays apart

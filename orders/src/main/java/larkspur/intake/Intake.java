@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.protobuf.Parser;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -261,6 +262,11 @@ public final class Intake implements RequestHandler<Request, Reply> {
     @Override
     public boolean isSheddable(Request request) {
         return request.hasPlace();
+    }
+
+    @Override
+    public int keyHashOf(Request request) {
+        return Objects.hash(request.getPlace().getCustomer(), request.getPlace().getIdempotencyKey());
     }
 
     @Override

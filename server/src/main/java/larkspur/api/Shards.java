@@ -31,7 +31,8 @@ final class Shards {
     Optional<Duration> overloadedFor(Call order) {
         Optional<Duration> spell = cluster.overloadedFor();
         return spell.isEmpty()
-                        || cluster.makesRoomFor(Objects.hashCode(order.headers().get("idempotency-key")))
+                        || cluster.makesRoomFor(
+                                Objects.hash(order.customer(), order.headers().get("idempotency-key")))
                 ? Optional.empty()
                 : spell;
     }

@@ -29,13 +29,18 @@ final class StolenTime {
     /** Does nothing but on Linux. */
     static void reportTo(Loop loop) {
         StolenTime time = new StolenTime();
-        var _ = Executors.newSingleThreadScheduledExecutor(Thread.ofPlatform().name("stolen-time").daemon().factory())
+        var _ = Executors.newSingleThreadScheduledExecutor(
+                        Thread.ofPlatform().name("stolen-time").daemon().factory())
                 .scheduleWithFixedDelay(() -> time.report(loop), 0, 1, TimeUnit.SECONDS);
     }
 
     /** Takes the line of counters once a second, and returns the recent share. */
     double shareAfter(String line) {
-        long[] ticks = Arrays.stream(line.split(" +")).skip(1).limit(STEAL + 1).mapToLong(Long::parseLong).toArray();
+        long[] ticks = Arrays.stream(line.split(" +"))
+                .skip(1)
+                .limit(STEAL + 1)
+                .mapToLong(Long::parseLong)
+                .toArray();
         long wantedNow = Arrays.stream(ticks).sum() - ticks[IDLE] - ticks[IO_WAIT];
         if (wantedBefore > 0) {
             stolen = LEFT_AFTER_A_SECOND * stolen + (ticks[STEAL] - stolenBefore);

@@ -19,6 +19,11 @@ public interface RequestHandler<Q extends MessageLite, R extends MessageLite> ex
     /** Whether it brings new work, and so is the first to be turned away when a node is overloaded. */
     boolean isSheddable(Q request);
 
+    /** The same for each try of a sheddable request. */
+    default int keyHashOf(Q request) {
+        return request.toByteString().hashCode();
+    }
+
     /**
      * The customer whose share of the node a read counts against, or "" for a request that has none. A request that has one must
      * be repeatable, since it may be refused after it has been answered.

@@ -545,12 +545,10 @@ class SagaTest {
         SOURCE_NODES.forEach(node -> cluster.process(node).setSaturated(true));
         simulation.runFor(Duration.ofSeconds(3));
         List<Object> answers = new ArrayList<>();
-        for (int write = 0; write < 100; write++) {
-            client.get(source).ask(0, StringValue.of("emit"), Duration.ZERO, answers::add, answers::add);
-        }
-        simulation.runUntil(() -> answers.size() == 100, Duration.ofSeconds(5));
-        assertThat(ask(source, "emitted")).as("the overdraft").isEqualTo(10);
-        assertThat(answers).filteredOn(Requests.Failure.OVERLOADED::equals).hasSize(90);
+        client.get(source).ask(0, StringValue.of("emit"), Duration.ZERO, answers::add, answers::add);
+        simulation.runUntil(() -> !answers.isEmpty(), Duration.ofSeconds(5));
+        assertThat(ask(source, "emitted")).isZero();
+        assertThat(answers).containsExactly(Requests.Failure.OVERLOADED);
     }
 
     @Test

@@ -131,7 +131,10 @@ final class LeaderBalancer {
                 .filter(replica -> replica.leads() && replica.rate().bytesPerSecond() > 0)
                 .sorted(Comparator.comparingLong(replica -> replica.rate().bytesPerSecond()))
                 .toList();
-        long usualBytes = replicas.stream().mapToLong(replica -> replica.rate().lastingBytesPerSecond()).sorted().toArray()[replicas.size() / 2];
+        long usualBytes = replicas.stream()
+                .mapToLong(replica -> replica.rate().lastingBytesPerSecond())
+                .sorted()
+                .toArray()[replicas.size() / 2];
         // Half may be enough for a node that is only a little slow.
         int most = delayMillis >= GRAVE_MILLIS ? led.size() : Math.ceilDiv(led.size(), 2);
         Map<Integer, Double> added = new HashMap<>();
@@ -177,7 +180,8 @@ final class LeaderBalancer {
     private boolean isTheTrouble(Replica replica, long usualLastingBytes, LoadReport peer) {
         LoadReport own = loads.own();
         boolean hotNow = replica.rate().bytesPerSecond() > peer.getWork() / 2.0 && priceAt(own) < 2 * priceAt(peer);
-        boolean hotOfLate = replica.rate().lastingBytesPerSecond() > HOT * usualLastingBytes && peer.getBusyShare() > AT_EASE / 3;
+        boolean hotOfLate =
+                replica.rate().lastingBytesPerSecond() > HOT * usualLastingBytes && peer.getBusyShare() > AT_EASE / 3;
         return (hotNow || hotOfLate) && own.getBusyShare() > AT_EASE && !losesMoreCpu(own, peer);
     }
 

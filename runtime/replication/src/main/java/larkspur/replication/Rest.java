@@ -25,7 +25,8 @@ final class Rest {
     /** The node has given groups away. It is a relapse if it has held them for less than twice its last rest, and a minute. */
     void begin() {
         if (tried || isOver(1)) {
-            boolean relapse = loop.nanoTime() - beganAt < 3 * lengthNanos + Duration.ofMinutes(1).toNanos();
+            boolean relapse = loop.nanoTime() - beganAt
+                    < 3 * lengthNanos + Duration.ofMinutes(1).toNanos();
             lengthNanos = Math.clamp(relapse ? GROWTH * lengthNanos : 0, SHORTEST.toNanos(), LONGEST.toNanos());
         }
         tried = false;

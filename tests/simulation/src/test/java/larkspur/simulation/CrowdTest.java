@@ -22,7 +22,8 @@ class CrowdTest {
     @Test
     void aBystanderGetsADecisionWithinTheJavaClientsTries() {
         world.simulation.runFor(Duration.ofSeconds(5));
-        world.fleet.setOverloaded(0, true);
+        // With a healthy peer, the shard would simply move there.
+        world.plan.founders().forEach(node -> world.fleet.setOverloaded(node, true));
         crowdFor(4);
         Map<String, Exchange.Builder> waiting = new TreeMap<>();
         for (int bystander = 0; bystander < 10; bystander++) {

@@ -59,7 +59,7 @@ public final class Admission {
         this.countedAt = loop.nanoTime();
     }
 
-    /** For work that has just come in, before it is read. A no counts as a refusal. */
+    /** A no counts as a refusal. */
     public boolean hasRoom() {
         accrue(loop.nanoTime());
         return admitsIf(credit > 0);
@@ -77,16 +77,11 @@ public final class Admission {
         return room;
     }
 
-    /** For work that this node or another has let in, and that is about to begin. */
-    public boolean tryTake() {
-        accrue(loop.nanoTime());
-        boolean taken = admitsIf(credit > -overdraft());
-        if (taken) {
-            credit--;
-            reserve--;
-            takenPerSecond += 1 / MEMORY_SECONDS;
-        }
-        return taken;
+    /** Follows a yes at once. */
+    public void take() {
+        credit--;
+        reserve--;
+        takenPerSecond += 1 / MEMORY_SECONDS;
     }
 
     /** For how long most work has been turned away. While most is taken, those who come back soon add little to the load. */

@@ -119,7 +119,12 @@ public final class RequestServer<Q extends MessageLite, R extends MessageLite> {
         if (!service.isSheddable(request)) {
             return true;
         }
-        return !backpressure.isBackedUp() && admission.tryTake();
+        boolean room = !backpressure.isBackedUp()
+                && (admission.hasRoom() || admission.makesRoomFor(service.keyHashOf(request)));
+        if (room) {
+            admission.take();
+        }
+        return room;
     }
 
     private final class Visit implements Runnable {

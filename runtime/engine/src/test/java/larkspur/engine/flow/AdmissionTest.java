@@ -82,7 +82,8 @@ class AdmissionTest {
         int taken = 0;
         for (int milli = 0; milli < millis; milli++) {
             for (int order = 0; order < eachMilli; order++) {
-                if (admission.hasRoom() && admission.tryTake()) {
+                if (admission.hasRoom()) {
+                    admission.take();
                     taken++;
                     queued++;
                 }
