@@ -31,9 +31,6 @@ public final class Draft {
     private @Nullable Undo spare;
     private long uncommittedBytes;
 
-    /** How much of the open entry is in the rows. The rest waits for the next read or the seal, since writes are cheaper together. */
-    private int storedBytes;
-
     public Draft(Rows rows) {
         this.rows = rows;
         rows.attach(this);
@@ -41,13 +38,11 @@ public final class Draft {
     }
 
     public @Nullable ByteString get(ByteString key) {
-        storeWrites();
         return rows.get(probe.at(key));
     }
 
     public void scan(Key from, Key to, BiPredicate<ByteString, ByteString> visitor) {
         requireOneTable(from, to);
-        storeWrites();
         Key start = gaps.skip(from);
         if (!start.isBefore(to)) {
             return;
@@ -76,16 +71,11 @@ public final class Draft {
                 }
             }
         }
+        int before = openEffects.sizeBytes();
         openEffects.add(kind, key, value);
+        rows.store(openEffects.readAfter(before), open.undo);
         open.writtenBytes += key.size() + value.size();
         uncommittedBytes += key.size() + value.size();
-    }
-
-    private void storeWrites() {
-        if (storedBytes < openEffects.sizeBytes()) {
-            rows.store(openEffects.readAfter(storedBytes), open.undo);
-            storedBytes = openEffects.sizeBytes();
-        }
     }
 
     /** The next table's bare byte is allowed as an end, since nothing else bounds a whole table. */
@@ -106,10 +96,8 @@ public final class Draft {
         if (openEffects.sizeBytes() == 0) {
             return null;
         }
-        storeWrites();
         ByteString effects = openEffects.toEntry();
         openEffects.clear();
-        storedBytes = 0;
         open.effects = effects;
         sealed.add(open);
         open = new Entry(spare == null ? new Undo() : spare);
@@ -147,7 +135,6 @@ public final class Draft {
             redo(entry, new EffectBuffer().load(entry.effects));
         }
         redo(open, openEffects.readAfter(0));
-        storedBytes = openEffects.sizeBytes();
     }
 
     private void revert() {

@@ -24,10 +24,6 @@ public final class EffectReader extends KeyView {
         return this;
     }
 
-    void overRestOf(EffectReader other) {
-        over(other.bytes, other.valueEnd, other.end);
-    }
-
     boolean next() {
         if (!nextWithoutHash()) {
             return false;

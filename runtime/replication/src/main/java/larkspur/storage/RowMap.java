@@ -68,20 +68,6 @@ final class RowMap {
         return slot;
     }
 
-    long firstSlot(int hash) {
-        return slots[wrap(hash)];
-    }
-
-    /** Of the first row that has this hash, or 0. */
-    int firstByteOfRow(int hash) {
-        for (int slot = wrap(hash); slots[slot] != 0; slot = wrap(slot + 1)) {
-            if (hashIn(slots[slot]) == hash) {
-                return arena.firstByte(rowAt(slot));
-            }
-        }
-        return 0;
-    }
-
     int rowAt(int slot) {
         return (int) slots[slot];
     }
