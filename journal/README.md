@@ -66,6 +66,7 @@ Each bug that was fixed has its story in [bugs](bugs/).
 - [Snapshots of files, in rounds](snapshots.md)
 - [Checkpoints and compaction on one core](compaction.md)
 - [Rows in memory, in front of RocksDB](rows-in-memory.md)
+- [What rows cost, and what a whole sale adds](what-rows-cost.md)
 - [Rows that are not in the page cache](uncached-reads.md)
 - [The directory proposes, and each group decides](directory.md)
 - [Making faults and moves cheap](failover.md)
