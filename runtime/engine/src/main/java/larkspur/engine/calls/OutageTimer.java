@@ -18,7 +18,9 @@ final class OutageTimer {
     private final ServiceStore store;
     private final ProviderBinding outlet;
     private final FencedCircuit circuit;
-    private long beganMillis;
+    /** The time before this has been counted, or is not this leader's to count. */
+    private long uncountedSince;
+
     private OutageClock clock;
     private long tickedMillis;
     /** An earlier leader found it down. This node's gate knows nothing of that, so its silence is not good news. */
@@ -36,7 +38,7 @@ final class OutageTimer {
         this.clock = CLOCK.getOrEmpty(store.rows(), ByteString.EMPTY);
         this.inherited = clock.getDown();
         this.tickedMillis = store.elapsedMillis();
-        this.beganMillis = tickedMillis;
+        this.uncountedSince = tickedMillis;
     }
 
     boolean isDown() {
@@ -53,9 +55,9 @@ final class OutageTimer {
         return spentMillis() + (clock.getDown() ? store.elapsedMillis() - tickedMillis : heldMillis());
     }
 
-    /** Only within this term: an earlier leader's tasks may be younger than this node's trouble. */
+    /** Only since the last outage, and within this term: an earlier leader's tasks may be younger than this node's trouble. */
     private long heldMillis() {
-        return Math.min(circuit.heldFor().toMillis(), store.elapsedMillis() - beganMillis);
+        return Math.min(circuit.heldFor().toMillis(), store.elapsedMillis() - uncountedSince);
     }
 
     /** Whether calls are held to a probe's pace, since the gate would let the whole backlog out before it noticed the outage. */
@@ -78,7 +80,7 @@ final class OutageTimer {
     /** The group is not working, so this time is no outage's, and spends no budget. */
     void standStill() {
         tickedMillis = store.elapsedMillis();
-        beganMillis = tickedMillis;
+        uncountedSince = tickedMillis;
         originSet = false;
     }
 
@@ -108,6 +110,7 @@ final class OutageTimer {
             originSet = true;
         }
         tickedMillis = now;
+        uncountedSince = now;
         clock = next.build();
         CLOCK.put(store.rows(), ByteString.EMPTY, clock);
         store.attempt(tx -> outlet.caller().onOutage(tx, clock));
