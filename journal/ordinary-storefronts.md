@@ -26,14 +26,19 @@ In the first profile the handshakes' thread had 42% of the node's CPU, and all o
 | nginx's "no live upstreams" | 209,984 | 0 |
 
 **So this helps, and does not cure it.** The one nginx process also ran out of its 16,000 connections, and the load resets its own connection to a proxy that stalls, which closes every busy connection behind it. We did not separate those from the nodes' part.
-A balancer must limit its connections to each node, and the manual now says so. Two things are left to try: a rehearsal that includes handshakes, and BoringSSL for callers, which needs no compiler to be fast. [The earlier comparison](tls.md) timed only connections that were open already.
+A balancer must limit its connections to each node, and the manual now says so. With `max_conns=300`, one node took all 8,040 orders at 120 a second, and `verify` passed. No run has shown that this limit is enough at 2,000 a second.
+
+Two things are left to try: a rehearsal that includes handshakes, and BoringSSL for callers, which needs no compiler to be fast. [The earlier comparison](tls.md) timed only connections that were open already.
 
 ## Runs that told nothing
 
 - nginx first allowed 1,000 streams on a connection. The rest queued in the load, and left when their time was nearly up, so nothing could have recovered.
 - Four runs on two cores collapsed too. The load, both simulators and nginx shared one of them, and filled it.
+- So did one with `max_conns=300` at 2,000 a second, but the whole test suite was running on the same cores.
 
 ## Smaller gaps
 
 - **Accepts after a refusal** no longer wait for a delayed acknowledgement ([the rule](lending-a-token.md)). The median was 10.6 ms after 300 refusals, and 18.2 ms before them on colder nodes.
 - **HTTP/1.1 itself** costs the loop about 17 µs for a read in plain text, over a fake cluster with 50 connections. System calls are a third of that, and Netty's decoder and encoder about an eighth each. A writer of our own might save 1.5 µs, and was not built.
+- **Baskets of 1,000 lines** held the limits at 15 orders a second on one node, with a median accept of 5.5 ms, and `verify` passed. JSON took 1.5 ms of each order, for one reading and about eight writings. Confirming an order had
+  parsed all its lines to find the currency, and now passes over them. The highest rate was not sought.

@@ -23,7 +23,7 @@ Two runs differ by 8 µs, so the patch changes its mode every 250 ms within one 
 
 | Neither | JSON at once | By kind | Both |
 |---|---|---|---|
-| 150.9 | 152.8 | 151.3 | 151.7 |
+| 150.9 | 152.7 | 151.3 | 151.7 |
 
 Neither gains anything, so the reply's objects are not the cost. `OrderJson` alone shows what is: an order takes 1.4 µs in a tight loop, and 2.7 µs in batches of 50 with a sleep between them.
 All code runs at half speed after a sleep, and only running less of it helps. The `Order` message therefore stays. Rules, tests, forwarding and the archive share it.
@@ -39,6 +39,8 @@ All code runs at half speed after a sleep, and only running less of it helps. Th
 | Plain counters for requests' times, in place of Micrometer's timer | 1.2 µs | None shown. The time moved to the reading of the clock beside it |
 | HPACK reads a copy of the head on the heap | 3.7 µs | 0.2 µs, which is within the noise |
 
+**The aim of 20 µs was missed.** We estimate that these changes together save 7 µs of an order, of which 4 are in reads.
+
 `-XX:UseAVX=2` made the JSON a quarter slower. A decoder of our own for HPACK might save 1.5 µs, and one for rows 0.7. Each would be a second reader of a format, and neither was built.
 
 ## ETag and 304
@@ -46,3 +48,10 @@ All code runs at half speed after a sleep, and only running less of it helps. Th
 Three reads in five show a version that the reader has. The tag is the version in quotes, since one version is one state, [also across a recovery](bugs/bug-settled-versions-across-a-recovery.md).
 So a client needs no cache of tags, and HPACK sends a usual tag as one byte. The node still asks the leader and waits for a majority, and only then leaves the body out.
 Answers stay `no-store`, because they hold addresses, so the shopper's page sends the header itself. The load records a 304 as a sighting of the order that it had, and `verify` judges it like any other.
+
+| One node, 100 orders a second for 20 s | Bytes sent to clients, an order |
+|---|---|
+| `flash` | 3,290 |
+| `flash-etag` | 2,040, or 38% fewer |
+
+`verify` passed on a run of `flash-etag` with 3,998 orders. Its CPU at the sale's rate has not been measured.
