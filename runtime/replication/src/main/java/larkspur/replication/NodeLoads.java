@@ -63,10 +63,14 @@ final class NodeLoads {
     /** Takes this node's readings, and sends them to these peers. */
     void report(double work, boolean resting, Collection<Integer> nodes) {
         long now = loop.nanoTime();
-        peers.values().removeIf(peer -> now - peer.heardAt > MEMORY.toNanos());
+        peers.values().removeIf(peer -> now - peer.heardAt > IDLE_AFTER.toNanos());
         int delayMillis = (int) monitor.usualDelay().toMillis();
-        int linkMillis =
-                peers.values().stream().mapToInt(Peer::linkMillis).min().orElse(0);
+        // Silence from all sides does not show that the links have mended.
+        int linkMillis = peers.values().stream()
+                .filter(this::isHeard)
+                .mapToInt(Peer::linkMillis)
+                .min()
+                .orElse(peers.isEmpty() ? 0 : own.getLinkMillis());
         delays.add((long) delayMillis + linkMillis);
         own = LoadReport.newBuilder()
                 .setDelayMillis(delayMillis)
@@ -100,7 +104,7 @@ final class NodeLoads {
 
     /** Empty if the node has been silent lately. */
     Optional<LoadReport> of(int node) {
-        return Optional.ofNullable(peers.get(node)).map(Peer::report);
+        return Optional.ofNullable(peers.get(node)).filter(this::isHeard).map(Peer::report);
     }
 
     /** Whether a node should give way to a peer. If all have lately been slow, none does. */
@@ -112,6 +116,10 @@ final class NodeLoads {
     boolean isSlower(int node) {
         Peer peer = peers.get(node);
         return peer != null && peer.report.getWorstMillis() > Math.max(FIT_MILLIS, 1.5 * own.getWorstMillis());
+    }
+
+    private boolean isHeard(Peer peer) {
+        return loop.nanoTime() - peer.heardAt <= MEMORY.toNanos();
     }
 
     private void hear(int node, LoadReport report) {

@@ -37,6 +37,7 @@ final class Replica {
     private static final int ENTRIES_KEPT_IN_HEAP = 8;
 
     private static final int BUSY_ENTRIES_A_SECOND = 10;
+    private static final int BUSY_BYTES_A_SECOND = 16 << 10;
 
     /**
      * A replica begins gated, follows once its gate opens, and leads while Raft says so. A later epoch of its node sends it back to
@@ -578,7 +579,11 @@ final class Replica {
 
     /** Whether it should lead, and the group is too busy to be taken together with others. */
     boolean needsTurn() {
-        return busy && outranksLeader() && isReady() && isVoter();
+        // Behind a stalled link a busy group seems quiet.
+        return (busy || rate.lastingBytesPerSecond() > BUSY_BYTES_A_SECOND)
+                && outranksLeader()
+                && isReady()
+                && isVoter();
     }
 
     LogRate rate() {

@@ -8,8 +8,10 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
+import larkspur.platform.Network;
 import larkspur.replication.Assignment;
 import larkspur.replication.GroupId;
+import larkspur.replication.Machine;
 import larkspur.replication.Store;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -33,6 +35,8 @@ class SickNodeTest {
     private final Simulation simulation = new Simulation(1);
     private final SimulatedCluster cluster = new SimulatedCluster(
             simulation,
+            SimulatedCluster.SMALL,
+            this::losingReports,
             (process, stores) -> IntStream.range(0, GROUPS)
                     .forEach(group -> stores.place(
                             new GroupId("test", group),
@@ -43,6 +47,7 @@ class SickNodeTest {
     private Duration costOfNodeOnesWrites = WRITE_COST;
     private int weightOfGroupZero = 1;
     private final List<Integer> stallsIfLeading = new ArrayList<>();
+    private boolean reportsAreLost;
     private boolean stolen;
     private int terms;
     private long slowestNanos;
@@ -112,6 +117,15 @@ class SickNodeTest {
     }
 
     @Test
+    void aSlowNodeDoesNotPassForFitWhileNoReportGetsThrough() {
+        set(Sickness.SLOW_LINK, true);
+        run(5);
+        reportsAreLost = true;
+        run(20);
+        assertThat(terms).isZero();
+    }
+
+    @Test
     void aStallMovesNothing() {
         cluster.process(0).spend(Duration.ofMillis(500));
         run(10);
@@ -133,6 +147,17 @@ class SickNodeTest {
         run(10);
         assertThat(run(30)).isLessThan(LIMIT);
         assertThat(led()).containsExactly(0, 4, 8);
+    }
+
+    private Machine losingReports(Machine machine) {
+        return machine.with(
+                new Tap(
+                        machine.network(),
+                        (to, topic, message) ->
+                                reportsAreLost && (to == 0 || machine.node() == 0) && topic == Network.Topic.LOAD
+                                        ? null
+                                        : message),
+                machine.disk());
     }
 
     private void set(Sickness sickness, boolean sick) {
