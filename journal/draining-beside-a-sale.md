@@ -20,3 +20,8 @@ After payment had been down for 90 s, most of the backlog was still there 150 s 
 These are two spans of one run of `bench/sick-node/run.py outage`, at 6,250 orders a second on three one-core nodes, before the second cause was mended.
 
 The price is fairness: a newcomer may get the last unit of something ahead of a shopper who ordered during the outage. The backlog keeps at least 1,000 calls a second on each node. Where the provider is the limit, the oldest still go first, since passing them would gain nothing.
+
+## Where it stands
+
+With all three mended, one run had an outage of 60 s. Its 399,000 orders were gone 71 s after payment's return, at up to 7,700 a second, and no order went undecided. The accept p99 of the median second in the 90 s after the return was 58 ms, against 41 ms before the outage.
+So both goals are missed by a little. The first 25 s go to the gate's ramp and the pace's. A lower share for the backlog would trade a longer drain for shorter waits.

@@ -45,3 +45,16 @@ The lesson is that a node's speed says little unless it is doing the work. Stole
 | A quarter of a core | Before | 10,814 ms | 16.3 s | 16,702 |
 | | First version | 41 ms | 1.0 s | 0 |
 | Links delayed by 50 ms | Before | 1,114 ms | 9.8 s | 0 |
+
+The later rules were run with faults of 20 s, and with syncs off the loop.
+
+| Fault | p99 | Slowest accept | Undecided |
+|---|---|---|---|
+| Syncs of 80 ms | 43 ms | 0.3 s | 0 |
+| A quarter of a core | 44 ms | 0.9 s | 0 |
+| Half of 5,000 orders a second on one shard | 42 ms | 0.2 s | 0 |
+| Links delayed by 50 ms | 1,823 ms | 5.7 s | 0 |
+
+The hot shard's seven neighbours left in 12 s, and `verify` passed. While two nodes carry the load of three, about a third of the seconds have a p99 over 50 ms, against a tenth otherwise.
+
+The delayed link stalled its connections for 5 s, probably while TCP's window grew. The groups left after 2 s, but both sides then forgot each other's reports, and four went back. Reports are now remembered for a minute.

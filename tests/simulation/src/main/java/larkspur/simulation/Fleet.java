@@ -6,6 +6,7 @@ import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.InstantSource;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
@@ -64,6 +65,10 @@ final class Fleet {
 
         int clockSteps;
         boolean poisoned;
+
+        /** Two while a frozen one has been started again. */
+        final List<SimulatedProcess> processes = new ArrayList<>();
+
         boolean overloaded;
         boolean shortOfDisk;
         boolean keptFromNews;
@@ -273,7 +278,7 @@ final class Fleet {
 
     void setOverloaded(int node, boolean overloaded) {
         host(node).overloaded = overloaded;
-        cluster.process(node).setSaturated(overloaded);
+        host(node).processes.forEach(process -> process.setSaturated(overloaded));
     }
 
     void setShortOfDisk(int node, boolean shortOfDisk) {
@@ -341,6 +346,8 @@ final class Fleet {
         int node = process.node();
         Host host = host(node);
         process.onHalt(halt -> haltIfGone(node, halt));
+        host.processes.removeIf(earlier -> !earlier.isAlive());
+        host.processes.add(process);
         process.setSaturated(host.overloaded);
         Loop loop = plant.loop(node, process.loop());
         RandomGenerator random = simulation.newRandom();
