@@ -1,7 +1,49 @@
 # Taking the stalls off the loop
 
-[Traces](where-the-latency-goes.md) blamed most slow requests on collections, syncs, checkpoints and the compiler, and have the figures of each cure's prototype.
+## The problem
 
-- Checkpoints, merges and a warm compiler run at nice 10.
-- The young generation has 768 MiB, where it had 192.
+[Traces](where-the-latency-goes.md) blamed most slow requests on collections, syncs, checkpoints and the compiler, and on the long tick that followed each.
+With ticks of 12 ms, a direct request needs at most 5 ms in the load, one period and about 4 ms to commit, and a forwarded one a period more. So the floor of the p99 is about 33 ms, and a stall of over 17 ms breaks the limit.
+
+All figures are from `flash` on three pinned cores of a busy shared machine, whose speed drifted by a quarter between runs. Variants took turns within one cluster, so compare only within a table.
+[Syncs](syncing-off-the-loop.md) have a file of their own.
+
+## Taken from the prototypes
+
+These were not timed again by themselves. The traces' file has what each prototype gained.
+
+- Checkpoints, merges and a warm compiler run at nice 10. The prototype called the code warm only once the loop took a quarter of a core, which a node might never reach before a sale. It is now a tenth.
 - A forwarded request is answered as soon as its reply comes.
+- The young generation has 768 MiB, where it had 192. The prototype's 900 left old objects little more than the requests' budget and the recent rows may take. Its pages are not touched at the start, or every node of every local cluster would hold 1.5 GiB.
+
+## Polling stays
+
+The plan was to read sockets as their packets come, which had cost 5% in spans of seconds. Here the mode changed every 250 ms instead, which takes the machine's drift out.
+These are the µs of the loop and the sync thread for each order at 6,250/s, on each node in the last 18 s.
+
+| Clients | Providers | µs an order | Change |
+|---|---|---|---|
+| At each tick | At every second tick | 220, 224, 203 | |
+| **At each tick** | **Halfway through every second period** | 218, 224, 205 | 0% |
+| At each tick | Halfway through every period | 229, 232, 215 | +5% |
+| As packets come | Halfway through every second period | 234, 234, 215 | +6% |
+| As packets come | As packets come | 246, 254, 236 | +14% |
+
+So waking for each packet costs 14%, and what hurt was not polling but its place: everything was read inside the tick, ahead of three nodes' commit. `Poller` now reads providers between ticks, and clients there too once
+they take a quarter of a period. A tick reads for half a period at most. Outside a tick each buffer is a task of its own, so peers' messages pass after a millisecond or one buffer.
+
+| 12,500/s, three spans of 7 s | Accept median, ms | The median second's p99 | The worst second's | The loop, µs an order | TCP segments a second |
+|---|---|---|---|---|---|
+| All read in the tick | 26, 26, 29 | 53, 55, 63 | 98, 87, 101 | 162 to 166 | 2,670 |
+| **Bounded** | 22, 23, 22 | 42, 46, 55 | 62, 65, 71 | 162 to 168 | 2,830 |
+| Bounded, with ticks of 9 ms | 23, 27, 26 | 55, 52, 57 | 77, 94, 82 | 167 to 177 | 3,170 |
+
+The load's own p99 lag was 9 to 13 ms, which is at the edge of a valid run. A span of each kind just after the step gave 50 unbounded and 54 bounded. At 15,000/s the nodes were 85% to 95% busy, no variant held the limit (54 ms at best), and two spans of six shed orders.
+Two earlier runs at 12,500/s are void, since the load and the simulators had only four cores and ran 20 to 120 ms late.
+
+## What is still slow
+
+Of 28 seconds at 12,500/s with bounded ticks, 12 had a p99 over 50 ms. Eleven of those had a young collection on one of the nodes, and only one second with a collection stayed within the limit.
+The other 16 seconds had 34 to 54 ms. A collection took 27 ms and came every 5 s on each node. The pause follows the orders in flight, so only fewer objects for each of those will shorten it.
+
+The loop still waits for the disk when it saves a changed map, syncs a vote, starts a replica, or reads an entry back for a follower that is far behind.

@@ -25,6 +25,21 @@ The simulated sync has a thread of its own too, and a new fault delays it by up 
 
 A leader whose disk hangs could go on for ever on its followers' disks, while its unsynced entries filled the heap. So after 2 s it falls silent, and the others elect one of themselves.
 
+## One sync a tick
+
+With the loop no longer blocked, each peer's batch began a sync of its own. Nodes that follow each other tick in step, so a tick's sync now waits a sixth of a period for their batches.
+These are two spans each of one run at 6,250 orders a second, with counts for one node.
+
+| | Syncs a second | The sync thread, µs an order | TCP segments a second | Accept median, ms | The median second's p99 |
+|---|---|---|---|---|---|
+| On the loop | Not counted; about 250 in the traces | | 2,590, 2,390 | 13.6, 14.4 | 29, 32 |
+| On the thread, at once | 188 | 11.5, 11.2 | 2,750, 2,790 | 14.6, 15.1 | 33, 32 |
+| **On the thread, gathered** | 99 | 7.8, 7.4 | 2,440, 2,450 | 16.7, 16.8 | 35, 34 |
+
+Changing modes every 250 ms put the whole change at 2 µs an order less than syncing on the loop in the warmest span, and 6 more in the one before. So it costs about no CPU, and about 3 ms of latency while the disks are well.
+The worst second of a span was 43 to 45 ms on the loop and 62 to 90 on the thread. That was not traced, and a later run, whose simulators no longer flushed in bursts, had 38 to 42 once it was warm.
+What it buys was timed only with the prototype: a p99 of 29 to 37 ms instead of 103 to 121 when each disk stalls now and then. `StalledSyncTest` shows the commits that go on meanwhile.
+
 ## What failed
 
 **Syncing everything on the thread.** The end of a sync reaches the loop only at its next turn. With turns of 60 ms a failover took 2,028 ms where the test allows 2,000, with turns of 700 ms it took 10.5 s for 7,
