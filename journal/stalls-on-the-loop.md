@@ -31,6 +31,7 @@ These are the µs of the loop and the sync thread for each order at 6,250/s, on 
 
 So waking for each packet costs 14%, and what hurt was not polling but its place: everything was read inside the tick, ahead of three nodes' commit. `Poller` now reads providers between ticks, and clients there too once
 they take a quarter of a period. A tick reads for half a period at most. Outside a tick each buffer is a task of its own, so peers' messages pass after a millisecond or one buffer.
+Clients take turns with one buffer each. At first one could have sixteen in a row, which on a cold node keeps the others waiting for seconds. The table is from before that change.
 
 | 12,500/s, three spans of 7 s | Accept median, ms | The median second's p99 | The worst second's | The loop, µs an order | TCP segments a second |
 |---|---|---|---|---|---|
@@ -40,6 +41,20 @@ they take a quarter of a period. A tick reads for half a period at most. Outside
 
 The load's own p99 lag was 9 to 13 ms, which is at the edge of a valid run. A span of each kind just after the step gave 50 unbounded and 54 bounded. At 15,000/s the nodes were 85% to 95% busy, no variant held the limit (54 ms at best), and two spans of six shed orders.
 Two earlier runs at 12,500/s are void, since the load and the simulators had only four cores and ran 20 to 120 ms late.
+
+## Shallow inlining stays
+
+The JVM's own inlining limits [had saved 4% to 12%](where-the-cpu-goes.md) once warm. Two clusters ran side by side, each after a rehearsal of 20 s, at 2,083 orders a second and from 15 s on at 6,250.
+
+| | The loop after 140 s, µs an order | The compiler at 60 s, µs an order | Seconds of the first 75 with a p99 over 50 ms | Tries refused; unanswered |
+|---|---|---|---|---|
+| **Shallow** | 182 to 188 | 30 | 31 | 0; 14,346 |
+| The JVM's own | 168 to 173 | 190 | 68 | 25,316; 0 |
+
+They save 8%, but a node then misses the limit for twice as long after a start, and a sale is judged by its worst minute. A fleet that is warm long before its peak can have them through
+`LARKSPUR_JAVA_OPTS="-XX:FreqInlineSize=325 -XX:MaxInlineLevel=15 -XX:InlineSmallCode=2500"`.
+
+One node of each cluster had heap regions of 8 MiB instead of 1, in the hope of less work for each region. Its pauses took 20 to 29 ms, and its peers' 12 to 18. In one pause of 14 ms, 10.8 went to copying objects.
 
 ## What is still slow
 

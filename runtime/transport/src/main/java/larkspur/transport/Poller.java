@@ -16,8 +16,8 @@ final class Poller {
     /** With shorter ticks the node has little to do, and a poll would mostly find nothing. */
     private static final Duration SHORTEST_PERIOD = Duration.ofMillis(6);
 
-    /** As much as Netty reads in one turn. */
-    private static final int MOST_READS_IN_A_ROW = 16;
+    /** Clients take turns with one buffer each. A provider has more, since its answers end work and many clients may be waiting. */
+    private static final int MOST_ANSWER_READS_IN_A_ROW = 16;
 
     /** Commits wait for a tick's reading, here and on the peers that tick in step. */
     private static final double MOST_OF_A_PERIOD = 0.5;
@@ -139,8 +139,11 @@ final class Poller {
             polled.remove(next);
             next.stopPolling();
         }
-        if (read != Read.PART || ++readsInARow == MOST_READS_IN_A_ROW) {
+        if (read != Read.PART) {
             due.removeFirst();
+            readsInARow = 0;
+        } else if (next.kind() == Kind.REQUESTS || ++readsInARow == MOST_ANSWER_READS_IN_A_ROW) {
+            due.addLast(next);
             readsInARow = 0;
         }
     }

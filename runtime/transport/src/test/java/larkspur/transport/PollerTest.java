@@ -28,6 +28,14 @@ class PollerTest {
     }
 
     @Test
+    void aSocketWithALongBacklogTakesTurnsWithTheOthers() {
+        poll(Poller.Kind.REQUESTS, 40);
+        poll(Poller.Kind.REQUESTS, 1, "other");
+        run(1);
+        assertThat(events).startsWith("read", "other");
+    }
+
+    @Test
     void answersAreReadBetweenTicks() {
         poll(Poller.Kind.ANSWERS, 1);
         run(5);
@@ -48,6 +56,10 @@ class PollerTest {
     }
 
     private void poll(Poller.Kind kind, int buffers) {
+        poll(kind, buffers, "read");
+    }
+
+    private void poll(Poller.Kind kind, int buffers, String event) {
         poller.add(new Poller.Socket() {
             private int left = buffers;
 
@@ -61,7 +73,7 @@ class PollerTest {
                 if (left == 0) {
                     return Poller.Read.NOTHING;
                 }
-                events.add("read");
+                events.add(event);
                 loop.workedNanos += Duration.ofMillis(2).toNanos();
                 sealing.request();
                 return --left == 0 ? Poller.Read.ALL : Poller.Read.PART;
