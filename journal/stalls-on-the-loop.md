@@ -15,6 +15,8 @@ These were not timed again by themselves. The traces' file has what each prototy
 - Checkpoints, merges and a warm compiler run at nice 10. The prototype called the code warm only once the loop took a quarter of a core, which a node might never reach before a sale. It is now a tenth.
 - A forwarded request is answered as soon as its reply comes.
 - The young generation has 768 MiB, where it had 192. The prototype's 900 left old objects little more than the requests' budget and the recent rows may take. Its pages are not touched at the start, or every node of every local cluster would hold 1.5 GiB.
+  One node that held and led a backlog of 5 million orders, and then drained 330,000 of them, reached 1.44 GiB of resident memory. At most 328 MiB of heap outlived a collection, and none was a full one.
+  `bench/stress` was tried only on two cores, which starved its load, so it says nothing about this size.
 
 ## Polling stays
 
