@@ -66,3 +66,15 @@ Replication's cost is for each message, and is spread thinly: about 4 µs in Mic
 
 With six orders in an entry, the log has 820 bytes an order: 478 of slots, 254 of the order's two rows, 42 of its key and 46 of headers. LZ4 leaves 66% of such entries,
 and would cost about 4 µs. That pays only where a byte costs its two ends together over 7 ns, so it [still](sizes.md#lz4-for-entries-measured-not-built) isn't built.
+
+## Where it ended
+
+Each row is one profiled run of `bench/cost` at 6,250 orders/s, with no rehearsal. They were an hour and a half apart on a busy machine, and much else had changed in between, so they show only a direction.
+
+| | Rows in memory | Stored orders | Replication | The whole order |
+|---|---|---|---|---|
+| Before | 16.7 | 7.0 | 13.2 | 206 |
+| After | 13.5 | 3.9 | 16.3 | 222 |
+| Budget | 5 | 4 | 5 | |
+
+Stored orders meet their budget only until merges begin. The other two miss it by far, and the rise in replication was not traced.
