@@ -55,6 +55,6 @@ The later rules were run with faults of 20 s, and with syncs off the loop.
 | Half of 5,000 orders a second on one shard | 42 ms | 0.2 s | 0 |
 | Links delayed by 50 ms | 1,823 ms | 5.7 s | 0 |
 
-The hot shard's seven neighbours left in 12 s, and `verify` passed. While two nodes carry the load of three, about a third of the seconds have a p99 over 50 ms, against a tenth otherwise.
+The hot shard's seven neighbours left in 12 s, and `verify` passed. While two nodes carry the load of three, about a fifth of the later seconds have a p99 over 50 ms, against a tenth otherwise.
 
 The delayed link stalled its connections for 5 s, probably while TCP's window grew. The groups left after 2 s, but both sides then forgot each other's reports, and four went back. Reports are now remembered for a minute.
