@@ -121,6 +121,19 @@ final class CallAttempt implements Runnable, Consumer<Answer> {
 
     @Override
     public void accept(Answer answer) {
+        if (answer instanceof Provider.Decided verdict) {
+            context.verdicts().add(this, verdict);
+        } else {
+            take(answer);
+        }
+    }
+
+    /** Reads a word of each object that a verdict will need. The sum means nothing. */
+    long prefetch() {
+        return task.place.number() + task.call.deadline() + task.subject.bodyBytes();
+    }
+
+    void take(Answer answer) {
         if (stage == Stage.FINISHED) {
             return;
         }

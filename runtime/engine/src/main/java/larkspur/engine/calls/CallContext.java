@@ -9,4 +9,4 @@ record CallContext(
         CallFences fences,
         InheritedVerdicts inherited,
         VerdictHandover handover,
-        LateCalls lateCalls) {}
+        LateCalls lateCalls, VerdictBatch verdicts) {}

@@ -72,6 +72,15 @@ public final class Slot extends Subject {
         super(key);
     }
 
+    /** Reads a word of its key and of each state, to bring them into the CPU's cache. The sum means nothing. */
+    public int prefetch() {
+        int sum = key().size();
+        for (Object state : states) {
+            sum += state instanceof Record ? 1 : 0;
+        }
+        return sum;
+    }
+
     void add(Pin pin) {
         pin.next = pins;
         pins = pin;
