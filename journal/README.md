@@ -95,6 +95,7 @@ Each bug that was fixed has its story in [bugs](bugs/).
 - [The floor of an order's cost](floor.md)
 - [Halving what the saga and the rows cost](cost-of-an-order.md)
 - [Holding open orders in slots](slots.md)
+- [Logging slots as changes, and what a verdict still costs](slot-log.md)
 - [What an HTTP request costs](request-cost.md)
 - [Fewer packets and syncs](fewer-packets.md)
 - [Polling, and what else was tried on the loop](polling.md)

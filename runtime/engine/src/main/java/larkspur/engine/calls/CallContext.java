@@ -9,4 +9,5 @@ record CallContext(
         CallFences fences,
         InheritedVerdicts inherited,
         VerdictHandover handover,
-        LateCalls lateCalls, VerdictBatch verdicts) {}
+        LateCalls lateCalls,
+        VerdictBatch verdicts) {}

@@ -66,7 +66,8 @@ public final class Dispatcher {
                 fences,
                 inherited,
                 new VerdictHandover(store.world().loop(), router, store.id()),
-                new LateCalls(store, outlet.provider()), new VerdictBatch(store.world().ticker()));
+                new LateCalls(store, outlet.provider()),
+                new VerdictBatch(store.world().ticker()));
         caller.followUpOperations().forEach(operation -> operations.add(new Lanes(store, outlet, fences, operation)));
         this.forward = new Lanes(store, outlet, fences, caller.forwardOperation());
         operations.add(forward);
