@@ -30,6 +30,20 @@ caller would get 503 for as long as that lasted.
   An event would have been simpler, but one that fails is tried again later, and the order could have been refunded past its total in between.
 - A wish raises no version, and the archive deleted any row whose version was unchanged. It now asks whether the order is still finished.
 
+## Timing
+
+In the workload `shop`, 3% of shoppers ask to cancel and 10% for a refund, on top of a marketplace's larger baskets. Each row is one run of `bench/cost` on three
+one-core nodes, with four cores for the load and the simulators, on a machine that was otherwise busy.
+
+| Workload | Orders/s | CPU an order | Accept p99 in the window's median second | Cancel, refund: median and p99 of the whole run |
+|---|---|---|---|---|
+| `shop` | 2,000 | 472 µs | 31 ms, and the limits held | 104 and 643 ms; 168 and 856 ms |
+| `shop` | 4,000 | 446 µs | 2,753 ms. The load itself lagged by 866 ms, and `verify` passed | 1.5 and 6.3 s; 1.6 and 7.4 s |
+| `flash` | 4,000 | 296 µs | 33 ms, and the limits held | |
+
+At 2,000 a second both requests take about as long as their note, whose median is set to 120 ms at the warehouse and 150 ms at payment. We did not
+measure how the extra CPU divides between the baskets and these requests, nor whether the nodes or the tools gave out first at 4,000.
+
 ## Limits
 
 An order takes 100 refunds, so that all their calls fit into one look-up. Pending refunds are not counted in the backlog, since an outage of refunds would then close
