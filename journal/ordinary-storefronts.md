@@ -26,7 +26,7 @@ In the first profile the handshakes' thread had 42% of the node's CPU, and all o
 | nginx's "no live upstreams" | 209,984 | 0 |
 
 **So this helps, and does not cure it.** The one nginx process also ran out of its 16,000 connections, and the load resets its own connection to a proxy that stalls, which closes every busy connection behind it. We did not separate those from the nodes' part.
-A balancer must limit its connections to each node, and the manual now says so. With `max_conns=300`, one node took all 8,040 orders at 120 a second, and `verify` passed. No run has shown that this limit is enough at 2,000 a second.
+A balancer must limit its connections to each node, and the manual now says so. With `max_conns=300`, one node took all 8,040 orders at 120 a second, and `verify` passed. Three nodes took all 80,660 at up to 1,000 a second, with a p99 near 31 ms once warm; that run was stopped before `verify`. No run has shown that this limit is enough at 2,000 a second.
 
 Two things are left to try: a rehearsal that includes handshakes, and BoringSSL for callers, which needs no compiler to be fast. [The earlier comparison](tls.md) timed only connections that were open already.
 

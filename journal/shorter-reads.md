@@ -39,7 +39,7 @@ All code runs at half speed after a sleep, and only running less of it helps. Th
 | Plain counters for requests' times, in place of Micrometer's timer | 1.2 µs | None shown. The time moved to the reading of the clock beside it |
 | HPACK reads a copy of the head on the heap | 3.7 µs | 0.2 µs, which is within the noise |
 
-**The aim of 20 µs was missed.** We estimate that these changes together save 7 µs of an order, of which 4 are in reads.
+**The aim of 20 µs was missed.** A later profile, with other parts' changes and with more fields in each order, shows no clear gain in the whole. Of a node's samples, a read's way in had 7.1% before and 8.1% after, answers 7.6% both times, and their JSON 3.9% and 3.5%.
 
 `-XX:UseAVX=2` made the JSON a quarter slower. A decoder of our own for HPACK might save 1.5 µs, and one for rows 0.7. Each would be a second reader of a format, and neither was built.
 
