@@ -58,6 +58,18 @@ They save 8%, but a node then misses the limit for twice as long after a start, 
 
 One node of each cluster had heap regions of 8 MiB instead of 1, in the hope of less work for each region. Its pauses took 20 to 29 ms, and its peers' 12 to 18. In one pause of 14 ms, 10.8 went to copying objects.
 
+## Against the budget
+
+One last run at 6,250/s, with a window of a minute and the profiler on, passed `verify`. An order cost 215 µs. The median second's accept p99 was 35 ms, and the worst second's 68, when the load's worst lag was 26.
+No run of 0.3.0 stood beside it, and the first column is from a quiet machine.
+
+| µs an order | Release 0.3.0 | Budget | Now |
+|---|---|---|---|
+| Log and sync | 17.6 | 10 | 10.0 |
+| Sockets, loop and waking | 28.8 | 18 | 30.4 |
+
+The second misses its budget. Of it, 10.0 are the sockets' system calls, 6.3 waking, and 14.1 Netty's pipeline and small helpers, where no method had over 2.2 in an earlier profile.
+
 ## What is still slow
 
 Of 28 seconds at 12,500/s with bounded ticks, 12 had a p99 over 50 ms. Eleven of those had a young collection on one of the nodes, and only one second with a collection stayed within the limit.
