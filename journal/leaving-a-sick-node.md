@@ -58,3 +58,4 @@ The later rules were run with faults of 20 s, and with syncs off the loop.
 The hot shard's seven neighbours left in 12 s, and `verify` passed. While two nodes carry the load of three, about a fifth of the later seconds have a p99 over 50 ms, against a tenth otherwise.
 
 The delayed link stalled its connections for 5 s, probably while TCP's window grew. The groups left after 2 s, but both sides then forgot each other's reports, and four went back. Reports are now remembered for a minute.
+In one more run no order went undecided and `verify` passed, but the slowest accept took 5.2 s, and the p99 was over 50 ms until the link was mended, 110 ms in the median second. So a slow link still misses its goal.
