@@ -1,5 +1,6 @@
 package larkspur.backup;
 
+import larkspur.backup.v1.ChainState;
 import java.io.IOException;
 import java.util.List;
 import java.util.Locale;
@@ -42,8 +43,26 @@ record Chain(GroupFolder folder, String name) {
         return name.compareTo(other) < 0;
     }
 
-    void write(long number, LogSegment segment) throws IOException {
+    /** Returns false if the store lacks the segment before it, as a bare mount point does. No restore could then reach this one. */
+    boolean append(long number, LogSegment segment) throws IOException {
+        if (!hasSegmentBefore(number, segment.getState())) {
+            return false;
+        }
         folder.files().write(segmentPath(number), segment.toByteArray());
+        return hasSegmentBefore(number, segment.getState());
+    }
+
+    private boolean hasSegmentBefore(long number, ChainState state) throws IOException {
+        try {
+            if (number > 0) {
+                folder.files().requirePresent(segmentPath(number - 1));
+            } else if (!state.getParent().isEmpty()) {
+                folder.files().requirePresent(folder.chain(state.getParent()).segmentPath(state.getParentSegment()));
+            }
+            return true;
+        } catch (DamagedBackup _) {
+            return false;
+        }
     }
 
     LogSegment read(long number) throws IOException {

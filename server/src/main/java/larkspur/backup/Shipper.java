@@ -231,12 +231,17 @@ final class Shipper {
         long number = nextSegment;
         boolean leavesEntries =
                 segment.getState().getLast().getIndex() < tail.end().index();
-        to.segments().attempt(() -> into.write(number, segment), written -> {
-            if (!written) {
+        to.segments().run(() -> into.append(number, segment), appended -> {
+            if (appended.isEmpty()) {
                 to.loop().schedule(PERIOD, () -> write(into, segment, coveredThen));
                 return;
             }
             busy = false;
+            if (!appended.get()) {
+                to.segments().complain("the last segment of %s is missing from %s. Is it mounted?".formatted(group.id(), to.files()));
+                giveUpChain();
+                return;
+            }
             nextSegment++;
             stored = segment.getState();
             coveredNanos = coveredThen;

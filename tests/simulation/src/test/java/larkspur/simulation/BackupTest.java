@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import org.junit.jupiter.params.provider.ValueSource;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -183,11 +184,35 @@ class BackupTest {
             turnOn(shop, WEEK, false);
             List<Exchange> sold = shop.sell(1);
             shop.world.backupStore.files().clear();
-            shop.idle(70);
+            shop.idle(8);
 
-            assertThat(statuses(shop)).allMatch(status -> status.getTrouble().contains("manifest is missing"));
+            assertThat(statuses(shop)).allMatch(status -> status.getTrouble().contains("is missing"));
+            shop.idle(10);
             restore(shop, Restore.Choice.LATEST);
             assertWhole(shop, sold);
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aStoreThatWasUnmountedForAWhileGetsWhatItHasMissed(boolean waits) {
+        Shop.run(shop -> {
+            turnOn(shop, WEEK, waits);
+            var files = shop.world.backupStore.files();
+            var mounted = Map.copyOf(files);
+            files.clear();
+            List<Exchange> meanwhile = shop.sell(6);
+            files.clear();
+            files.putAll(mounted);
+            List<Exchange> later = shop.sell(6);
+            shop.idle(10);
+
+            restore(shop, Restore.Choice.LATEST);
+
+            for (List<Exchange> sold : List.of(meanwhile, later)) {
+                assertWhole(shop, sold.stream().filter(placing -> placing.getHttpStatus() == 202).toList());
+            }
+            assertThat(later).anyMatch(placing -> placing.getHttpStatus() == 202);
         });
     }
 
