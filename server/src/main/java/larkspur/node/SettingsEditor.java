@@ -163,11 +163,12 @@ record SettingsEditor(NodeSettings own, LiveSettings live, Directory directory, 
         Checks.require(
                 place.contains("://") || Path.of(place).isAbsolute(),
                 "--backup must be an absolute path, s3://BUCKET/PREFIX or off");
-        return new BackupBucketOptions()
+        StoreFlags flags = new BackupBucketOptions()
                 .flagsOver(Stream.of(BACKUP_ENDPOINT, BACKUP_REGION, BACKUP_ACCESS_KEY, BACKUP_SECRET_KEY)
                         .filter(option -> !text.apply(option).isEmpty())
-                        .collect(Collectors.toMap(option -> option.flag, text)))
-                .addressOutside(own.dataDir(), place);
+                        .collect(Collectors.toMap(option -> option.flag, text)));
+        // A place that another node has accepted must not make this one refuse every other change.
+        return place.equals(live.text(BACKUP)) ? flags.addressOf(place) : flags.addressOutside(own.dataDir(), place);
     }
 
     /** The text with each option's flag replaced by its name in the API. */
