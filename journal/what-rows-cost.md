@@ -16,7 +16,7 @@ because a checkpoint may lack rows only as long as no effect depends on what it 
 I then guessed that what was left was waiting for memory, and that followers no longer had a reason to gather 512 KiB of entries. So I had them store each entry at once, with all its
 hash slots fetched ahead, and had the leader put off its writes until the next read for the same purpose. In `GrowthBench` that saved 0.2 and 0.3 µs.
 
-Real nodes disagreed. [A patch](../experiments/storing-rows/four-ways.patch) to 5b7ff1a6 switches between four ways every 0.7 s inside one run, and times only the store. The run had one shard at 500 orders/s,
+Real nodes disagreed. A patch (`experiments/storing-rows/four-ways.patch`) to 5b7ff1a6 switches between four ways every 0.7 s inside one run, and times only the store. The run had one shard at 500 orders/s,
 with all processes on two cores, so caches were colder than on a core of one's own. These are means of the last five spans of 28 s.
 
 | ns for each byte of the log | Plain | Fetched ahead |

@@ -1,11 +1,11 @@
 package larkspur.backup;
 
-import larkspur.backup.v1.ChainState;
 import java.io.IOException;
 import java.util.List;
 import java.util.Locale;
 import java.util.regex.Pattern;
 import larkspur.archive.ObjectStore;
+import larkspur.backup.v1.ChainState;
 import larkspur.backup.v1.LogSegment;
 import larkspur.spi.Fence;
 

@@ -238,7 +238,9 @@ final class Shipper {
             }
             busy = false;
             if (!appended.get()) {
-                to.segments().complain("the last segment of %s is missing from %s. Is it mounted?".formatted(group.id(), to.files()));
+                to.segments()
+                        .complain("the last segment of %s is missing from %s. Is it mounted?"
+                                .formatted(group.id(), to.files()));
                 giveUpChain();
                 return;
             }

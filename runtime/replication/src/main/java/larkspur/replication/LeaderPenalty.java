@@ -1,6 +1,5 @@
 package larkspur.replication;
 
-
 /**
  * How long this node would keep each write waiting if it led, for reasons that its load does not show. Replicas tell each other, so
  * that a node whose disk is full, or whose code is still cold, leaves the lead to its peers and only votes.

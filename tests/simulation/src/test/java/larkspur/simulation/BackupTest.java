@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import org.junit.jupiter.params.provider.ValueSource;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -28,6 +27,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The continuous backup, in clusters that lose every disk. Each run ends with a judgement of every promise. */
 class BackupTest {
@@ -210,7 +210,11 @@ class BackupTest {
             restore(shop, Restore.Choice.LATEST);
 
             for (List<Exchange> sold : List.of(meanwhile, later)) {
-                assertWhole(shop, sold.stream().filter(placing -> placing.getHttpStatus() == 202).toList());
+                assertWhole(
+                        shop,
+                        sold.stream()
+                                .filter(placing -> placing.getHttpStatus() == 202)
+                                .toList());
             }
             assertThat(later).anyMatch(placing -> placing.getHttpStatus() == 202);
         });

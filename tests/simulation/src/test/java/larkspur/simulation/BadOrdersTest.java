@@ -275,7 +275,7 @@ class BadOrdersTest {
                             .get("done")
                             .asLong())
                     .isEqualTo(shop.backlog("accepted"))
-                    .isGreaterThan(healthy.size());
+                    .isGreaterThanOrEqualTo(4 * RATE - 4);
         });
     }
 
