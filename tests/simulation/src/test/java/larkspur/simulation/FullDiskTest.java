@@ -223,6 +223,10 @@ class FullDiskTest {
             shop.idle(140);
             int before = authorizations(shop).size();
             shop.idle(25);
+            // The last order that finds room may come late. A scout follows it by a retry budget and 30 s.
+            for (int second = 0; second < 150 && authorizations(shop).size() == before; second++) {
+                shop.idle(1);
+            }
             List<String> faults = authorizations(shop).stream()
                     .skip(before)
                     .map(call -> "{'fault':'refuse','match':'" + ownSku(call.getCustomer()) + "'}")
