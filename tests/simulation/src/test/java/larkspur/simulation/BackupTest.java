@@ -22,12 +22,14 @@ import larkspur.load.v1.Exchange;
 import larkspur.load.v1.SeenOrder;
 import larkspur.simulation.BackupStore.Trouble;
 import larkspur.simulators.Provider;
+import larkspur.testkit.KnownFailure;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The continuous backup, in clusters that lose every disk. Each run ends with a judgement of every promise. */
 class BackupTest {
@@ -303,6 +305,26 @@ class BackupTest {
                         .doesNotThrowAnyException();
             }
         }));
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a bare mount point passes for a store that was emptied",
+            withExceptions = KnownFailure.class)
+    void withBackupWaitNoOrderGetsA202WhileTheStoreIsUnmounted() {
+        List<Exchange> sold = new ArrayList<>();
+        Shop.run(shop -> {
+            turnOn(shop, WEEK, true);
+            var files = shop.world.backupStore.files();
+            var mounted = Map.copyOf(files);
+            files.clear();
+            sold.addAll(shop.sell(8));
+            files.clear();
+            files.putAll(mounted);
+            shop.idle(10);
+        });
+
+        KnownFailure.of(() -> assertThat(sold).noneMatch(placing -> placing.getHttpStatus() == 202));
     }
 
     private static void run(Layout layout, Consumer<Shop> script) {
