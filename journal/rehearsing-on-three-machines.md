@@ -51,3 +51,17 @@ The stalls are shorter, but the CPU has hardly fallen: 0.91 by the medians, agai
 ## A second question
 
 Does a node whose host takes its time now stay without groups, and does the step shed nothing? One machine can't be made to steal time, so this needs the same three machines again.
+
+Commit f4e77358 ran the same load once, on three new machines, with two cores for each simulator. `verify` passed, no try failed, and groups were handed over three times.
+**The step shed nothing, but the limits were still missed.** No node lost more than 17% of its core in any 10 s, so the first half of the question stays open.
+
+| ms | Median | p99 | Worst minute's p99 | Its limit |
+|---|---|---|---|---|
+| Accept | 22 | 112 | 375 | 50 |
+| Read | 23 | 93 | 243 | 50 |
+| List | 23 | 93 | 239 | 100 |
+| Settling, less the providers' time | 113 | 453 | 750 | 250 |
+| The load's own lag | 3 | 7 | 10 | |
+
+A node's core went 38% to 45% to its process, 19% to the tunnel and the kernel and 2% to 4% to the host, and 30% to 36% was idle. Most seconds had an accept p99 of 35 to 46 ms.
+The bad ones lay mostly 40 to 70 s after the step. There the compilers took up to 21% of a core, the hosts up to 17%, and a node that had taken a third group had nothing left. What the compilers were compiling was not traced.
