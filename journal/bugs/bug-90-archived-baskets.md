@@ -21,3 +21,6 @@ A backup that is older than the archive's label draws a new id, so a shard that 
 only completes orders that it has, since the rest may be another cluster's.
 
 `ArchiveTest.ordersThatWereArchivedAfterTheBackupComeBackWhole` fails without the fix.
+
+**Still open, and not traced.** Seed 8505050, one of 26,000 on 2fb75c43, has two restores with an archive and then a power cut. A healthy cluster then gave no order to a read for about a second.
+The guess is a lost order that was still withheld for this search.
