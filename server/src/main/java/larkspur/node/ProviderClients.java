@@ -13,12 +13,11 @@ import larkspur.transport.Http2Client;
 import larkspur.transport.HttpClient;
 import larkspur.transport.HttpRequest;
 import larkspur.transport.NettyLoop;
-import larkspur.transport.Trust;
 
 /** Makes a node's clients of the providers, one for each region. Use it on the loop. */
 final class ProviderClients {
     private final ClusterSettings cluster;
-    private final Trust trust;
+    private final ProviderAccess access;
     private final NettyLoop loop;
     private final RegionWatch watch;
     private final ListConfirmation list;
@@ -28,12 +27,12 @@ final class ProviderClients {
             NodeSettings settings,
             ProviderRegions regions,
             ListConfirmation list,
-            Trust trust,
+            ProviderAccess access,
             NettyLoop loop,
             Network network) {
         this.list = list;
         this.cluster = settings.cluster();
-        this.trust = trust;
+        this.access = access;
         this.loop = loop;
         this.watch = new RegionWatch(
                 loop,
@@ -84,8 +83,8 @@ final class ProviderClients {
         private void connect() {
             ClientLimits limits =
                     ClientLimits.ofProviderRegion(provider.in(cluster).size());
-            connections = new Http2Client(loop, url, trust, limits);
-            client = watch.watch(provider, index, connections);
+            connections = new Http2Client(loop, url, access.trust(), limits);
+            client = watch.watch(provider, index, access.withKey(provider, connections));
         }
 
         @Override

@@ -7,13 +7,15 @@ import larkspur.node.v1.Regions;
 
 /** The two providers, and where each has its list of regions. */
 enum ProviderKind {
-    PAYMENT("--payment-url"),
-    WAREHOUSE("--warehouse-url");
+    PAYMENT("--payment-url", "--payment-key"),
+    WAREHOUSE("--warehouse-url", "--warehouse-key");
 
     final String option;
+    final String keyOption;
 
-    ProviderKind(String option) {
+    ProviderKind(String option, String keyOption) {
         this.option = option;
+        this.keyOption = keyOption;
     }
 
     List<URI> in(ClusterSettings settings) {

@@ -8,7 +8,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Function;
+import java.util.function.BiFunction;
 import larkspur.node.v1.AnsweredCall;
 import larkspur.node.v1.Region;
 import larkspur.node.v1.Regions;
@@ -17,7 +17,6 @@ import larkspur.providers.Records;
 import larkspur.spi.Fence;
 import larkspur.transport.Http2Client;
 import larkspur.transport.NettyLoop;
-import larkspur.transport.Trust;
 
 /**
  * Holds a starting founder's regions against those that it had before or, if it had none, against a running node's. A new address
@@ -26,7 +25,7 @@ import larkspur.transport.Trust;
  *
  * @param tries how often a provider is asked, a second apart, since it may be starting too
  */
-record RegionMoves(RegionsFile file, Function<URI, Records> recordsAt, int tries) {
+record RegionMoves(RegionsFile file, BiFunction<ProviderKind, URI, Records> recordsAt, int tries) {
     private static final int TRIES = 20;
     private static final Duration PAUSE = Duration.ofSeconds(1);
 
@@ -49,13 +48,13 @@ record RegionMoves(RegionsFile file, Function<URI, Records> recordsAt, int tries
     }
 
     /** Asks the real providers. */
-    static void settle(NodeSettings settings, Optional<ClusterSettings> running, Trust trust)
+    static void settle(NodeSettings settings, Optional<ClusterSettings> running, ProviderAccess access)
             throws Refusal, IOException, InterruptedException {
         List<Http2Client> clients = new ArrayList<>();
         try (NettyLoop loop = new NettyLoop("regions")) {
-            Function<URI, Records> recordsAt = url -> {
-                clients.add(new Http2Client(loop, url, trust));
-                return new Records(clients.getLast(), loop::execute);
+            BiFunction<ProviderKind, URI, Records> recordsAt = (provider, url) -> {
+                clients.add(new Http2Client(loop, url, access.trust()));
+                return new Records(access.withKey(provider, clients.getLast()), loop::execute);
             };
             try {
                 new RegionMoves(new RegionsFile(settings.dataDir()), recordsAt, TRIES)
@@ -100,7 +99,7 @@ record RegionMoves(RegionsFile file, Function<URI, Records> recordsAt, int tries
     private void move(ProviderKind provider, Region.Builder region, String url, boolean inUse)
             throws Refusal, IOException, InterruptedException {
         String change = "%s has %s in the place of %s".formatted(provider.option, url, region.getUrl());
-        Records moved = recordsAt.apply(URI.create(url));
+        Records moved = recordsAt.apply(provider, URI.create(url));
         if (region.hasAnswered()) {
             AnsweredCall answered = region.getAnswered();
             KnownCall call = new KnownCall(answered.getOrder(), answered.getCustomer(), answered.getKey());
@@ -108,7 +107,7 @@ record RegionMoves(RegionsFile file, Function<URI, Records> recordsAt, int tries
         } else {
             Set<Fence> fences;
             try {
-                fences = fencesAt(region.getUrl());
+                fences = fencesAt(provider, region.getUrl());
             } catch (IOException e) {
                 if (region.getCalled() || inUse) {
                     throw new Refusal(("%s. Nothing can show that both lead to the same records: this node knows of no"
@@ -128,8 +127,8 @@ record RegionMoves(RegionsFile file, Function<URI, Records> recordsAt, int tries
     }
 
     /** @throws IOException if the address gives no answer, or has no fence */
-    private Set<Fence> fencesAt(String url) throws IOException, InterruptedException {
-        Set<Fence> fences = insist(recordsAt.apply(URI.create(url))::fences);
+    private Set<Fence> fencesAt(ProviderKind provider, String url) throws IOException, InterruptedException {
+        Set<Fence> fences = insist(recordsAt.apply(provider, URI.create(url))::fences);
         if (fences.isEmpty()) {
             throw new IOException("it lists none");
         }

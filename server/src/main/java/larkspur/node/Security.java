@@ -8,11 +8,11 @@ import larkspur.transport.Trust;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A node's certificate, and whom it trusts.
+ * A node's certificate, whom it trusts, and its keys to the providers.
  *
  * @param identity null for a node that speaks plain text
  */
-record Security(@Nullable Identity identity, Instant expiry, Trust providers) {
+record Security(@Nullable Identity identity, Instant expiry, ProviderAccess providers) {
     Trust members() {
         return identity == null ? Trust.SYSTEM : identity.trust();
     }

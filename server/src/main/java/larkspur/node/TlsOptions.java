@@ -6,7 +6,9 @@ import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
 import larkspur.directory.v1.Profile;
 import larkspur.transport.Identity;
 import larkspur.transport.Trust;
@@ -14,7 +16,7 @@ import larkspur.transport.Urls;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
-/** The options of {@code node} that concern TLS. Each node has its own: one that joins takes none of them from the cluster. */
+/** The options of {@code node} that secure its connections. Each node has its own: one that joins takes none of them from the cluster. */
 final class TlsOptions {
     @Option(
             names = "--tls-dir",
@@ -27,6 +29,20 @@ final class TlsOptions {
             paramLabel = "FILE",
             description = "The CA of providers at https URLs (default: the JDK's public ones).")
     private @Nullable Path providerCa;
+
+    @Option(
+            names = "--payment-key",
+            defaultValue = "",
+            paramLabel = "KEY",
+            description = "Sent to payment's adapter as a bearer token. A node that joins needs it too.")
+    private String paymentKey;
+
+    @Option(
+            names = "--warehouse-key",
+            defaultValue = "",
+            paramLabel = "KEY",
+            description = "The same for the warehouse's adapter.")
+    private String warehouseKey;
 
     @Option(
             names = "--allow-plaintext",
@@ -79,7 +95,7 @@ final class TlsOptions {
     }
 
     Security open(Profile profile) {
-        Trust providers = Trust.of(providerCa);
+        ProviderAccess providers = new ProviderAccess(Trust.of(providerCa), providerKeys());
         if (dir == null) {
             return new Security(null, Instant.MAX, providers);
         }
@@ -87,6 +103,14 @@ final class TlsOptions {
         identity.rehearse(Checks.address("--peer", profile.getPeer()).getHostString());
         return new Security(
                 identity, identity.rehearse(URI.create(profile.getUrl()).getHost()), providers);
+    }
+
+    private Map<ProviderKind, String> providerKeys() {
+        Map<ProviderKind, String> keys =
+                new EnumMap<>(Map.of(ProviderKind.PAYMENT, paymentKey, ProviderKind.WAREHOUSE, warehouseKey));
+        keys.values().removeIf(String::isEmpty);
+        keys.forEach((provider, key) -> Checks.requireSecret(provider.keyOption, key));
+        return keys;
     }
 
     private static boolean isLoopback(String listen) {

@@ -243,6 +243,8 @@ public final class HttpProvider implements Provider {
             case 200 -> reader.apply(response.body());
             case 412 -> fenced(LOOK_UP, response, false);
             case 429 -> new Throttled(false);
+            // A refused key is no fault of this order, which therefore waits as in an outage.
+            case 401 -> new InDoubt(describe(LOOK_UP, response));
             default ->
                 response.status() / 100 == 4
                         ? new Unusable(describe(LOOK_UP, response))
@@ -258,7 +260,10 @@ public final class HttpProvider implements Provider {
     }
 
     /** Leaves the body out: a provider may quote the payment token. */
-    private static String describe(String path, HttpResponse response) {
-        return path + " was answered " + response.status();
+    static String describe(String path, HttpResponse response) {
+        return path + " was answered " + response.status()
+                + (response.status() == 401
+                        ? ". The adapter refuses this node's --payment-key or --warehouse-key"
+                        : "");
     }
 }

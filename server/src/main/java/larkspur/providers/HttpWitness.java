@@ -235,7 +235,7 @@ public final class HttpWitness implements Witness {
     /** An adapter from before fences doesn't have these routes. */
     private static Failed unexpected(String path, HttpResponse response) {
         boolean unknown = response.status() == 404 || response.status() == 405;
-        return new Failed(path + " was answered " + response.status()
+        return new Failed(HttpProvider.describe(path, response)
                 + (unknown ? ". The adapter must serve it: see docs/providers.md" : ""));
     }
 

@@ -168,7 +168,7 @@ class RegionMovesTest {
     private Regions start(String own, String running) throws Exception {
         RegionMoves moves = new RegionMoves(
                 new RegionsFile(folder),
-                url -> new Records((request, _, then) -> then.accept(answer(url, request)), Runnable::run),
+                (_, url) -> new Records((request, _, then) -> then.accept(answer(url, request)), Runnable::run),
                 1);
         return moves.settle(regions(own), Optional.ofNullable(running).map(RegionMovesTest::regions));
     }

@@ -333,6 +333,16 @@ class HttpProviderTest {
     }
 
     @Test
+    void aLookUpWhoseKeyIsRefusedCountsAsAnOutageAndNamesTheOption() {
+        answering(response(401, "{}")).close(ORDER, AUTHORIZE, ORIGIN, answers::add);
+        assertThat(answers)
+                .singleElement()
+                .isInstanceOf(Provider.InDoubt.class)
+                .asString()
+                .contains("--payment-key");
+    }
+
+    @Test
     void anOversizedListIsNotCutShort() {
         String verdict = "{'key':'k0','result':'declined'}";
         answering(response(200, "{'verdicts':[" + (verdict + ",").repeat(5000) + verdict + "]}"))

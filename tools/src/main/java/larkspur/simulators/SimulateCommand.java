@@ -54,6 +54,14 @@ public final class SimulateCommand implements Callable<Integer> {
     private @Nullable Path tlsDir;
 
     @Option(
+            names = "--provider-key",
+            split = "\\s*,\\s*",
+            splitSynopsisLabel = ",",
+            paramLabel = "KEY",
+            description = "Answer 401 under /v1/ unless the bearer token is one of these. Default: demand none.")
+    private List<String> keys = List.of();
+
+    @Option(
             names = "--regions",
             split = "\\s*,\\s*",
             splitSynopsisLabel = ",",
@@ -83,6 +91,7 @@ public final class SimulateCommand implements Callable<Integer> {
                     dataDir,
                     new InetSocketAddress(listen, port),
                     tlsDir == null ? null : new Identity(tlsDir),
+                    keys,
                     InstantSource.system(),
                     seed == null ? new SplittableRandom() : new SplittableRandom(seed));
         } catch (IOException failure) {

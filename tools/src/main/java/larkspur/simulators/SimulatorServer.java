@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.random.RandomGenerator;
 import larkspur.transport.Http2Client;
 import larkspur.transport.HttpClient;
+import larkspur.transport.HttpHandler;
 import larkspur.transport.HttpServer;
 import larkspur.transport.Identity;
 import larkspur.transport.NettyLoop;
@@ -34,13 +35,14 @@ public final class SimulatorServer implements AutoCloseable {
         this.http = http;
     }
 
-    /** Returns once it serves. Port 0 takes a free one. */
+    /** Returns once it serves. Port 0 takes a free one. With no keys it demands none. */
     public static SimulatorServer start(
             Provider provider,
             Regions regions,
             Path dataDir,
             InetSocketAddress address,
             @Nullable Identity identity,
+            List<String> keys,
             InstantSource clock,
             RandomGenerator random)
             throws IOException {
@@ -62,8 +64,9 @@ public final class SimulatorServer implements AutoCloseable {
                     logic,
                     clock,
                     random);
+            HttpHandler open = new Handoff(sockets, parser, logic, simulator);
             HttpServer http = HttpServer.start(
-                    sockets, address, identity, MOST_BODY_BYTES, new Handoff(sockets, parser, logic, simulator));
+                    sockets, address, identity, MOST_BODY_BYTES, keys.isEmpty() ? open : new KeyCheck(keys, open));
             return new SimulatorServer(loops, store, http);
         } catch (IOException | UncheckedIOException | IllegalArgumentException failure) {
             loops.forEach(NettyLoop::close);

@@ -16,6 +16,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.InstantSource;
+import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -107,6 +108,7 @@ class ProcessTest {
                 dataDir,
                 address,
                 null,
+                List.of(),
                 InstantSource.system(),
                 new SplittableRandom(1));
     }

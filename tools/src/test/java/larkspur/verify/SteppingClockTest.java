@@ -92,6 +92,7 @@ class SteppingClockTest {
                 dir.resolve(provider.toString()),
                 new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0),
                 null,
+                List.of(),
                 () -> Instant.now().plus(ahead).plus(step),
                 new SplittableRandom(1));
     }

@@ -109,6 +109,12 @@ public final class Headers {
         return with(encodeName(name), encode(value));
     }
 
+    public Headers with(Headers more) {
+        AsciiString[] longer = Arrays.copyOf(namesAndValues, namesAndValues.length + more.namesAndValues.length);
+        System.arraycopy(more.namesAndValues, 0, longer, namesAndValues.length, more.namesAndValues.length);
+        return new Headers(longer);
+    }
+
     Headers with(AsciiString name, AsciiString value) {
         AsciiString[] longer = new AsciiString[namesAndValues.length + 2];
         System.arraycopy(namesAndValues, 0, longer, 0, namesAndValues.length);

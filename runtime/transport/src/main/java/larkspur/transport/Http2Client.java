@@ -163,17 +163,24 @@ public final class Http2Client implements HttpClient, AutoCloseable {
         }
     }
 
-    /** To callers this is one more outage, which they wait out in silence. But it ends only when somebody mends a setting. */
     void warnOfTls(String trouble) {
+        warnOfSetting("No TLS with " + authority + ": " + trouble);
+    }
+
+    /** To callers this is one more outage, which they wait out in silence. But it ends only when somebody mends a setting. */
+    private void warnOfSetting(String warning) {
         if (loop.nanoTime() - nextWarningNanos >= 0) {
             nextWarningNanos = loop.nanoTime() + WARNING_GAP.toNanos();
-            LOG.warn("No TLS with {}: {}", authority, trouble);
+            LOG.warn("{}", warning);
         }
     }
 
     void finish(Call call, Result result) {
         call.timed.remove();
         answers.release(call);
+        if (result instanceof HttpResponse response && response.status() == 401) {
+            warnOfSetting(authority + " answers 401: the key that it demands is missing or wrong");
+        }
         loop.guard(() -> call.callback.accept(result));
         if (--openCalls == 0 && closesWhenIdle) {
             closeWhenIdle();
