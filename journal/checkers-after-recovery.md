@@ -32,6 +32,10 @@ The checks themselves hardly changed. One step first takes the orders that may b
 and passed. The first real restore was flagged on all 24 shards, since orders from after the recovery seemed to have been in the backup. Positions now tell where an order began. An order that no provider heard of has none, so the first call of the new timeline dates the recovery,
 and an order that was sent after it may not be lost. After a second recovery the timeline of such an order is unknown, and only that bound holds.
 
+**An excuse that grew.** Two allowances asked only whether a version named a later timeline: a lost basket, and a second order under one key that ends with no effect. Once every order of a recovered shard
+showed its timeline, they covered orders that were placed after the recovery too. Both now need evidence that the order is older than the recovery. A copy can hold an order that the cluster dropped, which
+no answer and no call dates. That one is excused only if its rival for the key is older than the recovery. `RestoresTest` has three histories that passed before and are flagged now.
+
 The same run showed `load` asking for 614 lost orders 144,290 times, until its two minutes were up. It now stops at a 404.
 
 `verify` does not excuse a rollback that nobody noticed, or the stale reads before one is noticed. Its evidence for those is exactly that of a lost write.

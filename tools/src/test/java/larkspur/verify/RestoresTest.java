@@ -63,6 +63,7 @@ class RestoresTest {
                         "its key returns it",
                         cameBack(accepted()).accept(9_000, bare(confirmed())).recovered()),
                 breaks("there was no recovery", cameBack(accepted()), P1),
+                breaks("it was placed since the recovery", lostItsBasketSince(), P1),
                 breaks("the backup had a later order", withALaterOrderWhole(cameBack(accepted())), P2),
                 breaks("a later order was placed since a second recovery", afterTwoRecoveries(THIRD_POSITION)),
                 breaks("the backup of a second recovery had a later order", afterTwoRecoveries(LATER_POSITION), P2),
@@ -75,6 +76,21 @@ class RestoresTest {
                         P5,
                         P17,
                         P18));
+    }
+
+    @TestFactory
+    Stream<DynamicTest> twoOrdersUnderOneKey() {
+        return Stream.of(
+                breaks("the copy held one that the cluster had dropped", rivalled(new Story().timeout(0), POSITION)),
+                breaks(
+                        "its rival was placed since the recovery",
+                        rivalled(new Story().timeout(0), LATER_POSITION),
+                        P17,
+                        P18),
+                breaks(
+                        "both were placed since the recovery",
+                        rivalled(new Story().accept(0, anew(pending())), LATER_POSITION),
+                        P17));
     }
 
     @TestFactory
@@ -141,6 +157,29 @@ class RestoresTest {
 
     private static Story cameBack(Story story) {
         return heard(story.served(100), "authorize").end(bare(confirmed()));
+    }
+
+    private static Story lostItsBasketSince() {
+        return new Story()
+                .accept(0, anew(pending()))
+                .served(100)
+                .doctor("authorize", call -> call.setCaller("shard").setPosition(LATER_POSITION))
+                .end(bare(confirmed()))
+                .recovered();
+    }
+
+    /** The first order ends cancelled with no effect, and a second under its key is served. */
+    private static Story rivalled(Story story, String rivalsPosition) {
+        SeenOrder.Builder rival = pending().setId("o2").setAcceptedMicros(1_005_000);
+        return noted(story, 5_000, "cancelled")
+                .doctor("void", call -> call.setPosition(LATER_POSITION))
+                .end(anew(rejected("").setStatus("cancelled")))
+                .next("k1", "o2")
+                .accept(1_000, rivalsPosition.equals(POSITION) ? rival : anew(rival))
+                .served(1_100)
+                .doctor("authorize", call -> call.setCaller("shard").setPosition(rivalsPosition))
+                .end(anew(second()))
+                .recovered();
     }
 
     private static Story withALaterOrderWhole(Story story) {

@@ -66,10 +66,6 @@ public record Recoveries(List<Integer> timelines) {
         return latestOrigin(order) < timelineOf(sighting);
     }
 
-    boolean haveChanged(Sighting sighting) {
-        return timelineOf(sighting) > 0;
-    }
-
     boolean separate(Sighting one, Sighting other) {
         return timelineOf(one) != timelineOf(other);
     }

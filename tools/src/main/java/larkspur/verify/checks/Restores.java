@@ -32,14 +32,30 @@ record Restores(Recoveries recoveries, Backups backups) {
     /** Orders that recovery called off before they had any effect, since another order had taken their key. */
     List<OrderEvidence> displaced(CustomerEvidence customer) {
         return customer.ordersByKey().values().stream()
-                .filter(rivals ->
-                        rivals.stream().anyMatch(rival -> !rival.effects().isEmpty()))
-                .flatMap(List::stream)
-                .filter(order -> order.effects().isEmpty()
-                        && order.end() != null
-                        && order.end().isCalledOff()
-                        && recoveries.haveChanged(order.end()))
+                .flatMap(rivals ->
+                        rivals.stream().filter(order -> rivals.stream().anyMatch(rival -> lostItsKeyTo(rival, order))))
                 .toList();
+    }
+
+    /**
+     * A recovery rules only on orders that are older than itself. A copy may hold one that the cluster dropped, which no answer and no
+     * call dates. Its rival must then be the older one.
+     */
+    private boolean lostItsKeyTo(OrderEvidence rival, OrderEvidence order) {
+        Sighting end = order.end();
+        if (end == null
+                || !end.isCalledOff()
+                || !order.effects().isEmpty()
+                || rival.effects().isEmpty()) {
+            return false;
+        }
+        return recoveries.cameAfter(order, end)
+                || (recoveries.cameAfter(rival, end)
+                        && order.sightings().stream().noneMatch(Restores::placedIt));
+    }
+
+    private static boolean placedIt(Sighting sighting) {
+        return sighting.via().hasPlace() && !sighting.via().getReplayed();
     }
 
     /** The evidence without those orders, and with each basket that a recovery has lost put back. */
@@ -49,7 +65,7 @@ record Restores(Recoveries recoveries, Backups backups) {
         for (OrderEvidence order : customer.orders()) {
             tally(order);
             order.sightings().stream()
-                    .filter(sighting -> sighting.order().getBasketLost() && recoveries.haveChanged(sighting))
+                    .filter(sighting -> sighting.order().getBasketLost() && recoveries.cameAfter(order, sighting))
                     .forEach(sighting -> withBasket.put(
                             sighting.order(),
                             sighting.order().toBuilder()
