@@ -22,5 +22,6 @@ only completes orders that it has, since the rest may be another cluster's.
 
 `ArchiveTest.ordersThatWereArchivedAfterTheBackupComeBackWhole` fails without the fix.
 
-**Still open, and not traced.** Seed 8505050, one of 26,000 on 2fb75c43, has two restores with an archive and then a power cut. A healthy cluster then gave no order to a read for about a second.
-The guess is a lost order that was still withheld for this search.
+**The search began late.** In seed 8505050 a lost order was still `unavailable` 10 s after its shard had opened, with a power cut in between. No answer was wrong, and the search itself was quick.
+It needs a usable label, though, and each round of settling one waited 2 s, as did each question that a closed or leaderless shard left unanswered. The archivist then looked only once a second.
+These waits are now 0.2 s, and a store that fails is still asked only every 2 s. The test above now demands the orders within a second of the recovery.

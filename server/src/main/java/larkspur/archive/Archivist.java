@@ -35,6 +35,9 @@ final class Archivist {
     /** A sweep reads every row, so this is about how often an order is read before it goes. */
     private static final int SWEEPS_IN_AN_AGE = 3;
 
+    /** A recovered shard withholds its lost orders until their search is found to be due. */
+    private static final Duration IDLE_POLL = Duration.ofMillis(200);
+
     private static final Duration REST = Duration.ofSeconds(1);
     private static final Duration BREATH = Duration.ofMillis(2);
     private static final int RELEASED_AT_ONCE = 128;
@@ -86,7 +89,7 @@ final class Archivist {
                 }
             }
         }
-        loop.schedule(REST, this::takeTurn);
+        loop.schedule(IDLE_POLL, this::takeTurn);
     }
 
     /** How far this node has got through a shard's keys. */

@@ -24,6 +24,9 @@ import larkspur.platform.Loop;
 final class Labels {
     private static final Duration PERIOD = Duration.ofSeconds(2);
 
+    /** Settling a label takes several rounds among the nodes, and after a recovery the lost orders can't be read until then. */
+    private static final Duration WHILE_SETTLING = Duration.ofMillis(200);
+
     /** Every node asks the same shard, so one that finds nothing amiss asks seldom whether the archive has moved. */
     private static final Duration LABEL_LIFETIME = Duration.ofSeconds(30);
 
@@ -81,7 +84,7 @@ final class Labels {
                             && (intakes.leads(KEEPER) || !label.getId().isEmpty()))) {
                 check();
             } else {
-                loop.schedule(PERIOD, this::look);
+                loop.schedule(WHILE_SETTLING, this::look);
             }
         });
     }
@@ -117,7 +120,7 @@ final class Labels {
             if (label.getSettled() && !label.equals(before)) {
                 check();
             } else {
-                loop.schedule(PERIOD, this::look);
+                loop.schedule(WHILE_SETTLING, this::look);
             }
         });
     }

@@ -95,7 +95,8 @@ class ArchiveTest {
             Exchange atOnce = shop.readOnce(before.getLast());
             assertThat(atOnce.getHttpStatus()).isIn(200, 503);
             assertThat(atOnce.getOrdersList()).noneMatch(SeenOrder::getBasketLost);
-            shop.idle(15);
+            shop.idle(1);
+            assertThat(shop.readOnce(before.getLast()).getHttpStatus()).isEqualTo(200);
             Runnable assertWhole = () -> {
                 assertThat(shop.read(placed))
                         .map(SeenOrder::getContentsDigest)
