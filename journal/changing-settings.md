@@ -11,4 +11,10 @@ Without that number, two changes that are each sound could together be unsound, 
 A founder that restarts with its old option doesn't undo the change, because the vote counts only an edit made since the setting last changed. `status` names such nodes until their config is
 brought into line. We kept that warning, since a cluster that is restored from its backup starts from the config.
 
+`{"backup": null}` once got 200 and left the backup on, since the API reads an optional null as absent. JSON Merge Patch would have it turn the backup off. But a generated client may send null
+for every field that its caller left unset, and would then end the backup while raising a limit. So null is refused by name. A bucket's options without a bucket were dropped as silently, and are refused too.
+
+A new key needs 16 characters. A starting node doesn't insist on that, because a cluster of an earlier release may have a shorter one and must start. A folder for the backup or the archive is refused
+if any folder above it is some node's, which the checking node can see only on its own machine and on shared mounts.
+
 The archive and the feed are still options of each node. Both are wired once, at a start, and each has a protocol of its own for agreeing among nodes.

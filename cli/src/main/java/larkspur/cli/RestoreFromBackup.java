@@ -80,8 +80,16 @@ final class RestoreFromBackup {
 
     private final Set<String> skipped = new ConcurrentSkipListSet<>();
 
-    /** @param reached by shard, the time of day up to which it is back */
-    record Result(List<String> folders, int shards, SortedMap<Integer, Instant> reached, List<String> skipped) {
+    /**
+     * @param reached by shard, the time of day up to which it is back
+     * @param backup whether the restored cluster will be backed up, in words
+     */
+    record Result(
+            List<String> folders,
+            int shards,
+            SortedMap<Integer, Instant> reached,
+            List<String> skipped,
+            String backup) {
         void print(PrintWriter out) {
             skipped.forEach(damage -> out.println("Skipped: " + damage));
             folders.forEach(folder -> out.println("Restored " + folder));
@@ -96,6 +104,7 @@ final class RestoreFromBackup {
                             .max(Instant::compareTo)
                             .map(Instant::toString)
                             .orElse("-"));
+            out.println("Nothing that was changed with `larkspur settings` is restored. " + backup);
         }
     }
 
@@ -118,7 +127,12 @@ final class RestoreFromBackup {
         FolderRestore restore = open(clusterSecret, Map.of());
         Founding founding = restore.founding(founders, split(requireNonNullElse(serviceNodes, "")));
         SortedMap<Integer, Instant> reached = restore.into(founding, Map.of(id, dataDir), clusterSecret);
-        return new Result(List.of(dataDir.toString()), founding.shards(), reached, List.copyOf(skipped));
+        return new Result(
+                List.of(dataDir.toString()),
+                founding.shards(),
+                reached,
+                List.copyOf(skipped),
+                "The restored cluster has no backup unless its founders are started with --backup.");
     }
 
     /** The nodes' old folders are moved aside, and only once the new ones are whole. The simulators' data stays. */
@@ -169,11 +183,18 @@ final class RestoreFromBackup {
                                 .toList(),
                         founding.shards(),
                         reached,
-                        List.copyOf(skipped));
+                        List.copyOf(skipped),
+                        describeBackup(options.getOrDefault("--backup", "")));
             } finally {
                 Disks.delete(draft);
             }
         }
+    }
+
+    private static String describeBackup(String place) {
+        return place.isBlank() || place.equals("off")
+                ? "The restored cluster has no backup until you give `up` --backup."
+                : "The restored cluster will be backed up to " + place + ".";
     }
 
     private static void moveNodeFolders(Path from, Path to) throws IOException {

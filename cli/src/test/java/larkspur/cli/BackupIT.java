@@ -59,7 +59,8 @@ class BackupIT {
             assertThat(Run.larkspur("restore", from, newDir).err()).contains("secrets.properties");
             Run.larkspur("restore", from, newDir, "--cluster-secret=" + "x".repeat(32))
                     .failedWith("another --cluster-secret");
-            Run.larkspur("restore", from, newDir, config).succeeded();
+            assertThat(Run.larkspur("restore", from, newDir, config).succeeded().out())
+                    .contains("has no backup until");
 
             String[] oneFolder = {"restore", from, config, "--id=0", "--nodes=1", "--data-dir=" + cluster.dataDir(0)};
             Run.larkspur(oneFolder).failedWith("holds a node's data");
@@ -69,7 +70,7 @@ class BackupIT {
             Files.write(part, Arrays.copyOf(sound, sound.length - 1));
             Run.larkspur(oneFolder).failedWith(elsewhere.resolve("backup").relativize(part) + " is damaged");
             Files.write(part, sound);
-            Run.larkspur(oneFolder).succeeded();
+            assertThat(Run.larkspur(oneFolder).succeeded().out()).contains("has no backup unless");
 
             requireRecovered(cluster, orders);
         }
@@ -87,7 +88,10 @@ class BackupIT {
                     Disks.delete(cluster.dataDir(node));
                 }
 
-                cluster.run("restore", "--from=" + store, "--nodes=" + nodes).succeeded();
+                assertThat(cluster.run("restore", "--from=" + store, "--nodes=" + nodes)
+                                .succeeded()
+                                .out())
+                        .contains("will be backed up to " + store);
 
                 requireRecovered(cluster, orders);
                 assertThat(cluster.file().path("nodes")).hasSize(nodes);

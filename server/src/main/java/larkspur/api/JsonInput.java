@@ -33,22 +33,29 @@ final class JsonInput {
     static final class Shape {
         private final List<String> names;
         private final int required;
+        private final boolean nullIsAbsent;
         private final byte[][] quotedNames;
 
-        private Shape(List<String> names, int required) {
+        private Shape(List<String> names, int required, boolean nullIsAbsent) {
             this.names = names;
             this.required = required;
+            this.nullIsAbsent = nullIsAbsent;
             this.quotedNames = names.stream()
                     .map(name -> ('"' + name + '"').getBytes(UTF_8))
                     .toArray(byte[][]::new);
         }
 
         static Shape requiring(String... names) {
-            return new Shape(List.of(names), names.length);
+            return new Shape(List.of(names), names.length, true);
         }
 
         Shape allowing(String... optional) {
-            return new Shape(Stream.concat(names.stream(), Stream.of(optional)).toList(), required);
+            return new Shape(Stream.concat(names.stream(), Stream.of(optional)).toList(), required, nullIsAbsent);
+        }
+
+        /** For a body in which an absent field means "leave it as it is", and a null might be meant as "turn it off". */
+        Shape refusingNull() {
+            return new Shape(names, required, false);
         }
 
         List<String> names() {
@@ -91,7 +98,7 @@ final class JsonInput {
         }
     }
 
-    /** Calls {@code field} to read each value. An optional field that is null counts as absent. */
+    /** Calls {@code field} to read each value. An optional field that is null counts as absent, unless the shape refuses that. */
     void object(Shape shape, Consumer<String> field) {
         expectType('{', "an object");
         in.advance();
@@ -107,7 +114,7 @@ final class JsonInput {
             seen |= 1 << index;
             in.expect(':');
             token++;
-            if (index < shape.required || !skipsNull()) {
+            if (index < shape.required || !shape.nullIsAbsent || !skipsNull()) {
                 field.accept(shape.names.get(index));
             }
         }

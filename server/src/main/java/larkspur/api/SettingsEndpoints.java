@@ -19,7 +19,9 @@ record SettingsEndpoints(Cluster cluster) {
         Map<String, String> texts = new LinkedHashMap<>();
         JsonInput in = call.json();
         in.document(
-                JsonInput.Shape.requiring().allowing(current.keySet().toArray(String[]::new)),
+                JsonInput.Shape.requiring()
+                        .allowing(current.keySet().toArray(String[]::new))
+                        .refusingNull(),
                 name -> texts.put(
                         name,
                         switch (requireNonNull(current.get(name))) {

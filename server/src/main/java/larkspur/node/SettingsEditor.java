@@ -27,7 +27,6 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import larkspur.api.Keys;
 import larkspur.api.SettingsAccess;
 import larkspur.api.Topology;
@@ -41,6 +40,12 @@ import larkspur.platform.Durations;
 /** Lets an operator change the {@link LiveSettings}. New values must pass the same checks as a starting node's options. */
 record SettingsEditor(NodeSettings own, LiveSettings live, Directory directory, Backup backup, InstantSource clock)
         implements SettingsAccess {
+    /** Too many to guess over a network, even if they are only hexadecimal digits. */
+    private static final int SHORTEST_NEW_KEY = 16;
+
+    private static final List<ClusterOption> BUCKET_OPTIONS =
+            List.of(BACKUP_ENDPOINT, BACKUP_REGION, BACKUP_ACCESS_KEY, BACKUP_SECRET_KEY);
+
     @Override
     public long number() {
         return live.number();
@@ -151,7 +156,24 @@ record SettingsEditor(NodeSettings own, LiveSettings live, Directory directory, 
                 BackupOptions.checked(
                         backupStore(text), time.apply(BACKUP_KEEP), Boolean.parseBoolean(text.apply(BACKUP_WAIT))));
         NodeSettings.requireOtherThanKeys(own.clusterSecret(), next.keys());
+        requireNewKeysLong(STOREFRONT_KEY, next.keys().storefront());
+        requireNewKeysLong(OPERATOR_KEY, next.keys().operator());
+        BUCKET_OPTIONS.stream()
+                .filter(option ->
+                        !text.apply(option).isEmpty() && !text.apply(option).equals(live.text(option)))
+                .forEach(option -> Checks.require(
+                        text.apply(BACKUP).contains("://"), "%s needs --backup s3://BUCKET/PREFIX", option.flag));
         return next;
+    }
+
+    /** A short key that the cluster was started with may stay, so that its callers can move to a new one. */
+    private void requireNewKeysLong(ClusterOption option, List<String> keys) {
+        List<String> present = ClusterOption.keysIn(live.text(option));
+        Checks.require(
+                keys.stream().allMatch(key -> key.length() >= SHORTEST_NEW_KEY || present.contains(key)),
+                "%s must have at least %d characters; `openssl rand -hex 24` makes one",
+                option.flag,
+                SHORTEST_NEW_KEY);
     }
 
     /** A bucket's other settings go when the backup leaves it for a folder. */
@@ -164,7 +186,7 @@ record SettingsEditor(NodeSettings own, LiveSettings live, Directory directory, 
                 place.contains("://") || Path.of(place).isAbsolute(),
                 "--backup must be an absolute path, s3://BUCKET/PREFIX or off");
         StoreFlags flags = new BackupBucketOptions()
-                .flagsOver(Stream.of(BACKUP_ENDPOINT, BACKUP_REGION, BACKUP_ACCESS_KEY, BACKUP_SECRET_KEY)
+                .flagsOver(BUCKET_OPTIONS.stream()
                         .filter(option -> !text.apply(option).isEmpty())
                         .collect(Collectors.toMap(option -> option.flag, text)));
         // A place that another node has accepted must not make this one refuse every other change.

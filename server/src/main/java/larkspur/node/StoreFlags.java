@@ -45,6 +45,12 @@ record StoreFlags(String flag, @Nullable URI endpoint, String region, String acc
                 !Path.of(address.place()).startsWith(dataDir.toAbsolutePath().normalize()),
                 "%s must be outside --data-dir, which is lost with this node",
                 flag);
+        if (Path.of(address.place()).isAbsolute()) {
+            DataFolder.around(Path.of(address.place())).ifPresent(folder -> {
+                throw new IllegalArgumentException(
+                        "%s must be outside the data folder %s, which is lost with its node".formatted(flag, folder));
+            });
+        }
         return address;
     }
 

@@ -20,6 +20,7 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import larkspur.api.HttpApi;
 import larkspur.api.Keys;
+import larkspur.archive.StoreAddress;
 import larkspur.backup.Backup;
 import larkspur.backup.BackupSettings;
 import larkspur.directory.ClusterMap;
@@ -195,7 +196,7 @@ final class KeyedCluster {
                 new LoadSignals(Integer.MAX_VALUE, () -> false, () -> false),
                 Optional.empty(),
                 Feed.Setup.NONE,
-                Backup.Setup.real());
+                new Backup.Setup(StoreAddress::open, process.loop()::execute, process.loop()::execute));
         HttpApi api = new HttpApi(
                 process.loop(),
                 node.cluster(),

@@ -2,9 +2,14 @@ package larkspur.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
+import larkspur.storage.FileDisk;
 import larkspur.transport.HttpResponse;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import tools.jackson.databind.JsonNode;
@@ -22,7 +27,9 @@ class SettingsEditorTest {
         List<Integer> all = List.of(0, 1, 2, 3);
 
         HttpResponse answer = cluster.changeSettings(
-                3, "{'backlog_limit': 9000, 'retry_budget': '90 min', 'storefront_key': '" + NEW_KEY + ", third-key'}");
+                3,
+                "{'backlog_limit': 9000, 'retry_budget': '90 min', 'storefront_key': '" + NEW_KEY
+                        + ", third-storefront-key'}");
 
         assertThat(answer.status()).isEqualTo(200);
         assertThat(answer.text()).doesNotContain(NEW_KEY);
@@ -55,6 +62,9 @@ class SettingsEditorTest {
         'operator_key': ''                  | must both be set
         'storefront_key': 'two words'       | storefront_key must be visible ASCII
         'storefront_key': 'secret'          | must differ
+        'storefront_key': 'x'               | storefront_key must have at least 16
+        'operator_key': 'the-operator-key,x' | operator_key must have at least 16
+        'backup_endpoint': 'http://s3.invalid' | backup_endpoint needs backup s3://
         'backup': 'relative'                | backup must be an absolute path
         'backup': 's3://bucket'             | needs backup_endpoint
         'backup_wait': true                 | backup_wait needs backup
@@ -68,6 +78,48 @@ class SettingsEditorTest {
         assertThat(answer.status()).isEqualTo(400);
         assertThat(json(answer).path("detail").asString()).contains(cause);
         assertThat(read(0, "/v1/settings")).isEqualTo(before);
+    }
+
+    @Test
+    void nullIsRefusedByNameForEverySetting() {
+        for (ClusterOption option : ClusterOption.values()) {
+            String name = option.flag.substring("--".length()).replace('-', '_');
+
+            HttpResponse answer = cluster.changeSettings(0, "{'" + name + "': null}");
+
+            assertThat(answer.status()).as(name).isEqualTo(400);
+            assertThat(json(answer).path("detail").asString())
+                    .startsWith(name + " must be")
+                    .contains("null");
+        }
+    }
+
+    @Test
+    void aBackupInsideAnotherNodesDataFolderIsRefusedEvenThroughALink(@TempDir Path dir) throws IOException {
+        Path folder = Files.createDirectories(dir.resolve("node-1/stores")).getParent();
+        new FileDisk(folder).close();
+        Path link = Files.createSymbolicLink(dir.resolve("link"), folder.resolve("stores"));
+
+        for (Path place : List.of(folder, folder.resolve("new/backup"), link.resolve("backup"))) {
+            HttpResponse answer = cluster.changeSettings(0, "{'backup': '" + place + "'}");
+
+            assertThat(answer.status()).isEqualTo(400);
+            assertThat(answer.text()).contains("backup must be outside the data folder " + folder.toRealPath());
+        }
+    }
+
+    @Test
+    void theBackupsPlaceIsCheckedOnlyWhenItChanges(@TempDir Path dir) throws IOException {
+        Path place = Files.createDirectory(dir.resolve("backup"));
+        assertThat(cluster.changeSettings(0, "{'backup': '" + place + "'}").status())
+                .isEqualTo(200);
+        new FileDisk(dir).close();
+
+        assertThat(cluster.changeSettings(1, "{'backlog_limit': 9000}").status())
+                .isEqualTo(200);
+        assertThat(cluster.changeSettings(1, "{'backup': '" + place + "-2'}").status())
+                .isEqualTo(400);
+        assertThat(cluster.changeSettings(1, "{'backup': 'off'}").status()).isEqualTo(200);
     }
 
     private JsonNode read(int node, String path) {
