@@ -10,7 +10,18 @@ With `--skip-damaged`, 1,869 accepted orders lost their baskets, also those from
 **Fix.** A segment counts only if the store shows the one before it, both before and after the write. Otherwise the leader raises the alarm and surveys the store as a new leader would.
 So when the folder returns, the chain goes on from its true end, or from a new base.
 
-**Still open.** An empty store is filled again unasked, and nothing tells an emptied store from a bare mount point. So during the absence `--backup-wait` answers 202 for orders whose only backup lies under the mount point.
-A group could record the store that it has shipped to, and refuse to start afresh in that store if it is empty. The operator would then name a new place. That is not built.
+**A second fault.** An empty store was filled again unasked, and nothing told an emptied store from a bare mount point. So during the absence `--backup-wait` answered 202 for orders whose only backup lay under the mount point.
 
-**Test.** `BackupTest.aStoreThatWasUnmountedForAWhileGetsWhatItHasMissed`.
+**Its fix.** A group commits a row that names each chain which it begins (`StoreMark`), before anything rests on that chain. It begins no chain in a store that lacks the one it last named.
+The row is replicated and backed up, so it holds across failovers, cold starts and restores. An operator starts afresh by changing `--backup`: the row has that setting's revision.
+
+| Option | Why not |
+|---|---|
+| Remember it in the leader's memory | A failover forgets it |
+| Ask only whether the group's folder is empty | An old copy under the mount point would pass |
+| Forget the row while the backup is off | A node can miss a short spell of `off` |
+| Compare the map's version of the setting | A restored cluster numbers its maps anew, which would pass for a request |
+
+A copy of the store that was made since the group's last change of leader still passes for the store. Telling those apart would take a replicated write for each segment.
+
+**Tests.** In `BackupTest`: `aStoreThatWasUnmountedForAWhileGetsWhatItHasMissed`, `withBackupWaitNoOrderGetsA202WhileTheStoreIsUnmounted` and `anOldCopyOfTheStoreUnderItsMountPointIsNotWrittenTo`.

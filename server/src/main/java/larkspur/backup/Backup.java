@@ -75,6 +75,7 @@ public final class Backup {
     private final Map<GroupId, LedGroup> led = new LinkedHashMap<>();
     private final Map<GroupId, Shipper> shippers = new LinkedHashMap<>();
     private BackupSettings settings = BackupSettings.OFF;
+    private int revision;
     private long changedNanos;
 
     /** Null while there is no backup, or its store is being opened. */
@@ -90,10 +91,11 @@ public final class Backup {
         this.bulk = new StoreWorker(world.loop(), setup.bulk(), "The backup may not be whole");
     }
 
-    /** Takes the cluster's settings, which may be unchanged. */
-    public void follow(BackupSettings next) {
-        boolean moved = !next.store().equals(settings.store());
+    /** Takes the cluster's settings, which may be unchanged, and the revision of the one that names the store. */
+    public void follow(BackupSettings next, int nextRevision) {
+        boolean moved = !next.store().equals(settings.store()) || (next.isOn() && nextRevision != revision);
         settings = next;
+        revision = nextRevision;
         if (moved) {
             LOG.info(next.isOn() ? "Backing up to " + next.store() : "The backup has been turned off");
             shippers.values().forEach(Shipper::stop);
@@ -203,6 +205,8 @@ public final class Backup {
                         world.wallClock(),
                         world.random(),
                         new BackupFiles(store.get(), secret),
+                        address.place() + " " + address.endpoint(),
+                        revision,
                         shape,
                         () -> settings.keep(),
                         segments,

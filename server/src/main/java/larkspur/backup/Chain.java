@@ -3,6 +3,7 @@ package larkspur.backup;
 import java.io.IOException;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.regex.Pattern;
 import larkspur.archive.ObjectStore;
 import larkspur.backup.v1.ChainState;
@@ -44,15 +45,16 @@ record Chain(GroupFolder folder, String name) {
     }
 
     /** Returns false if the store lacks the segment before it, as a bare mount point does. No restore could then reach this one. */
-    boolean append(long number, LogSegment segment) throws IOException {
-        if (!hasSegmentBefore(number, segment.getState())) {
+    boolean append(long number, LogSegment segment, Optional<StoreMark> mark) throws IOException {
+        if (!hasSegmentBefore(number, segment.getState(), mark)) {
             return false;
         }
         folder.files().write(segmentPath(number), segment.toByteArray());
-        return hasSegmentBefore(number, segment.getState());
+        return hasSegmentBefore(number, segment.getState(), mark);
     }
 
-    private boolean hasSegmentBefore(long number, ChainState state) throws IOException {
+    private boolean hasSegmentBefore(long number, ChainState state, Optional<StoreMark> mark) throws IOException {
+        StoreMark.require(mark, folder.files());
         try {
             if (number > 0) {
                 folder.files().requirePresent(segmentPath(number - 1));

@@ -12,6 +12,8 @@ import larkspur.platform.Loop;
 /**
  * What a node's shippers share while the cluster's backup goes to one store.
  *
+ * @param name tells the store from any other
+ * @param revision of the setting that names the store
  * @param segments for the work that a 202 may be waiting for
  * @param bulk for bases, checks and deletions
  */
@@ -20,6 +22,8 @@ record Destination(
         InstantSource clock,
         RandomGenerator random,
         BackupFiles files,
+        String name,
+        int revision,
         Supplier<ClusterShape> shape,
         Supplier<Duration> keep,
         StoreWorker segments,

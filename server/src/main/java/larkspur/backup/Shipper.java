@@ -142,7 +142,8 @@ final class Shipper {
 
     private void survey(Fence fence) {
         busy = true;
-        to.segments().run(() -> Survey.of(folder, fence), outcome -> {
+        Optional<StoreMark> mark = StoreMark.read(group.store(), to);
+        to.segments().run(() -> Survey.of(folder, fence, mark), outcome -> {
             busy = false;
             if (outcome.isPresent() && isLive() && fence.equals(group.fence().fence())) {
                 judge(fence, outcome.get());
@@ -231,27 +232,37 @@ final class Shipper {
         long number = nextSegment;
         boolean leavesEntries =
                 segment.getState().getLast().getIndex() < tail.end().index();
-        to.segments().run(() -> into.append(number, segment), appended -> {
+        Optional<StoreMark> mark = number == 0 ? StoreMark.read(group.store(), to) : Optional.empty();
+        to.segments().run(() -> into.append(number, segment, mark), appended -> {
             if (appended.isEmpty()) {
                 to.loop().schedule(PERIOD, () -> write(into, segment, coveredThen));
                 return;
             }
-            busy = false;
             if (!appended.get()) {
+                busy = false;
                 to.segments()
                         .complain("the last segment of %s is missing from %s. Is it mounted?"
                                 .formatted(group.id(), to.files()));
                 giveUpChain();
-                return;
-            }
-            nextSegment++;
-            stored = segment.getState();
-            coveredNanos = coveredThen;
-            release();
-            if (leavesEntries || !held.isEmpty()) {
-                advance();
+            } else if (number > 0) {
+                count(segment, coveredThen, leavesEntries);
+            } else if (isLive()) {
+                // Nothing may rest on a chain that the next leader would not miss.
+                StoreMark.write(group.store(), to, into);
+                group.store().whenConfirmed(() -> count(segment, coveredThen, leavesEntries));
             }
         });
+    }
+
+    private void count(LogSegment segment, long coveredThen, boolean leavesEntries) {
+        busy = false;
+        nextSegment++;
+        stored = segment.getState();
+        coveredNanos = coveredThen;
+        release();
+        if (leavesEntries || !held.isEmpty()) {
+            advance();
+        }
     }
 
     private void release() {

@@ -16,7 +16,15 @@ import larkspur.spi.Fence;
  */
 record Survey(Chain chain, long lastSegment, ChainState state, Optional<String> damage, boolean overtaken) {
     /** Blocks. Empty if the store has nothing of the group. */
-    static Optional<Survey> of(GroupFolder folder, Fence own) throws IOException {
+    static Optional<Survey> of(GroupFolder folder, Fence own, Optional<StoreMark> mark) throws IOException {
+        // The store may come or go between two reads.
+        StoreMark.require(mark, folder.files());
+        Optional<Survey> latest = latest(folder, own);
+        StoreMark.require(mark, folder.files());
+        return latest;
+    }
+
+    private static Optional<Survey> latest(GroupFolder folder, Fence own) throws IOException {
         List<Chain> all = folder.chains();
         for (Chain chain : all.reversed().stream()
                 .sorted(Comparator.comparing(each -> !each.fence().equals(own)))

@@ -31,11 +31,9 @@ final class BackupOptions {
             description = "How far back a restore can go (default: ${DEFAULT-VALUE}).")
     Duration keep;
 
-    // With it, the loss of every disk loses no order that got a 202, where it would lose the last second's. It is off
-    // because each 202 then
-    // waits for a write to the store and its read-back, and none is given while the store is down. Turn it on if a lost
-    // order costs more than a
-    // refused one. See journal/continuous-backup.md.
+    // With it, the loss of every disk loses no order that got a 202, where it would lose the last second's.
+    // It is off because each 202 then waits for a write to the store and its read-back, and none is given while
+    // the store is down. Turn it on if a lost order costs more than a refused one. See journal/continuous-backup.md.
     @Option(
             names = "--backup-wait",
             description = "Answer 202 only once the backup has the order. While its store is down, orders get 503.")

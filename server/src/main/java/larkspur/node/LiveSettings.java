@@ -119,6 +119,12 @@ public final class LiveSettings {
                 Boolean.parseBoolean(text(ClusterOption.BACKUP_WAIT)));
     }
 
+    /** How often the setting has changed since its first value. */
+    int revisionOf(ClusterOption option) {
+        return row().getByNameOrDefault(option.flag, Setting.getDefaultInstance())
+                .getRevision();
+    }
+
     OwnOptions options() {
         return options;
     }

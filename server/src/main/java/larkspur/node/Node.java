@@ -145,7 +145,7 @@ public record Node(
         Supplier<Duration> retryBudget = () -> live.tuning().retryBudget();
         ClusterShape shape = Restore.shapeOf(settings.founding());
         Backup backup = new Backup(world, stores, backupSetup, own.clusterSecret(), () -> shape);
-        live.follow(() -> backup.follow(live.backup()));
+        live.follow(() -> backup.follow(live.backup(), live.revisionOf(ClusterOption.BACKUP)));
         Saga saga = new Saga(
                 own.poisonCustomer()
                         .map(customer -> poisoned(world, customer))

@@ -128,7 +128,14 @@ final class MapRows {
     private void change(Map<String, Setting> changed, Settings.Builder next) {
         next.setVersion(nextVersion()).setNumber(next.getNumber() + 1);
         changed.forEach((name, setting) -> next.putByName(
-                name, setting.toBuilder().setVersion(nextVersion()).build()));
+                name,
+                setting.toBuilder()
+                        .setVersion(nextVersion())
+                        .setRevision(
+                                next.containsByName(name)
+                                        ? next.getByNameOrThrow(name).getRevision() + 1
+                                        : 0)
+                        .build()));
         Settings settings = next.build();
         write(settings);
         atlas.put(settings);

@@ -22,14 +22,12 @@ import larkspur.load.v1.Exchange;
 import larkspur.load.v1.SeenOrder;
 import larkspur.simulation.BackupStore.Trouble;
 import larkspur.simulators.Provider;
-import larkspur.testkit.KnownFailure;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The continuous backup, in clusters that lose every disk. Each run ends with a judgement of every promise. */
 class BackupTest {
@@ -124,10 +122,7 @@ class BackupTest {
             List<Exchange> sold = new ArrayList<>();
             for (int node : shop.world.plan.founders()) {
                 sold.addAll(shop.place(20));
-                shop.world.fleet.cluster().kill(node);
-                shop.idle(3);
-                shop.world.fleet.startIfDead(node);
-                shop.awaitNodes();
+                restart(shop, node);
             }
             sold.addAll(shop.place(20));
             shop.cutPower(() -> {});
@@ -181,15 +176,49 @@ class BackupTest {
     }
 
     @Test
-    void aStoreThatWasEmptiedRaisesTheAlarmAndIsFilledAgain() {
+    void aStoreThatWasEmptiedRaisesTheAlarmUntilTheBackupIsTurnedOffAndOn() {
         Shop.run(shop -> {
             turnOn(shop, WEEK, false);
             List<Exchange> sold = shop.sell(1);
             shop.world.backupStore.files().clear();
-            shop.idle(8);
+            shop.idle(80);
 
             assertThat(statuses(shop)).allMatch(status -> status.getTrouble().contains("is missing"));
-            shop.idle(10);
+            assertThat(shop.world.backupStore.files()).isEmpty();
+            shop.world.fleet.setBackup(BackupSettings.OFF);
+            shop.world.fleet.restartAll();
+            shop.awaitNodes();
+            turnOn(shop, WEEK, false);
+            restore(shop, Restore.Choice.LATEST);
+            assertWhole(shop, sold);
+        });
+    }
+
+    @Test
+    void anOldCopyOfTheStoreUnderItsMountPointIsNotWrittenTo() {
+        Shop.run(shop -> {
+            turnOn(shop, WEEK, true);
+            var files = shop.world.backupStore.files();
+            var old = Map.copyOf(files);
+            shop.cutPower(() -> {});
+            var mounted = Map.copyOf(files);
+            files.keySet().retainAll(old.keySet());
+
+            assertThat(shop.sell(8)).isNotEmpty().noneMatch(placing -> placing.getHttpStatus() == 202);
+            assertThat(files).containsOnlyKeys(old.keySet());
+            files.putAll(mounted);
+        });
+    }
+
+    @Test
+    void thePeriodicCheckNamesALostManifestAndANewBaseIsWritten() {
+        Shop.run(shop -> {
+            turnOn(shop, WEEK, false);
+            List<Exchange> sold = shop.sell(1);
+            named(shop, "/manifest").forEach(shop.world.backupStore.files()::remove);
+            shop.idle(65);
+
+            assertThat(statuses(shop)).allMatch(status -> status.getTrouble().contains("/manifest is missing"));
             restore(shop, Restore.Choice.LATEST);
             assertWhole(shop, sold);
         });
@@ -307,24 +336,50 @@ class BackupTest {
         }));
     }
 
-    @Test
-    @ExpectedToFail(
-            value = "a bare mount point passes for a store that was emptied",
-            withExceptions = KnownFailure.class)
-    void withBackupWaitNoOrderGetsA202WhileTheStoreIsUnmounted() {
-        List<Exchange> sold = new ArrayList<>();
+    enum Meanwhile {
+        NOTHING,
+        FAILOVERS,
+        POWER_CUT,
+        POWER_CUT_IN_AN_OUTAGE,
+        RESTORE
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void withBackupWaitNoOrderGetsA202WhileTheStoreIsUnmounted(Meanwhile meanwhile) {
         Shop.run(shop -> {
             turnOn(shop, WEEK, true);
             var files = shop.world.backupStore.files();
+            if (meanwhile == Meanwhile.RESTORE) {
+                shop.world.backups.restoreFromStore(Restore.Choice.LATEST);
+            }
             var mounted = Map.copyOf(files);
             files.clear();
-            sold.addAll(shop.sell(8));
-            files.clear();
-            files.putAll(mounted);
-            shop.idle(10);
-        });
+            switch (meanwhile) {
+                case NOTHING -> {}
+                case FAILOVERS -> shop.world.plan.founders().forEach(node -> restart(shop, node));
+                case POWER_CUT -> shop.cutPower(() -> {});
+                case POWER_CUT_IN_AN_OUTAGE -> shop.cutPower(() -> shop.takeDown(Provider.values()));
+                case RESTORE -> shop.awaitRecovery();
+            }
 
-        KnownFailure.of(() -> assertThat(sold).noneMatch(placing -> placing.getHttpStatus() == 202));
+            assertThat(shop.sell(8)).isNotEmpty().noneMatch(placing -> placing.getHttpStatus() == 202);
+            assertThat(files).isEmpty();
+
+            files.putAll(mounted);
+            shop.heal();
+            shop.idle(10);
+            List<Exchange> accepted = shop.place(20);
+            restore(shop, Restore.Choice.LATEST);
+            assertWhole(shop, accepted);
+        });
+    }
+
+    private static void restart(Shop shop, int node) {
+        shop.world.fleet.cluster().kill(node);
+        shop.idle(3);
+        shop.world.fleet.startIfDead(node);
+        shop.awaitNodes();
     }
 
     private static void run(Layout layout, Consumer<Shop> script) {
