@@ -54,6 +54,13 @@ public final class ApiRequests {
                 json.getBytes(UTF_8));
     }
 
+    public HttpRequest addShipment(String customer, String id, String key, Shipment shipment) {
+        return HttpRequest.post(
+                order(customer, id) + "/shipments",
+                posting.with("idempotency-key", keyHeader(key)),
+                OrderClient.JSON.writeValueAsBytes(shipment));
+    }
+
     public HttpRequest find(String id) {
         return HttpRequest.get("/v1/orders/" + segment("order id", id), bearer);
     }

@@ -1,13 +1,13 @@
 package larkspur.client;
 
-/** What became of a request to cancel or refund an order. */
+/** What became of a request to change an order. */
 public sealed interface Change<T> {
-    /** It stands, also through a restore of the cluster. */
+    /** It has taken effect. A cancellation or a refund also outlasts a restore of the cluster. */
     record Accepted<T>(T result) implements Change<T> {}
 
     /** The order's state doesn't allow it, and the problem's code says why. */
     record Refused<T>(Problem problem) implements Change<T> {}
 
-    /** It may or may not take effect. Ask again, for a refund under the same key. */
+    /** It may or may not take effect. Ask again, under the same key if it has one. */
     record Undecided<T>(Problem lastProblem) implements Change<T> {}
 }

@@ -28,6 +28,7 @@ public record Order(
         List<Adjustment> adjustments,
         Map<String, String> metadata,
         @Nullable Address shipTo,
+        List<Shipment> shipments,
         List<Refund> refunds,
         List<Entry> history) {
 

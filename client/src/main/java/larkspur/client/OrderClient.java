@@ -35,7 +35,7 @@ public final class OrderClient implements AutoCloseable {
     private static final Set<String> CONTENT_FAULTS =
             Set.of("invalid_request", "too_large", "key_reused", "key_expired");
 
-    private static final JsonMapper JSON = JsonMapper.builder()
+    static final JsonMapper JSON = JsonMapper.builder()
             .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
             .enable(MapperFeature.ACCEPT_CASE_INSENSITIVE_ENUMS)
             .changeDefaultPropertyInclusion(inclusion -> inclusion.withValueInclusion(JsonInclude.Include.NON_NULL))
@@ -108,6 +108,14 @@ public final class OrderClient implements AutoCloseable {
     /** Likewise, for all that has not been refunded yet. */
     public Change<Refund> refundRest(String customer, String id, String key) {
         return refund(customer, id, key, OptionalLong.empty());
+    }
+
+    /** Adds a parcel to a confirmed order. The key names this one parcel, so a repeat adds nothing. */
+    public Change<Order> addShipment(String customer, String id, String key, Shipment shipment) {
+        return change(
+                call(customer, requests.addShipment(customer, id, key, shipment)),
+                Order.class,
+                "Can't add the shipment");
     }
 
     /** Empty if the customer certainly has no such order. */

@@ -32,6 +32,7 @@ import larkspur.intake.orders.OrderRecovery;
 import larkspur.intake.orders.OrderSearches;
 import larkspur.intake.orders.Progress;
 import larkspur.intake.orders.Refunds;
+import larkspur.intake.orders.Shipments;
 import larkspur.intake.orders.StockChecks;
 import larkspur.intake.orders.StoredOrder;
 import larkspur.intake.orders.Storefront;
@@ -208,6 +209,7 @@ public final class Intake implements RequestHandler<Request, Reply> {
             case CANCEL -> OrderActions.answer(tx, Verb.CANCEL, request.getCancel(), request);
             case DISMISS -> OrderActions.answer(tx, Verb.DISMISS, request.getDismiss(), request);
             case REFUND -> Refunds.answer(tx, request.getRefund(), request.getWished());
+            case ADD_SHIPMENT -> Shipments.answer(tx, request.getAddShipment());
             case READ_DEAD_LETTERS ->
                 Reply.newBuilder().setDeadLetters(DeadLetters.page(tx, request.getReadDeadLetters()));
             case COUNT_DEAD_LETTERS ->
@@ -249,7 +251,7 @@ public final class Intake implements RequestHandler<Request, Reply> {
     @Override
     public boolean awaitsBackup(Request request) {
         return switch (request.getKindCase()) {
-            case PLACE, REPLAY, CANCEL, DISMISS, REFUND, START_JOB -> true;
+            case PLACE, REPLAY, CANCEL, DISMISS, REFUND, ADD_SHIPMENT, START_JOB -> true;
             default -> false;
         };
     }

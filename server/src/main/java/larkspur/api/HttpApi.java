@@ -89,6 +89,7 @@ public final class HttpApi implements HttpHandler {
                 post("/v1/customers/{customer}/orders/{id}/replay", OPERATOR, orders::replay),
                 post("/v1/customers/{customer}/orders/{id}/cancel", EITHER_KEY, orders::cancel),
                 post("/v1/customers/{customer}/orders/{id}/refunds", EITHER_KEY, orders::refund),
+                post("/v1/customers/{customer}/orders/{id}/shipments", EITHER_KEY, orders::addShipment),
                 post("/v1/customers/{customer}/orders/{id}/dismiss", OPERATOR, orders::dismiss),
                 get("/v1/orders/{id}", EITHER_KEY, searches::find),
                 get("/v1/orders", OPERATOR, searches::export, "accepted_from", "accepted_before", "limit", "cursor"),

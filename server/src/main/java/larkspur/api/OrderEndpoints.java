@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.UUID;
+import larkspur.intake.v1.AddShipment;
 import larkspur.intake.v1.ListOrders;
 import larkspur.intake.v1.Order;
 import larkspur.intake.v1.OrderName;
@@ -14,6 +15,7 @@ import larkspur.intake.v1.RefundOrder;
 import larkspur.intake.v1.Refusal;
 import larkspur.intake.v1.Reply;
 import larkspur.intake.v1.Request;
+import larkspur.intake.v1.Shipment;
 import larkspur.platform.Loop;
 import larkspur.platform.MemoryBudget;
 import larkspur.transport.Headers;
@@ -27,6 +29,7 @@ final class OrderEndpoints {
     private static final JsonInput.Shape PARTIAL_REFUND = JsonInput.Shape.requiring("amount");
 
     private static final JsonInput.Shape WHOLE_REFUND = JsonInput.Shape.requiring();
+    private static final JsonInput.Shape SHIPMENT = JsonInput.Shape.requiring("carrier", "tracking_number");
     private static final Duration MAX_WAIT = Duration.ofSeconds(60);
     private static final int OK = 200;
     private static final int ACCEPTED = 202;
@@ -101,11 +104,7 @@ final class OrderEndpoints {
     }
 
     Runnable refund(Call call) {
-        UUID key = IdempotencyKey.readDigest(call.headers());
-        if (key == null) {
-            throw Problem.invalid(
-                    IdempotencyKey.NAME, "is missing: send a new one with each refund, and the same with each retry");
-        }
+        UUID key = requireKeyDigest(call, "refund");
         RefundOrder.Builder refund =
                 RefundOrder.newBuilder().setOrder(name(call)).setKey(key.toString());
         JsonInput in = call.json();
@@ -113,6 +112,21 @@ final class OrderEndpoints {
                 call.hasFields() ? PARTIAL_REFUND : WHOLE_REFUND,
                 _ -> refund.setAmount(in.integer(1, JsonInput.MAX_SAFE_INTEGER)));
         return new Question(call, call.customer(), Request.newBuilder().setRefund(refund), Duration.ZERO, ACCEPTED);
+    }
+
+    Runnable addShipment(Call call) {
+        Shipment.Builder shipment = Shipment.newBuilder()
+                .setKeyDigest(requireKeyDigest(call, "shipment").getLeastSignificantBits());
+        JsonInput in = call.json();
+        in.document(SHIPMENT, field -> {
+            if (field.equals("carrier")) {
+                shipment.setCarrier(in.text());
+            } else {
+                shipment.setTrackingNumber(in.text());
+            }
+        });
+        AddShipment.Builder add = AddShipment.newBuilder().setOrder(name(call)).setShipment(shipment);
+        return new Question(call, call.customer(), Request.newBuilder().setAddShipment(add), Duration.ZERO, ACCEPTED);
     }
 
     Runnable dismiss(Call call) {
@@ -129,6 +143,16 @@ final class OrderEndpoints {
                 loop,
                 shards,
                 latest -> new Question(call, customer, request.setAfterAction(latest), Duration.ZERO, ACCEPTED).run());
+    }
+
+    private static UUID requireKeyDigest(Call call, String keyed) {
+        UUID key = IdempotencyKey.readDigest(call.headers());
+        if (key == null) {
+            throw Problem.invalid(
+                    IdempotencyKey.NAME,
+                    "is missing: send a new one with each " + keyed + ", and the same with each retry");
+        }
+        return key;
     }
 
     private static OrderName name(Call call) {

@@ -19,6 +19,7 @@ import larkspur.intake.v1.HistoryEntry.Outcome;
 import larkspur.intake.v1.Hold;
 import larkspur.intake.v1.Order;
 import larkspur.intake.v1.OrderPage;
+import larkspur.intake.v1.Shipment;
 import larkspur.intake.v1.Status;
 import larkspur.transport.BodyBytes;
 
@@ -43,6 +44,8 @@ final class OrderJson {
     private static final byte[] ACCEPTED_AT = fragment(",'accepted_at':");
     private static final byte[] LINES = fragment(",'lines':");
     private static final byte[] SHIP_TO = fragment(",'ship_to':");
+    private static final byte[] SHIPMENTS = fragment(",'shipments':[");
+    private static final byte[] CARRIER = fragment("{'carrier':");
     private static final byte[] NO_REFUNDS = fragment(",'amount_refunded':0,'refunds':[]");
     private static final byte[] AMOUNT_REFUNDED = fragment(",'amount_refunded':");
     private static final byte[] REFUNDS = fragment(",'refunds':[");
@@ -117,8 +120,20 @@ final class OrderJson {
         basket.metadataField();
         json.raw(SHIP_TO);
         basket.address();
+        shipments(order.getShipmentsList());
         refunds(order.getRefundsList());
         history(order);
+    }
+
+    private void shipments(List<Shipment> shipments) {
+        json.raw(SHIPMENTS);
+        for (int i = 0; i < shipments.size(); i++) {
+            json.beforeEntry(i).raw(CARRIER).string(shipments.get(i).getCarrier());
+            json.raw(TRACKING_NUMBER)
+                    .string(shipments.get(i).getTrackingNumber())
+                    .raw('}');
+        }
+        json.raw(']');
     }
 
     private void refunds(List<Refund> refunds) {

@@ -7,6 +7,7 @@ import java.util.random.RandomGenerator;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import larkspur.intake.orders.Refunds;
+import larkspur.intake.orders.Shipments;
 import larkspur.intake.v1.Refusal;
 import larkspur.transport.Headers;
 import larkspur.transport.HttpResponse;
@@ -120,6 +121,12 @@ final class Problem extends RuntimeException {
             case TOO_MANY_REFUNDS ->
                 new Problem(
                         409, "too_many_refunds", "An order can have at most " + Refunds.MOST_PER_ORDER + " refunds.");
+            case NOT_CONFIRMED -> new Problem(409, "not_confirmed", "Only a confirmed order takes a shipment.");
+            case TOO_MANY_SHIPMENTS ->
+                new Problem(
+                        409,
+                        "too_many_shipments",
+                        "An order can have at most " + Shipments.MOST_PER_ORDER + " shipments.");
             case NOT_CANCELLABLE ->
                 new Problem(
                         409,

@@ -10,6 +10,7 @@ import java.time.ZoneOffset;
 import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.EnumSet;
+import java.util.HexFormat;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
@@ -86,6 +87,10 @@ final class CloudEvents {
         if (event.hasRefund()) {
             return name(event.getKind()) + "." + event.getRefund().getId();
         }
+        if (event.hasShipment()) {
+            return name(event.getKind()) + "."
+                    + HexFormat.of().toHexDigits(event.getShipment().getKeyDigest());
+        }
         return REPEATABLE.contains(event.getKind()) ? Integer.toString(event.getSequence()) : name(event.getKind());
     }
 
@@ -93,6 +98,10 @@ final class CloudEvents {
         if (event.hasRefund()) {
             json.writeStringProperty("refund", event.getRefund().getId())
                     .writeNumberProperty("amount", event.getRefund().getAmount());
+        }
+        if (event.hasShipment()) {
+            json.writeStringProperty("carrier", event.getShipment().getCarrier())
+                    .writeStringProperty("tracking_number", event.getShipment().getTrackingNumber());
         }
         if (event.hasStep()) {
             json.writeStringProperty("step", name(event.getStep()));

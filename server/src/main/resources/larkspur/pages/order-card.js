@@ -49,6 +49,14 @@ function refunds({ refunds = [], currency }) {
   return rows.length > 0 ? html`<dt>Refunds</dt><dd>${rows}</dd>` : "";
 }
 
+function tracking({ tracking_number, shipments = [] }) {
+  const booked = tracking_number && !shipments.some((each) => each.tracking_number === tracking_number);
+  const rows = [...(booked ? [{ tracking_number }] : []), ...shipments].map(
+    (each) => html`<div><bdi>${each.carrier}</bdi> <code>${each.tracking_number}</code></div>`,
+  );
+  return rows.length > 0 ? html`<dt>Tracking</dt><dd>${rows}</dd>` : "";
+}
+
 export function receipt(order) {
   const { name, line1, line2, city, region, postal_code, country, phone, email } = order.ship_to ?? {};
   const address = [name, line1, line2, city, region, postal_code, country, phone, email].filter(Boolean);
@@ -65,8 +73,8 @@ export function receipt(order) {
     <dd>${lines.length ? lines : "No longer on record"}${adjustments}${adjustments && row("Total", order.total)}</dd>
     ${refunds(order)}
     <dt>Ship to</dt>
-    <dd>${address.map((part, index) => html`${index ? ", " : ""}<bdi>${part}</bdi>`)}</dd>
-    ${order.tracking_number ? html`<dt>Tracking</dt><dd><code>${order.tracking_number}</code></dd>` : ""}
+    <dd>${order.ship_to ? address.map((part, index) => html`${index ? ", " : ""}<bdi>${part}</bdi>`) : "No longer on record"}</dd>
+    ${tracking(order)}
     <dt>Order</dt>
     <dd><code>${order.id}</code></dd>
   </dl>`;

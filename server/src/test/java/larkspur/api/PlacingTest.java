@@ -60,7 +60,7 @@ class PlacingTest {
                  "attempt": 1, "next_attempt_at": null, "reason": null, "hold": "unknown", "charge": "uncharged",
                  "payment_reference": null, "decline_code": null,
                  "tracking_number": null, "total": 3998, "currency": "USD", "accepted_at": "2027-01-05T09:30:00.000Z",
-                 "lines": [%s], "ship_to": %s, "amount_refunded": 0, "refunds": [], "history": []}""".formatted(LINE, json(ORDER).get("ship_to"))));
+                 "lines": [%s], "ship_to": %s, "shipments": [], "amount_refunded": 0, "refunds": [], "history": []}""".formatted(LINE, json(ORDER).get("ship_to"))));
         FakeCluster.Asked asked = rig.cluster.asked.getFirst();
         assertThat(asked.shard()).isEqualTo(Buckets.shardOf(Buckets.of("alice"), 3));
         assertThat(asked.request().getPlace().getPaymentToken()).isEqualTo("tok_123");

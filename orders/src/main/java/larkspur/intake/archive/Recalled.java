@@ -16,7 +16,7 @@ import larkspur.intake.v1.Request;
 import larkspur.intake.v1.Restore;
 import larkspur.intake.v1.Status;
 
-/** Completes a reply that came with a lookup. An archived order is final and has no dead letter, so only a refund changes it. */
+/** Completes a reply that came with a lookup. An archived order is final and has no dead letter, and changes only by coming back to the nodes. */
 public final class Recalled {
     private Recalled() {}
 
@@ -68,11 +68,12 @@ public final class Recalled {
             whole = Storefront.repeat(request.getPlace(), order);
         } else if (request.hasRefund()) {
             whole = order.getCharge() == Charge.CHARGED
-                    ? Reply.newBuilder()
-                            .setRecalled(Restore.newBuilder()
-                                    .setEdition(reply.getLookup().getEdition())
-                                    .setCopy(found.getFirst()))
+                    ? recall(reply, found.getFirst())
                     : Storefront.refuse(Refusal.NOT_CHARGED);
+        } else if (request.hasAddShipment()) {
+            whole = order.getStatus() == Status.CONFIRMED
+                    ? recall(reply, found.getFirst())
+                    : Storefront.refuse(Refusal.NOT_CONFIRMED);
         } else if (reply.getRepeated()) {
             whole = Reply.newBuilder().setOrder(order).setRepeated(true);
         } else if (request.hasCancel() && order.getStatus() != Status.CANCELLED) {
@@ -85,5 +86,12 @@ public final class Recalled {
             whole = Reply.newBuilder().setOrder(order);
         }
         return whole.build();
+    }
+
+    private static Reply.Builder recall(Reply reply, Copy order) {
+        return Reply.newBuilder()
+                .setRecalled(Restore.newBuilder()
+                        .setEdition(reply.getLookup().getEdition())
+                        .setCopy(order));
     }
 }

@@ -58,7 +58,8 @@ public final class LostOrders {
         ByteString carried = state.laterFields.isEmpty()
                 ? ByteString.EMPTY
                 : Bytes.decode(OrderRow.parser(), state.laterFields).getBasket();
-        return carried.isEmpty() ? order.body() : carried;
+        ByteString whole = carried.isEmpty() ? order.body() : carried;
+        return state.erased ? PersonalData.removedFrom(whole) : whole;
     }
 
     static void carryIfMissing(Subject order, OrderState state, ByteString basket) {
@@ -71,7 +72,11 @@ public final class LostOrders {
     private static void giveBasket(Transaction tx, OrderRef order, OrderRow stored, ByteString basket) {
         if (PackedBasket.hasLines(basket) && !PackedBasket.hasLines(stored.getBasket())) {
             Tables.ORDERS.put(
-                    tx, order.key(), stored.toBuilder().setBasket(basket).build());
+                    tx,
+                    order.key(),
+                    stored.toBuilder()
+                            .setBasket(stored.getErased() ? PersonalData.removedFrom(basket) : basket)
+                            .build());
             Subject subject = tx.subject(order.key());
             OrderState inSlot = tx.getIfInSlot(OrderLayout.ORDERS, subject);
             if (inSlot != null) {

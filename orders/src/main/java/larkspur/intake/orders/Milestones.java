@@ -52,6 +52,12 @@ final class Milestones {
         for (int index = 0; index < after.refunds.size(); index++) {
             addNews(before, after.refunds.get(index), events);
         }
+        for (int index = before.shipments.size(); index < after.shipments.size(); index++) {
+            events.add(event(Kind.SHIPMENT_ADDED).setShipment(after.shipments.get(index)));
+        }
+        if (after.erased && !before.erased) {
+            events.add(event(Kind.ORDER_ERASED));
+        }
         return events;
     }
 

@@ -90,6 +90,8 @@ enum OrderLayout implements Layout<OrderState> {
             order.history[index] = row.getHistory(index);
         }
         order.refunds = row.getRefundsList();
+        order.shipments = row.getShipmentsList();
+        order.erased = row.getErased();
         order.keyDigest = row.hasOpen() ? ClientKeys.digestOf(open.getKey()) : row.getKeyDigest();
         order.holdExpiresAt = row.hasOpen() ? open.getHoldExpiresAt() : row.getOwedHoldExpiresAt();
         order.holdUntimed = row.getHoldUntimed();
@@ -131,6 +133,7 @@ enum OrderLayout implements Layout<OrderState> {
         row.setBasket(LostOrders.basketOf(subject, order))
                 .setTotal(order.total)
                 .setFree(order.free)
+                .setErased(order.erased)
                 .setPaymentReference(order.paymentReference)
                 .setDeclineCode(order.declineCode)
                 .setVersion(order.version)
@@ -151,6 +154,7 @@ enum OrderLayout implements Layout<OrderState> {
         }
         order.trouble.letters().forEach(row::addLetters);
         order.refunds.forEach(row::addRefunds);
+        order.shipments.forEach(row::addShipments);
         Wish wish = order.trouble.wish();
         if (wish != null) {
             row.setWish(wish.stored());

@@ -12,6 +12,7 @@ import larkspur.intake.v1.Charge;
 import larkspur.intake.v1.Hold;
 import larkspur.intake.v1.OrderRow;
 import larkspur.intake.v1.OrderRow.Letter;
+import larkspur.intake.v1.Shipment;
 import larkspur.intake.v1.Status;
 import larkspur.spi.Bytes;
 import larkspur.spi.RecordReader;
@@ -32,6 +33,8 @@ final class OrderRecord {
     private static final int TROUBLE = 1 << 5;
     private static final int REFUNDS = 1 << 6;
     private static final int LATER_FIELDS = 1 << 7;
+    private static final int SHIPMENTS = 1 << 8;
+    private static final int ERASED = 1 << 9;
 
     private OrderRecord() {}
 
@@ -65,6 +68,7 @@ final class OrderRecord {
         int parts = record.count();
         OrderState order = readStart(earlier, record);
         order.free = (parts & FREE) != 0;
+        order.erased = (parts & ERASED) != 0;
         order.holdUntimed = (parts & HOLD_UNTIMED) != 0;
         order.countedAt = record.number() ^ earlier.countedAt;
         order.feedEvents = record.count();
@@ -122,7 +126,9 @@ final class OrderRecord {
                 | (order.replays.equals(ReplayState.NONE) ? 0 : REPLAYS)
                 | (order.trouble.equals(Trouble.NONE) ? 0 : TROUBLE)
                 | (order.refunds.isEmpty() ? 0 : REFUNDS)
-                | (order.laterFields.isEmpty() ? 0 : LATER_FIELDS);
+                | (order.laterFields.isEmpty() ? 0 : LATER_FIELDS)
+                | (order.shipments.isEmpty() ? 0 : SHIPMENTS)
+                | (order.erased ? ERASED : 0);
     }
 
     private static void writeRareParts(OrderState order, int parts, RecordWriter record) {
@@ -158,6 +164,9 @@ final class OrderRecord {
         if ((parts & LATER_FIELDS) != 0) {
             record.bytes(order.laterFields);
         }
+        if ((parts & SHIPMENTS) != 0) {
+            writeList(order.shipments, Shipment::toByteString, record);
+        }
     }
 
     private static void readRareParts(OrderState order, int parts, RecordReader record) {
@@ -186,6 +195,9 @@ final class OrderRecord {
         }
         if ((parts & LATER_FIELDS) != 0) {
             order.laterFields = record.bytes();
+        }
+        if ((parts & SHIPMENTS) != 0) {
+            order.shipments = readList(record, Shipment.parser());
         }
     }
 

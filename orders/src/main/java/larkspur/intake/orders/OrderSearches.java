@@ -43,7 +43,7 @@ public final class OrderSearches {
             if (goesOn && mayMatch(search, new OrderRef(key).stamp())) {
                 StoredOrder order = StoredOrder.scanned(tx, key, row);
                 if (isInTime(search, key, order.state().stampAheadMillis)) {
-                    goesOn = room.takes(order.basket()) && found.add(order);
+                    goesOn = room.takes(order) && found.add(order);
                 }
             }
             if (!goesOn) {
@@ -86,7 +86,7 @@ public final class OrderSearches {
         OrderPage.Builder page = reply.getOrdersBuilder();
         PageRoom room = new PageRoom(search.getLimit());
         for (Map.Entry<ByteString, Order> order : orders.headMap(end).entrySet()) {
-            if (!room.takes(order.getValue().getBasket())) {
+            if (!room.takes(order.getValue())) {
                 return reply.setSearchedTo(order.getKey()).build();
             }
             page.addOrders(order.getValue());

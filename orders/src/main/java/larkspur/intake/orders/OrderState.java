@@ -9,6 +9,7 @@ import larkspur.events.v1.Step;
 import larkspur.intake.backlog.Backlogs.Tally;
 import larkspur.intake.v1.Charge;
 import larkspur.intake.v1.Hold;
+import larkspur.intake.v1.Shipment;
 import larkspur.intake.v1.Status;
 
 /**
@@ -66,6 +67,10 @@ final class OrderState implements Cloneable {
 
     /** See {@link Refunds}. */
     List<Refund> refunds = List.of();
+    /** See {@link Shipments}. */
+    List<Shipment> shipments = List.of();
+    /** Its address and metadata are neither shown nor stored again, though its slot or a step may still have them. */
+    boolean erased;
 
     /** An OrderRow with the fields that a later release has added, and any basket that {@link LostOrders} has it carry. */
     ByteString laterFields = ByteString.EMPTY;

@@ -1,13 +1,16 @@
 package larkspur.intake.orders;
 
 import com.google.protobuf.ByteString;
+import java.util.List;
 import larkspur.intake.v1.Copy;
+import larkspur.intake.v1.Order;
 import larkspur.intake.v1.OrderRow;
+import larkspur.intake.v1.Shipment;
 import larkspur.spi.Bytes;
 
 /**
- * Says where a page of orders ends: at its limit, or once its baskets are large. The nodes and the archive each supply orders up
- * to the first that doesn't fit. A basket is the same in both, so their merged page ends no later, and has an order beyond it.
+ * Says where a page of orders ends: at its limit, or once its baskets and shipments are large. The nodes and the archive each supply
+ * orders up to the first that doesn't fit.
  */
 public final class PageRoom {
     /** A hundred ordinary orders take a tenth of this. */
@@ -28,14 +31,25 @@ public final class PageRoom {
 
     /** Whether the next order is on the page. */
     public boolean takes(Copy copy) {
-        return orders > 0
-                && takes(Bytes.decode(OrderRow.parser(), copy.getRow()).getBasket());
+        OrderRow row = Bytes.decode(OrderRow.parser(), copy.getRow());
+        return takes(row.getBasket(), row.getShipmentsList());
     }
 
-    boolean takes(ByteString basket) {
+    boolean takes(StoredOrder order) {
+        return takes(order.basket(), order.state().shipments);
+    }
+
+    boolean takes(Order order) {
+        return takes(order.getBasket(), order.getShipmentsList());
+    }
+
+    private boolean takes(ByteString basket, List<Shipment> shipments) {
         overflowed = orders <= 0 || bytes <= 0;
         orders--;
         bytes -= basket.size();
+        for (int index = 0; index < shipments.size(); index++) {
+            bytes -= shipments.get(index).getSerializedSize();
+        }
         return !overflowed;
     }
 

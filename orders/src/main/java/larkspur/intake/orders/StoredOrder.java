@@ -112,7 +112,7 @@ public final class StoredOrder {
         List<StoredOrder> orders = new ArrayList<>();
         Tables.ORDERS.scan(tx, OrderRef.prefixOf(customer), from, (key, row) -> {
             orders.add(scanned(tx, key, row));
-            return room.takes(orders.getLast().basket());
+            return room.takes(orders.getLast());
         });
         return orders;
     }
@@ -208,6 +208,11 @@ public final class StoredOrder {
         write();
     }
 
+    /** For a change that readers see even if the order has settled. */
+    void changeVisibly(Consumer<OrderState> change) {
+        change(state.isSettled() ? change.andThen(changed -> changed.version++) : change);
+    }
+
     /** For a change that shows in no answer, count or event. */
     void changeUnseen(Consumer<OrderState> change) {
         state = state.clone();
@@ -285,6 +290,9 @@ public final class StoredOrder {
         }
         if (!state.refunds.isEmpty()) {
             view.addAllRefunds(Refunds.shown(state.refunds));
+        }
+        if (!state.shipments.isEmpty()) {
+            view.addAllShipments(state.shipments);
         }
         return view.build();
     }

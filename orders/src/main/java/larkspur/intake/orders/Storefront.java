@@ -147,7 +147,10 @@ public final class Storefront {
     /** Measuring an ordinary order exactly would cost a third of what finding it does. */
     public static int sizeOf(Reply reply) {
         int mostBytes = reply.getOrder().getBasket().size() + MOST_BYTES_BESIDE_BASKET;
-        return reply.hasOrder() && reply.getOrder().getRefundsCount() == 0 && mostBytes <= ReadRate.SMALL_BYTES
+        return reply.hasOrder()
+                        && reply.getOrder().getRefundsCount() == 0
+                        && reply.getOrder().getShipmentsCount() == 0
+                        && mostBytes <= ReadRate.SMALL_BYTES
                 ? mostBytes
                 : reply.getSerializedSize();
     }
@@ -193,7 +196,7 @@ public final class Storefront {
         PageRoom room = new PageRoom(request.getLimit());
         OrderPage.Builder page = OrderPage.newBuilder();
         for (Order order : newestFirst) {
-            if (!room.takes(order.getBasket())) {
+            if (!room.takes(order)) {
                 page.setNextCursor(page.getOrders(page.getOrdersCount() - 1).getId());
                 break;
             }

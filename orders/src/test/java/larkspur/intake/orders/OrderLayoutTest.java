@@ -17,6 +17,7 @@ import larkspur.events.v1.Reason;
 import larkspur.events.v1.Refund;
 import larkspur.events.v1.Step;
 import larkspur.intake.v1.OrderRow;
+import larkspur.intake.v1.Shipment;
 import larkspur.intake.v1.Status;
 import larkspur.spi.RecordReader;
 import larkspur.spi.RecordWriter;
@@ -173,6 +174,7 @@ class OrderLayoutTest {
                 .usingRecursiveComparison()
                 .withEqualsForType(ByteString::equals, ByteString.class)
                 .withEqualsForType(Refund::equals, Refund.class)
+                .withEqualsForType(Shipment::equals, Shipment.class)
                 .withEqualsForType(OrderRow.Letter::equals, OrderRow.Letter.class)
                 .isEqualTo(expected);
     }
@@ -211,6 +213,9 @@ class OrderLayoutTest {
     private static Object otherThan(@Nullable Object initial, Field field) {
         if (field.getType() == Wish.class) {
             return new Wish(Decision.DISMISSED, List.of(Step.PAYMENT, Step.STOCK));
+        }
+        if (field.getName().equals("shipments")) {
+            return List.of(Shipment.newBuilder().setCarrier("DHL").build());
         }
         if (field.getName().equals("refunds")) {
             return List.of(Refund.newBuilder().setAmount(250).build());

@@ -26,6 +26,7 @@ import org.openapitools.client.model.Reason;
 import org.openapitools.client.model.RecoveryRequest;
 import org.openapitools.client.model.Service;
 import org.openapitools.client.model.SettingsChange;
+import org.openapitools.client.model.Shipment;
 
 /** At least one call of every operation, and the orders and jobs that those calls need. A new route needs a line here. */
 final class Calls {
@@ -101,6 +102,13 @@ final class Calls {
                 api -> api.exportOrders(OffsetDateTime.parse("2020-01-01T00:00:00+01:00"), null, 1000, null));
         add("replayOrder", api -> api.replayOrder(CUSTOMER, toReplay, "replay", null));
         add("refundOrder", api -> api.refundOrder(CUSTOMER, confirmed, "refund", new NewRefund().amount(1L)));
+        add(
+                "addShipment",
+                api -> api.addShipment(
+                        CUSTOMER,
+                        confirmed,
+                        "parcel",
+                        new Shipment().carrier("DHL").trackingNumber("JD01")));
         add("cancelOrder", api -> api.cancelOrder(CUSTOMER, toCancel, "cancel"));
         calls.add(new Call("dismissOrder", "not_dismissible", api -> api.dismissOrder(CUSTOMER, confirmed, null)));
     }

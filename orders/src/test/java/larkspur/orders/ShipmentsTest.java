@@ -1,0 +1,77 @@
+package larkspur.orders;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import larkspur.intake.v1.AddShipment;
+import larkspur.intake.v1.Order;
+import larkspur.intake.v1.Refusal;
+import larkspur.intake.v1.Reply;
+import larkspur.intake.v1.Request;
+import larkspur.intake.v1.Shipment;
+import org.junit.jupiter.api.Test;
+
+/** One key adds one shipment to a confirmed order. */
+class ShipmentsTest {
+    private final RulesBench bench = new RulesBench(1, 1000);
+    private final Order order = bench.place("key");
+
+    @Test
+    void neitherAPendingNorARejectedOrderTakesAShipment() {
+        assertThat(add(1, "JD01").getRefusal()).isEqualTo(Refusal.NOT_CONFIRMED);
+        bench.payment.answer("declined");
+
+        assertThat(add(1, "JD01").getRefusal()).isEqualTo(Refusal.NOT_CONFIRMED);
+        assertThat(bench.read(order).getShipmentsList()).isEmpty();
+    }
+
+    @Test
+    void eachShipmentRaisesTheVersionByOneBeforeAndAfterTheCapture() {
+        confirm();
+        long confirmed = bench.read(order).getVersion();
+
+        assertThat(add(2, "JD02").getOrder().getVersion()).isEqualTo(confirmed + 1);
+        bench.payment.answer("captured");
+        assertThat(add(1, "JD01").getOrder().getVersion()).isEqualTo(confirmed + 3);
+
+        assertThat(bench.read(order).getShipmentsList())
+                .map(Shipment::getTrackingNumber)
+                .containsExactly("JD02", "JD01");
+    }
+
+    @Test
+    void aRepeatedKeyChangesNothingAndRefusesOtherContent() {
+        confirm();
+        Reply first = add(1, "JD01");
+
+        assertThat(first.getRepeated()).isFalse();
+        assertThat(add(1, "JD01")).isEqualTo(first.toBuilder().setRepeated(true).build());
+        assertThat(add(1, "JD02").getRefusal()).isEqualTo(Refusal.KEY_REUSED);
+        assertThat(bench.read(order)).isEqualTo(first.getOrder());
+    }
+
+    @Test
+    void anOrderWithAHundredShipmentsTakesOnlyRepeats() {
+        confirm();
+        for (int key = 0; key < 100; key++) {
+            add(key, "JD");
+        }
+
+        assertThat(add(100, "JD").getRefusal()).isEqualTo(Refusal.TOO_MANY_SHIPMENTS);
+        assertThat(add(99, "JD").getOrder().getShipmentsCount()).isEqualTo(100);
+    }
+
+    private void confirm() {
+        bench.payment.answer("authorized");
+        bench.stock.answer("reserved");
+        bench.shipping.answer("booked");
+    }
+
+    private Reply add(long key, String trackingNumber) {
+        Shipment.Builder shipment =
+                Shipment.newBuilder().setKeyDigest(key).setCarrier("DHL").setTrackingNumber(trackingNumber);
+        return bench.ask(Request.newBuilder()
+                .setAddShipment(AddShipment.newBuilder()
+                        .setOrder(RulesBench.nameOf(order))
+                        .setShipment(shipment)));
+    }
+}
