@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletionException;
 import larkspur.certs.CertsCommand;
+import larkspur.conformance.CheckProviderCommand;
 import larkspur.load.DurationConverter;
 import larkspur.load.LoadCommand;
 import larkspur.node.InitCommand;
@@ -67,6 +68,7 @@ import picocli.CommandLine.TypeConversionException;
             NodeCommand.class,
             CertsCommand.class,
             SimulateCommand.class,
+            CheckProviderCommand.class,
             ShopCommand.class,
             CommandLine.HelpCommand.class
         })

@@ -98,6 +98,11 @@ class ArchitectureTest {
     }
 
     @Test
+    void theCheckOfAdaptersSharesNoCodeWithTheSimulators() {
+        forbid("conformance", importAnythingBut("conformance", "platform", "transport"));
+    }
+
+    @Test
     void theDemoShopUsesOnlyWhatAStorefrontCould() {
         forbid("shop", importAnythingBut("shop", "client", "pages", "platform", "transport"));
     }

@@ -44,13 +44,13 @@ final class Callers {
 
     /**
      * Checks a call's fence and notes its position, as one step. Gives null if the call may go on. Callers from before fences
-     * send no position, and are served until the first fence.
+     * send no position, and are served until a cluster's first fence.
      */
     @Nullable
     Result admit(Request request) {
         Stamp stamp = request.stamp();
         if (stamp == null) {
-            return request.needsFence() && !rows.isEmpty() ? Result.INVALID : null;
+            return request.needsFence() && hasFencedCluster() ? Result.INVALID : null;
         }
         Row row = get(stamp.caller());
         if (row.fence.isEmpty() || !stamp.hasFence(row.fence)) {
@@ -92,6 +92,10 @@ final class Callers {
     /** As when an adapter has deleted its old rows, and kept each caller's highest position. */
     void deletePositions() {
         changeAll(row -> new Row(row.caller, row.fence, row.highest, row.highest));
+    }
+
+    private boolean hasFencedCluster() {
+        return rows.keySet().stream().anyMatch(caller -> !caller.startsWith("check-provider/"));
     }
 
     private void changeAll(UnaryOperator<Row> change) {

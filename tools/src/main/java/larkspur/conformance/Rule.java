@@ -1,0 +1,65 @@
+package larkspur.conformance;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** What the promises need from an adapter, and the check of each. A check starts with a new caller that has a fence and has sent nothing. */
+@SuppressWarnings("ImmutableEnumChecker")
+enum Rule {
+    HEALTH("Health checks are answered", ServiceChecks::health),
+    DATE("Answers tell the time", ServiceChecks::date),
+    CREDENTIAL("Requests without the key are refused", ServiceChecks::credential),
+    EARLIER_RELEASES(
+            "Calls with no position are served only until a cluster's first fence", ServiceChecks::earlierReleases),
+    UNDOS("Calls and their undos execute, and a look-up gives their verdicts in order", OperationChecks::undos),
+    HOLDS("A hold tells its end, and a decline holds nothing", OperationChecks::holds),
+    CAPTURES("A hold is either captured or voided", OperationChecks::captures),
+    REFUNDS("Only a charge is refunded, and once for each key", OperationChecks::refunds),
+    EXECUTE_BEFORE("Nothing is reserved or booked after Execute-Before", OperationChecks::executeBefore),
+    NOTES("A note is kept with its reason", OperationChecks::notes),
+    REPEATS("A repeated call gets the same verdict", KeyChecks::repeats),
+    REFUSALS("not_executed is never said of a key that has executed", KeyChecks::refusals),
+    CLOSED_KEYS("A call that arrives after its key was closed is blocked", KeyChecks::closedKeys),
+    OVERTAKING_UNDOS("A call that arrives after its undo is blocked", KeyChecks::overtakingUndos),
+    UNANSWERED("A look-up lists the calls that have no verdict", KeyChecks::unanswered),
+    LOST_ANSWERS("A look-up tells the truth about a call whose answer was lost", DoubtChecks::lostAnswers),
+    RACING_LOOK_UPS("A call and two look-ups that race agree on its outcome", DoubtChecks::racingLookUps),
+    INSTALLING("A fence is installed only if replaces and up_to allow it", FenceChecks::installing),
+    OLD_CALLERS("A request without its caller's fence is refused and changes nothing", FenceChecks::oldCallers),
+    RACING_CALLS("Of a fence and a call that race, only one passes", FenceChecks::racingCalls),
+    RACING_FENCES("Of fences that race, only one is installed", FenceChecks::racingFences),
+    ROWS("The list of calls has every request that passed the fence", ListChecks::rows),
+    PAGES("A long list comes in pages that leave nothing out", ListChecks::pages);
+
+    final String text;
+    private final Consumer<Caller> check;
+
+    Rule(String text, Consumer<Caller> check) {
+        this.text = text;
+        this.check = check;
+    }
+
+    boolean appliesTo(Role role, boolean hasKey) {
+        return switch (this) {
+            case CREDENTIAL -> hasKey;
+            case HOLDS, CAPTURES, REFUNDS -> role == Role.PAYMENT;
+            case EXECUTE_BEFORE -> role == Role.WAREHOUSE;
+            default -> true;
+        };
+    }
+
+    /** Runs the check and takes its effects back. Returns what went wrong in either. */
+    List<String> violations(AdapterClient adapter, Calls calls) {
+        Caller caller = new Caller(adapter, calls);
+        List<String> violations = new ArrayList<>();
+        try {
+            caller.installFirstFence();
+            check.accept(caller);
+        } catch (Violation violation) {
+            violations.add(violation.getMessage());
+        }
+        violations.addAll(CleanUp.after(caller));
+        return violations;
+    }
+}

@@ -1,0 +1,107 @@
+package larkspur.conformance;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.time.InstantSource;
+import java.util.List;
+import java.util.SplittableRandom;
+import larkspur.simulators.Provider;
+import larkspur.simulators.Regions;
+import larkspur.simulators.SimulatorServer;
+import larkspur.transport.ClientLimits;
+import larkspur.transport.Http2Client;
+import larkspur.transport.NettyLoop;
+import larkspur.transport.Trust;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import picocli.CommandLine;
+
+class CheckProviderTest {
+    private static final String WITH_KEY = "--provider-key=" + FlawedAdapter.KEY;
+
+    private record Outcome(int exitCode, String text) {}
+
+    @ParameterizedTest
+    @EnumSource
+    void eachSimulatorPasses(Provider provider, @TempDir Path dir) throws IOException {
+        try (var simulator = SimulatorServer.start(
+                provider,
+                Regions.ALONE,
+                dir,
+                new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0),
+                null,
+                List.of(FlawedAdapter.KEY),
+                InstantSource.system(),
+                new SplittableRandom(1))) {
+            Outcome outcome = check(
+                    provider.toString(),
+                    "--url=http://127.0.0.1:" + simulator.address().getPort(),
+                    WITH_KEY);
+            assertThat(outcome.exitCode).as(outcome.text).isZero();
+        }
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void anAdapterWithNoFlawPassesAndIsLeftWithNoHoldChargeOrBooking(Role role) {
+        try (var adapter = new FlawedAdapter(null)) {
+            Outcome outcome = check(role.toString(), "--url=" + adapter.url(), WITH_KEY);
+            assertThat(outcome.exitCode).as(outcome.text).isZero();
+            assertThat(adapter.holdsNothing()).isTrue();
+        }
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void eachPlantedFlawIsFoundAndNamed(Flaw flaw) {
+        Role role = flaw.rule.appliesTo(Role.PAYMENT, true) ? Role.PAYMENT : Role.WAREHOUSE;
+        try (var adapter = new FlawedAdapter(flaw);
+                var loop = new NettyLoop("check");
+                var http = new Http2Client(loop, adapter.url(), Trust.SYSTEM, ClientLimits.ofProviderRegion(1))) {
+            assertThat(flaw.rule.violations(
+                            new AdapterClient(loop, http, FlawedAdapter.KEY), new Calls(role, new SampleOrder())))
+                    .first()
+                    .asString()
+                    .contains(flaw.words);
+        }
+    }
+
+    @Test
+    void oneBrokenRuleFailsTheCommandAndTheOthersAreStillChecked() {
+        try (var adapter = new FlawedAdapter(Flaw.IGNORES_EXECUTE_BEFORE)) {
+            Outcome outcome = check("warehouse", "--url=" + adapter.url(), WITH_KEY);
+            assertThat(outcome.exitCode).isOne();
+            assertThat(outcome.text)
+                    .contains("FAILED  " + Rule.EXECUTE_BEFORE.text, "ok      " + Rule.PAGES.text)
+                    .containsOnlyOnce("FAILED");
+            assertThat(adapter.holdsNothing()).isTrue();
+        }
+    }
+
+    @Test
+    void aWrongKeyIsReportedOnceAndNotShown() {
+        try (var adapter = new FlawedAdapter(null)) {
+            Outcome outcome = check("payment", "--url=" + adapter.url(), "--provider-key=mistyped");
+            assertThat(outcome.exitCode).isOne();
+            assertThat(outcome.text).hasLineCount(1).contains("--provider-key").doesNotContain("mistyped");
+        }
+    }
+
+    private static Outcome check(String... arguments) {
+        StringWriter text = new StringWriter();
+        PrintWriter out = new PrintWriter(text);
+        int exitCode = new CommandLine(new CheckProviderCommand())
+                .setOut(out)
+                .setErr(out)
+                .execute(arguments);
+        return new Outcome(exitCode, text.toString());
+    }
+}
