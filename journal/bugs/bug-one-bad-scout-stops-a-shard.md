@@ -14,4 +14,4 @@
 
 **Cost.** On a short disk, up to one health check a second for each step of a shard whose calls fail. If those checks pass, each shard lets up to about ten more bad orders through in the first quarter of an hour.
 
-**What is left.** At a provider with no health check the shard still waits for the bad order to get stuck, and 30 s more.
+**What is left.** At a provider with no health check the shard still waited for the bad order to get stuck, and 30 s more, until [a later fix](bug-allowance-follows-each-peak.md).

@@ -10,6 +10,9 @@ import larkspur.engine.transactions.ServiceStore;
  * behind. The rest share an allowance of bytes, which an order gives back once it is through, and keeps if it is parked there.
  */
 final class LaterSteps {
+    /** Several pulses, each of which renews the room, so that the group's own writes can't make the allowance look used up. */
+    private static final long USED_UP_AFTER_MILLIS = 1000;
+
     private final ServiceStore store;
     private List<Dispatcher> steps = List.of();
 
@@ -21,7 +24,13 @@ final class LaterSteps {
     /** The least that the steps have held since the disk became short. */
     private long leastBytes;
 
+    private long lastBytes;
     private long allowanceBytes;
+
+    /** When the allowance last had something left, or got something back. */
+    private long openAtMillis;
+
+    private boolean allowanceIsUsedUp;
 
     LaterSteps(ServiceStore store) {
         this.store = store;
@@ -42,12 +51,30 @@ final class LaterSteps {
         waiting = steps.stream().filter(Dispatcher::hasForwardCallsDue).toList();
         long bytes = steps.stream().mapToLong(Dispatcher::forwardGrowthBytes).sum();
         leastBytes = limited ? Math.min(leastBytes, bytes) : bytes;
-        // What a group may write in a pulse is its share of a quarter of the spare room, and shrinks as that is used.
-        allowanceBytes = store.backpressure().roomBytes() - (bytes - leastBytes);
+        allowanceBytes = leftOfAllowance(bytes - leastBytes, !limited || bytes < lastBytes);
+        lastBytes = bytes;
         if (allowanceBytes <= 0 && steps.stream().allMatch(Dispatcher::wantsAScout)) {
             // Parked orders make no calls, so one order at a time must find out whether the steps work again.
             allowanceBytes = 1;
         }
+    }
+
+    /**
+     * The spare room doubles and halves with checkpoints and merges. So an allowance that is used up stays so until an order gets
+     * through, or each new peak would send more orders to get stuck, in room that is about to go again.
+     */
+    private long leftOfAllowance(long takenBytes, boolean renewed) {
+        long now = store.elapsedMillis();
+        if (!renewed && allowanceIsUsedUp) {
+            return 0;
+        }
+        // What a group may write in a pulse is its share of a quarter of the spare room, and shrinks as that is used.
+        long leftBytes = store.backpressure().roomBytes() - takenBytes;
+        if (renewed || leftBytes > 0 || store.backpressure().isStalled()) {
+            openAtMillis = now;
+        }
+        allowanceIsUsedUp = now - openAtMillis >= USED_UP_AFTER_MILLIS;
+        return leftBytes;
     }
 
     boolean mayHoldBack() {

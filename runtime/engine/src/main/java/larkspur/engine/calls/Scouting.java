@@ -10,6 +10,9 @@ final class Scouting {
     /** It doubles with each extra scout that gets no verdict, since a health check may pass while many calls fail. */
     private static final long FIRST_EXTRA_PAUSE_MILLIS = 1000;
 
+    /** The same where no health check passes. The provider is then most likely down, and each scout one more stuck order. */
+    private static final long FIRST_UNVOUCHED_PAUSE_MILLIS = 30_000;
+
     private static final long CHECK_GAP_MILLIS = 1000;
 
     private final ServiceStore store;
@@ -17,7 +20,12 @@ final class Scouting {
     private long idleAtMillis;
     private long extraAtMillis;
     private long extraPauseMillis = FIRST_EXTRA_PAUSE_MILLIS;
+    private long unvouchedAtMillis = Long.MAX_VALUE;
+    private long unvouchedPauseMillis = FIRST_UNVOUCHED_PAUSE_MILLIS;
     private long checkAtMillis;
+
+    /** Since the disk became short. Parked calls keep their room, so the orders that follow them come as scouts. */
+    private boolean hasParked;
 
     /** After the last call that failed, the provider said that the operation works. */
     private boolean vouched;
@@ -35,10 +43,14 @@ final class Scouting {
         long now = store.elapsedMillis();
         boolean extra = vouched && now >= extraAtMillis;
         extraWanted |= extra;
-        return extra || (idle && now >= idleAtMillis);
+        return extra || now >= unvouchedAtMillis || (idle && now >= idleAtMillis);
     }
 
     void arrived() {
+        if (hasParked) {
+            unvouchedPauseMillis *= store.elapsedMillis() >= unvouchedAtMillis && unvouchedAtMillis > 0 ? 2 : 1;
+            unvouchedAtMillis = store.elapsedMillis() + unvouchedPauseMillis;
+        }
         if (extraWanted) {
             extraWanted = false;
             extraPauseMillis *= extraAwaited ? 2 : 1;
@@ -56,6 +68,7 @@ final class Scouting {
     }
 
     void parked() {
+        hasParked |= store.isShortOfDisk();
         idleAtMillis = store.elapsedMillis() + PARKED_PAUSE_MILLIS;
     }
 
@@ -66,7 +79,10 @@ final class Scouting {
         extraAtMillis = 0;
         if (!store.isShortOfDisk()) {
             vouched = false;
+            hasParked = false;
             extraPauseMillis = FIRST_EXTRA_PAUSE_MILLIS;
         }
+        unvouchedAtMillis = hasParked ? 0 : Long.MAX_VALUE;
+        unvouchedPauseMillis = FIRST_UNVOUCHED_PAUSE_MILLIS;
     }
 }
