@@ -37,6 +37,7 @@ Each bug that was fixed has its story in [bugs](bugs/).
 - [Getting finished orders off the nodes](archive.md)
 - [Where finished orders are kept](finished-orders.md)
 - [Cancelling an order that is still moving](cancelling.md)
+- [Withdrawing a call that waits](withdrawing-a-call.md)
 - [Refunds](refunds.md)
 
 ## Restarts and restores

@@ -199,6 +199,12 @@ public final class StepService implements Caller {
         return ((StepState) state).cancellation() != Cancellation.NOT_CANCELLED;
     }
 
+    /** While an authorization waits, there is no hold that its withdrawal would free. */
+    @Override
+    public boolean withdrawsAtOnce() {
+        return forwardOperation() != Operation.AUTHORIZE;
+    }
+
     @Override
     public void onExpired(Transaction tx, Subject subject, Call call) {
         if (sideCalls != null && sideCalls.owns(call)) {

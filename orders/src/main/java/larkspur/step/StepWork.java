@@ -99,6 +99,7 @@ public final class StepWork {
                     step.tries,
                     step.hold,
                     Cancellation.AWAITING_CALL));
+            step.tx.withdrawCall(step.subject);
         } else {
             passCancellationOn();
         }

@@ -395,6 +395,10 @@ public final class RulesBench {
             }
         }
 
+        /** The bench ends a withdrawn call when its turn comes, which may be at once. */
+        @Override
+        public void withdrawCall(Subject subject) {}
+
         @Override
         public void call(Subject subject, Call call) {
             Call.Format format = caller().callFormat();

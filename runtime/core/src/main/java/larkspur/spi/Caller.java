@@ -46,9 +46,14 @@ public interface Caller extends Service {
 
     /**
      * Whether a subject in this {@linkplain #layout state} no longer wants its forward call. The call is then not sent again, and ends in
-     * {@link #onExpired} when its turn comes. A key that is in doubt is closed first, and may still yield its verdict.
+     * {@link #onExpired}. A key that is in doubt is closed first, and may still yield its verdict.
      */
     default boolean hasWithdrawn(Object state) {
+        return false;
+    }
+
+    /** Whether a forward call that is withdrawn while it waits must end before its turn. That costs a row for each call that waits. */
+    default boolean withdrawsAtOnce() {
         return false;
     }
 

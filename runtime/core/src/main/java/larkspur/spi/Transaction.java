@@ -37,6 +37,9 @@ public interface Transaction extends Rows {
     /** Records the intent to call the service's provider. */
     void call(Subject subject, Call call);
 
+    /** Says that the subject's forward call {@linkplain Caller#hasWithdrawn has been withdrawn}, so that it need not wait for its turn. */
+    void withdrawCall(Subject subject);
+
     /** 1 in a new store, and one more after each cold start or recovery. Numbers that were handed out before one may have been forgotten. */
     int starts();
 

@@ -162,6 +162,11 @@ final class ServiceRuntime implements ServiceStore.Outputs {
         dispatcher().add(subject, call);
     }
 
+    @Override
+    public void withdrawCall(Slot subject) {
+        dispatcher().withdraw(subject);
+    }
+
     /** Returns whether it has more to do at once. */
     private boolean work() {
         outbox.upkeep();

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Duration;
+import java.util.List;
 import larkspur.load.v1.SeenOrder;
 import larkspur.load.v1.SeenRefund;
 import larkspur.platform.Loop;
@@ -18,6 +19,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Orders that change after checkout, through outages and restores. */
 class CancelAndRefundTest {
     private static final Duration BUDGET = Duration.ofMinutes(15);
+    private static final int CUSTOMERS = 50;
 
     @ParameterizedTest
     @CsvSource({"authorize, false", "reserve, false", "book, false", "authorize, true", "reserve, true", "book, true"})
@@ -31,6 +33,42 @@ class CancelAndRefundTest {
             shop.awaitRest();
 
             assertThat(shop.executed()).doesNotContain(operation, "capture");
+            assertThat(shop.read(order).getHold()).isEqualTo("none");
+        });
+    }
+
+    /** The first order's call has failed and waits for a retry. The last one's has never been tried, since the gate is shut by then. */
+    @ParameterizedTest
+    @CsvSource({"reserve, false", "book, false", "reserve, true", "book, true"})
+    void aCancelledOrdersHoldIsVoidedWhileTheWarehouseIsDown(String operation, boolean servicesApart) {
+        Shop.run(plan(servicesApart), Plant.NONE, shop -> {
+            SeenOrder first = shop.placeHeldUpBy("refuse " + operation, "refuse release");
+            shop.place(40);
+            shop.idle(10);
+            SeenOrder last = shop.place(1).getFirst().getOrders(0);
+            shop.idle(1);
+
+            for (SeenOrder order : List.of(first, last)) {
+                assertThat(shop.read(order).getHold()).isEqualTo("held");
+                assertThat(shop.intervene("cancel", order).getHttpStatus()).isEqualTo(202);
+                shop.idle(2);
+                assertThat(shop.read(order).getHold()).isEqualTo("none");
+            }
+            shop.heal();
+        });
+    }
+
+    @Test
+    void aCancelledOrdersHoldStandsWhileItsBookingMayStillExecute() {
+        Shop.run(plan(false), Plant.NONE, shop -> {
+            SeenOrder order = shop.placeHeldUpBy("lose_reply book", "refuse lookup");
+            shop.idle(3);
+            assertThat(shop.intervene("cancel", order).getHttpStatus()).isEqualTo(202);
+            shop.idle(10);
+            assertThat(shop.read(order).getHold()).isEqualTo("held");
+
+            shop.heal();
+            shop.awaitRest();
             assertThat(shop.read(order).getHold()).isEqualTo("none");
         });
     }
@@ -102,6 +140,6 @@ class CancelAndRefundTest {
     }
 
     private static Plan plan(boolean servicesApart) {
-        return servicesApart ? Shop.apart(BUDGET) : Shop.small(BUDGET, Duration.ofSeconds(1), 2);
+        return servicesApart ? Shop.apart(BUDGET, CUSTOMERS) : Shop.small(BUDGET, Duration.ofSeconds(1), CUSTOMERS);
     }
 }

@@ -82,6 +82,10 @@ final class Shop {
 
     /** The same on six nodes, with intake on the first three and each step in a group of its own on the others. */
     static Plan apart(Duration retryBudget) {
+        return apart(retryBudget, 2);
+    }
+
+    static Plan apart(Duration retryBudget, int customers) {
         List<Integer> steps = List.of(3, 4, 5);
         return Plan.scripted(
                         Collections.nCopies(6, ""),
@@ -90,7 +94,7 @@ final class Shop {
                         retryBudget,
                         Duration.ofSeconds(1),
                         SimulatedCluster.SMALL,
-                        2)
+                        customers)
                 .with(
                         Map.of("intake", List.of(0, 1, 2), "payment", steps, "stock", steps, "shipping", steps),
                         List.of());

@@ -7,7 +7,6 @@ import larkspur.engine.fence.Origin;
 import larkspur.engine.gate.Gate;
 import larkspur.engine.gate.Gate.Result;
 import larkspur.engine.transactions.ServiceStore;
-import larkspur.spi.Caller;
 import larkspur.spi.Fence;
 import larkspur.spi.v1.Verdict;
 import org.jspecify.annotations.Nullable;
@@ -76,7 +75,7 @@ final class CallAttempt implements Runnable, Consumer<Answer> {
             finish(Result.UNUSED, new Outcome.Interrupted());
         } else if (task.call.inDoubt()) {
             context.inherited().await(task.place.number(), this::resolve);
-        } else if (task.hasExpired(store.world().providerTime()) || isWithdrawn()) {
+        } else if (task.hasExpired(store.world().providerTime()) || task.isWithdrawn(store)) {
             finish(Result.UNUSED, new Outcome.Expired());
         } else {
             Origin sender = depart();
@@ -84,20 +83,6 @@ final class CallAttempt implements Runnable, Consumer<Answer> {
                 context.lateCalls().watch(task, sender);
                 context.provider().send(task.subject, task.call, sender, this);
             }
-        }
-    }
-
-    private boolean isWithdrawn() {
-        Caller caller = (Caller) store.service();
-        if (!task.call.operation().equals(caller.forwardOperation()) || !store.isCurrent()) {
-            return false;
-        }
-        try {
-            Object state = store.slots().peek(task.subject, store.number());
-            return state != null && caller.hasWithdrawn(state);
-        } catch (RuntimeException _) {
-            // The rule that takes the verdict meets the same row, and reports it.
-            return false;
         }
     }
 

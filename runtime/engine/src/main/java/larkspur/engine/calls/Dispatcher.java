@@ -114,6 +114,18 @@ public final class Dispatcher {
         }
     }
 
+    /** Ends the subject's forward call if it waits, and is not in doubt. One that is in flight ends with its attempt. */
+    public void withdraw(Slot subject) {
+        TaskQueue.find(store, forward.queues, subject.key())
+                .filter(found -> endIfWithdrawn(found.task()))
+                .ifPresent(found -> found.queue().remove(found.task()));
+        arrivals.stream()
+                .filter(task -> isForward(task.call) && task.subject.key().equals(subject.key()))
+                .findAny()
+                .filter(this::endIfWithdrawn)
+                .ifPresent(arrivals::remove);
+    }
+
     /** Names the steps of its group that an order reaches after this one. */
     public void precede(List<Dispatcher> later) {
         laterSteps.set(later);
@@ -244,12 +256,17 @@ public final class Dispatcher {
     }
 
     private void settle(Task task, Outcome outcome, long startMillis) {
-        switch (outcomes.settle(task, outcome, store.elapsedMillis() - startMillis)) {
+        RetryPolicy.Decision decision = outcomes.settle(task, outcome, store.elapsedMillis() - startMillis);
+        switch (decision == null || endIfWithdrawn(task) ? null : decision) {
             case null -> land(task);
             case RetryPolicy.Requeue _ -> putBack(task);
             case RetryPolicy.Wait wait -> putOff(task, wait);
             case RetryPolicy.GiveUp(RetryPolicy.Wait wait) -> putOff(task, wait);
         }
+    }
+
+    private boolean endIfWithdrawn(Task task) {
+        return store.fence().isWorking() && task.isWithdrawn(store) && outcomes.expire(task);
     }
 
     /** Takes a task out of its slot, for good unless it is queued again. */

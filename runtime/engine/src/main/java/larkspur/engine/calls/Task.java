@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import larkspur.engine.gate.Gate;
 import larkspur.engine.gate.Traits;
 import larkspur.engine.transactions.ProviderTime;
+import larkspur.engine.transactions.ServiceStore;
 import larkspur.engine.transactions.Slot;
 import larkspur.engine.v1.StoredTask;
 import larkspur.spi.Call;
@@ -137,6 +138,20 @@ final class Task extends Slot.Pin implements Traits {
                 && !call.inDoubt()
                 && time.isChecked(subject.key())
                 && call.deadline() <= time.millis(subject.key());
+    }
+
+    /** Whether its service no longer wants it. A call in doubt must first have its key closed, and so is not withdrawn yet. */
+    boolean isWithdrawn(ServiceStore store) {
+        if (call.inDoubt() || !call.operation().equals(outlet.caller().forwardOperation()) || !store.isCurrent()) {
+            return false;
+        }
+        try {
+            Object state = store.slots().peek(store.slots().current(subject), store.number());
+            return state != null && outlet.caller().hasWithdrawn(state);
+        } catch (RuntimeException _) {
+            // The rule that takes the verdict meets the same row, and reports it.
+            return false;
+        }
     }
 
     @Override

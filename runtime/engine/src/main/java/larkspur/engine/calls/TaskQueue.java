@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -24,6 +25,10 @@ import org.slf4j.LoggerFactory;
  */
 final class TaskQueue {
     private static final Table<StoredTask> TASKS = new Table<>('T', StoredTask.getDefaultInstance()).lenient();
+
+    /** By subject, for the forward calls of a service that {@linkplain larkspur.spi.Caller#withdrawsAtOnce withdraws them at once}. */
+    private static final Table<StoredTask> INDEX = TASKS.inSection('@');
+
     private static final Logger LOG = LoggerFactory.getLogger(TaskQueue.class);
     private static final int MOST_IN_MEMORY = 2048;
 
@@ -47,6 +52,8 @@ final class TaskQueue {
         }
     }
 
+    record Found(TaskQueue queue, Task task) {}
+
     /** The size is kept, since a subject may learn its body later. */
     private record Waiting(Task task, int bytes) {}
 
@@ -55,6 +62,7 @@ final class TaskQueue {
     private final Call.Operation operation;
     private final Lane lane;
     private final ByteString prefix;
+    private final boolean indexed;
     private final NavigableMap<Place, Waiting> head = new TreeMap<>();
     private int headBytes;
     private long growthBytes;
@@ -72,6 +80,8 @@ final class TaskQueue {
         this.outlet = outlet;
         this.operation = operation;
         this.lane = lane;
+        this.indexed = outlet.caller().withdrawsAtOnce()
+                && operation.equals(outlet.caller().forwardOperation());
         this.prefix = ByteString.copyFromUtf8(operation.word()
                 + kind.infix
                 + switch (lane) {
@@ -96,6 +106,12 @@ final class TaskQueue {
         // With its subject in its key, a row that can't be read still names its order.
         task.rowKey = keyOf(task.place).concat(task.subject.key());
         TASKS.insert(store.rows(), task.rowKey, task.toRow());
+        if (indexed) {
+            INDEX.insert(
+                    store.rows(),
+                    task.subject.key(),
+                    StoredTask.newBuilder().setIndexedKey(task.rowKey).build());
+        }
         if (unread == null || task.place.compareTo(unread) < 0) {
             remember(task);
             while (head.size() > MOST_IN_MEMORY || (isLarge(headBytes) && head.size() > 1)) {
@@ -108,7 +124,20 @@ final class TaskQueue {
     void remove(Task task) {
         growthBytes -= task.bytes();
         TASKS.delete(store.rows(), task.rowKey);
+        if (indexed) {
+            INDEX.delete(store.rows(), task.subject.key());
+        }
         forget(task.place);
+    }
+
+    /** Finds the subject's task in whichever of the queues has it, unless it was stored without an index. */
+    static Optional<Found> find(ServiceStore store, List<TaskQueue> queues, ByteString subject) {
+        ByteString key = INDEX.getOrEmpty(store.rows(), subject).getIndexedKey();
+        return queues.stream()
+                .filter(queue -> key.startsWith(queue.prefix))
+                .findAny()
+                .flatMap(queue -> Optional.ofNullable(TASKS.get(store.rows(), key))
+                        .map(row -> new Found(queue, queue.load(key, subject, row))));
     }
 
     /** The first task. */
@@ -175,9 +204,8 @@ final class TaskQueue {
         List<Place> next = new ArrayList<>(1);
         int[] bytes = {0};
         TASKS.scan(store.rows(), prefix, keyOf(from), (key, row) -> {
-            Place place = new Place(Bytes.longAt(key, prefix.size()), Bytes.longAt(key, prefix.size() + Long.BYTES));
             if (tasks.size() == READS_AT_A_TIME || isLarge(bytes[0])) {
-                next.add(place);
+                next.add(placeOf(key));
                 return false;
             }
             // Releases before 0.3.0 named it only in the row.
@@ -190,15 +218,23 @@ final class TaskQueue {
                         operation.word());
                 return true;
             }
-            Task task =
-                    Task.load(store.number(), outlet, operation, store.slots().of(subject), place, row);
-            task.rowKey = key;
-            task.retryLane = lane.isFirstAttempt() ? null : lane;
+            Task task = load(key, subject, row);
             bytes[0] += task.bytes();
             return tasks.add(task);
         });
         tasks.forEach(visitor);
         return next.isEmpty() ? null : next.getFirst();
+    }
+
+    private Task load(ByteString key, ByteString subject, StoredTask row) {
+        Task task = Task.load(store.number(), outlet, operation, store.slots().of(subject), placeOf(key), row);
+        task.rowKey = key;
+        task.retryLane = lane.isFirstAttempt() ? null : lane;
+        return task;
+    }
+
+    private Place placeOf(ByteString key) {
+        return new Place(Bytes.longAt(key, prefix.size()), Bytes.longAt(key, prefix.size() + Long.BYTES));
     }
 
     private ByteString keyOf(Place place) {

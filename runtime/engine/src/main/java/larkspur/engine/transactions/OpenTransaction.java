@@ -211,6 +211,11 @@ public final class OpenTransaction implements Transaction {
     }
 
     @Override
+    public void withdrawCall(Subject subject) {
+        afterWrites = with(afterWrites, () -> store.outputs().withdrawCall((Slot) subject));
+    }
+
+    @Override
     public void awaitChange(Subject subject) {
         awaited = with(awaited, new Watchers.Interest(new Watchers.Row(Watchers.STATES, subject.key()), _ -> true));
     }

@@ -37,6 +37,8 @@ public final class ServiceStore {
         void check(Call call);
 
         void call(Slot subject, Call call);
+
+        void withdrawCall(Slot subject);
     }
 
     private final NodeContext world;
