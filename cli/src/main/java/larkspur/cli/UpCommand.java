@@ -98,6 +98,18 @@ final class UpCommand implements Callable<Integer> {
     private @Nullable Boolean requireFencingToken;
 
     @Option(
+            names = "--erase-within",
+            paramLabel = "TIME",
+            description = "Until erased data has left all files. Default: 24h.")
+    private @Nullable String eraseWithin;
+
+    @Option(
+            names = "--allowed-origins",
+            paramLabel = "ORIGIN,...",
+            description = "Sites whose pages may read with a customer's token. Default: none.")
+    private @Nullable String allowedOrigins;
+
+    @Option(
             names = "--warm-up",
             paramLabel = "TIME",
             description =
@@ -269,6 +281,8 @@ final class UpCommand implements Callable<Integer> {
         options.compute(
                 "--require-fencing-token",
                 (_, old) -> requireFencingToken == null ? old : requireFencingToken.toString());
+        options.compute("--erase-within", (_, old) -> eraseWithin == null ? old : eraseWithin);
+        options.compute("--allowed-origins", (_, old) -> allowedOrigins == null ? old : allowedOrigins);
         options.compute("--warm-up", (_, old) -> warmUp == null ? old : warmUp);
         options.compute("--archive-after", (_, old) -> archiveAfter == null ? old : archiveAfter);
         options.compute("--feed", (_, old) -> feed == null ? old : feed);

@@ -32,6 +32,7 @@ final class Call {
     private Query query = Query.NONE;
     private boolean abandoned;
     private @Nullable String leader;
+    private @Nullable Headers added;
     private boolean operators;
     private long heldNanos;
     private Runnable onAnswered = () -> {};
@@ -163,6 +164,11 @@ final class Call {
         leader = Integer.toString(node);
     }
 
+    /** Whatever the answer is, it gets these headers too. */
+    void addToAnswer(Headers headers) {
+        added = headers;
+    }
+
     void shed(Duration overloadedFor) {
         respond(Problem.overloaded(overloadedFor, random));
     }
@@ -170,13 +176,17 @@ final class Call {
     void respond(HttpResponse response) {
         metrics.record(metricName, response.status(), startNanos);
         onAnswered.run();
-        exchange.respond(response);
+        exchange.respond(
+                added == null
+                        ? response
+                        : new HttpResponse(response.status(), response.headers().with(added), response.body()));
     }
 
     void respond(int status, Headers headers, BodyBytes body) {
         metrics.record(metricName, status, startNanos);
         onAnswered.run();
-        exchange.respond(status, leader == null ? headers : headers.with("larkspur-leader", leader), body);
+        Headers named = leader == null ? headers : headers.with("larkspur-leader", leader);
+        exchange.respond(status, added == null ? named : named.with(added), body);
     }
 
     private static Problem unsupported(String header, String expected, String given) {

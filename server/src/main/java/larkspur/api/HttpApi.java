@@ -42,6 +42,7 @@ public final class HttpApi implements HttpHandler {
     private final MemoryBudget budget;
     private final InstantSource clock;
     private Guard guard;
+    private AllowedOrigins origins = new AllowedOrigins(List.of());
     private final RandomGenerator random;
     private final RequestMetrics metrics;
     private final Router router;
@@ -130,6 +131,11 @@ public final class HttpApi implements HttpHandler {
         keyWait.keysChanged();
     }
 
+    /** Sets whose pages may read orders with a customer's token. Call it on the loop. */
+    public void allowOrigins(List<String> allowed) {
+        origins = new AllowedOrigins(allowed);
+    }
+
     /** Sets whether an order without a Fencing-Token is refused. It is not at first. Call it on the loop. */
     public void requireFencingTokens(boolean required) {
         tokens.require(required);
@@ -148,7 +154,12 @@ public final class HttpApi implements HttpHandler {
     private void handle(Exchange exchange, Call call) {
         Runnable work;
         try {
+            if (AllowedOrigins.isPreflight(exchange.request())) {
+                call.respond(origins.answerPreflight(exchange.request(), router));
+                return;
+            }
             Route route = call.find(router);
+            origins.share(call, route);
             guard.check(call, route.access());
             if (route.access() != Access.ANYONE) {
                 exchange.vouch();

@@ -249,6 +249,13 @@ final class JsonInput {
         return text;
     }
 
+    /** The same for one line. */
+    String line(int maxCharacters) {
+        String text = opaque();
+        check(text, maxCharacters, "");
+        return text;
+    }
+
     /** A refusal of the value that is being read. */
     Problem invalid(String cause) {
         return faults().invalid(token, cause);

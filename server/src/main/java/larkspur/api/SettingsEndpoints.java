@@ -10,6 +10,9 @@ import tools.jackson.core.JsonGenerator;
 record SettingsEndpoints(Cluster cluster) {
     static final String PATH = "/v1/settings";
 
+    /** Enough for a hundred origins, or a long list of keys. */
+    private static final int MOST_CHARACTERS = 4096;
+
     Runnable read(Call call) {
         return () -> call.ok(this::write);
     }
@@ -27,7 +30,7 @@ record SettingsEndpoints(Cluster cluster) {
                         switch (requireNonNull(current.get(name))) {
                             case SettingsAccess.Count _ -> Long.toString(in.integer(0, JsonInput.MAX_SAFE_INTEGER));
                             case SettingsAccess.Flag _ -> Boolean.toString(in.flag());
-                            case SettingsAccess.Text _, SettingsAccess.Secret _ -> in.textOrEmpty();
+                            case SettingsAccess.Text _, SettingsAccess.Secret _ -> in.line(MOST_CHARACTERS);
                         }));
         return () -> cluster.settingsAccess().change(texts, result -> {
             switch (result) {

@@ -14,6 +14,11 @@ public enum ClusterOption {
     CALL_TIMEOUT("--call-timeout", false, ClusterSettings::callTimeout),
     REPAIR_AFTER("--repair-after", false, ClusterSettings::repairAfter),
     REQUIRE_FENCING_TOKEN("--require-fencing-token", false, ClusterSettings::requireFencingToken),
+    ERASE_WITHIN("--erase-within", false, settings -> settings.privacy().eraseWithin()),
+    ALLOWED_ORIGINS(
+            "--allowed-origins",
+            false,
+            settings -> String.join(",", settings.privacy().allowedOrigins())),
     BACKUP("--backup", false, settings -> settings.backup().store().place()),
     BACKUP_ENDPOINT(
             "--backup-endpoint", false, settings -> settings.backup().store().endpoint()),

@@ -47,7 +47,8 @@ public record ClusterSettings(
         Duration callTimeout,
         Duration repairAfter,
         boolean requireFencingToken,
-        BackupSettings backup) {
+        BackupSettings backup,
+        PrivacySettings privacy) {
 
     /** Enough for 24 nodes, and even on 3, 4, 6, 8 and 12. */
     public static final int DEFAULT_SHARDS = 24;
@@ -59,6 +60,7 @@ public record ClusterSettings(
     public ClusterSettings {
         // A member of a release before 0.4.0 names none.
         backup = Objects.requireNonNullElse(backup, BackupSettings.OFF);
+        privacy = Objects.requireNonNullElse(privacy, PrivacySettings.DEFAULT);
         nodes = List.copyOf(nodes);
         peers = List.copyOf(peers);
         serviceNodes = serviceNodes.entrySet().stream()
@@ -117,7 +119,8 @@ public record ClusterSettings(
                 callTimeout,
                 repairAfter,
                 requireFencingToken,
-                backup);
+                backup,
+                privacy);
     }
 
     /** For a new cluster. One that an earlier release founded may have fewer, and its layout can't change. */

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import java.net.URI;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -152,6 +153,23 @@ final class FounderOptions {
             description = "Refuse an order that has no Fencing-Token, which makes late tries safe behind a proxy.")
     boolean requireFencingToken;
 
+    @Option(
+            names = "--erase-within",
+            defaultValue = "24h",
+            paramLabel = "TIME",
+            description =
+                    "How soon an erased customer's data leaves the nodes' files and the archive. Each node rewrites its files twice in this time (default: ${DEFAULT-VALUE}).")
+    Duration eraseWithin;
+
+    @Option(
+            names = "--allowed-origins",
+            split = COMMA,
+            splitSynopsisLabel = ",",
+            paramLabel = "ORIGIN",
+            description =
+                    "Sites, such as https://shop.example.com, whose pages may read orders with a customer's token (default: none).")
+    List<String> allowedOrigins = new ArrayList<>();
+
     int id() {
         return needed("--id", id);
     }
@@ -176,7 +194,8 @@ final class FounderOptions {
                 callTimeout,
                 repairAfter,
                 requireFencingToken,
-                backup);
+                backup,
+                new PrivacySettings(eraseWithin, allowedOrigins));
     }
 
     /** The settings of a node that joins: a member's, with the keys, limits and times that it was given itself. */
@@ -202,7 +221,14 @@ final class FounderOptions {
                 given.contains(ClusterOption.REQUIRE_FENCING_TOKEN)
                         ? requireFencingToken
                         : members.requireFencingToken(),
-                given.contains(ClusterOption.BACKUP) ? backup : members.backup());
+                given.contains(ClusterOption.BACKUP) ? backup : members.backup(),
+                new PrivacySettings(
+                        given.contains(ClusterOption.ERASE_WITHIN)
+                                ? eraseWithin
+                                : members.privacy().eraseWithin(),
+                        given.contains(ClusterOption.ALLOWED_ORIGINS)
+                                ? allowedOrigins
+                                : members.privacy().allowedOrigins()));
     }
 
     /** The flags of the cluster's shape and addresses whose values here are not those. They may not have been given at all. */

@@ -89,6 +89,7 @@ public final class LiveSettings {
     public void govern(HttpApi api) {
         follow(() -> {
             api.replaceKeys(keys());
+            api.allowOrigins(privacy().allowedOrigins());
             api.requireFencingTokens(Boolean.parseBoolean(text(REQUIRE_FENCING_TOKEN)));
         });
     }
@@ -123,6 +124,12 @@ public final class LiveSettings {
     int revisionOf(ClusterOption option) {
         return row().getByNameOrDefault(option.flag, Setting.getDefaultInstance())
                 .getRevision();
+    }
+
+    PrivacySettings privacy() {
+        return new PrivacySettings(
+                Duration.parse(text(ClusterOption.ERASE_WITHIN)),
+                List.of(text(ClusterOption.ALLOWED_ORIGINS).split(",", -1)));
     }
 
     OwnOptions options() {

@@ -111,7 +111,8 @@ final class Rehearsal {
                 hour,
                 hour,
                 false,
-                BackupSettings.OFF);
+                BackupSettings.OFF,
+                PrivacySettings.DEFAULT);
         List<HttpClient> nodes = IntStream.range(0, NODES)
                 .mapToObj(id -> new NodeSettings(
                         id,

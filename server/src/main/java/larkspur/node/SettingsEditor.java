@@ -61,9 +61,9 @@ record SettingsEditor(NodeSettings own, LiveSettings live, Directory directory, 
                     switch (option) {
                         case BACKLOG_LIMIT -> new SettingsAccess.Count(Long.parseLong(text));
                         case REQUIRE_FENCING_TOKEN, BACKUP_WAIT -> new SettingsAccess.Flag(Boolean.parseBoolean(text));
-                        case RETRY_BUDGET, KEY_WINDOW, CALL_TIMEOUT, REPAIR_AFTER, BACKUP_KEEP ->
+                        case RETRY_BUDGET, KEY_WINDOW, CALL_TIMEOUT, REPAIR_AFTER, BACKUP_KEEP, ERASE_WITHIN ->
                             new SettingsAccess.Text(Durations.text(Duration.parse(text)));
-                        case BACKUP, BACKUP_ENDPOINT, BACKUP_REGION -> new SettingsAccess.Text(text);
+                        case BACKUP, BACKUP_ENDPOINT, BACKUP_REGION, ALLOWED_ORIGINS -> new SettingsAccess.Text(text);
                         case STOREFRONT_KEY, OPERATOR_KEY, TOKEN_KEY, BACKUP_ACCESS_KEY, BACKUP_SECRET_KEY ->
                             new SettingsAccess.Secret();
                     });
@@ -154,7 +154,10 @@ record SettingsEditor(NodeSettings own, LiveSettings live, Directory directory, 
                 time.apply(REPAIR_AFTER),
                 Boolean.parseBoolean(text.apply(REQUIRE_FENCING_TOKEN)),
                 BackupOptions.checked(
-                        backupStore(text), time.apply(BACKUP_KEEP), Boolean.parseBoolean(text.apply(BACKUP_WAIT))));
+                        backupStore(text), time.apply(BACKUP_KEEP), Boolean.parseBoolean(text.apply(BACKUP_WAIT))),
+                new PrivacySettings(
+                        time.apply(ClusterOption.ERASE_WITHIN),
+                        List.of(text.apply(ClusterOption.ALLOWED_ORIGINS).split(",", -1))));
         NodeSettings.requireOtherThanKeys(own.clusterSecret(), next.keys());
         requireNewKeysLong(STOREFRONT_KEY, next.keys().storefront());
         requireNewKeysLong(OPERATOR_KEY, next.keys().operator());

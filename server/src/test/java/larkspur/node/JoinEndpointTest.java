@@ -115,7 +115,8 @@ class JoinEndpointTest {
                 minute,
                 minute,
                 false,
-                BackupSettings.OFF);
+                BackupSettings.OFF,
+                PrivacySettings.DEFAULT);
         return new NodeSettings(
                 0,
                 NodeSettings.founder(cluster, 0, ""),

@@ -240,7 +240,8 @@ class JoinProcedureTest {
                 minute,
                 minute,
                 false,
-                BackupSettings.OFF);
+                BackupSettings.OFF,
+                PrivacySettings.DEFAULT);
         return JoinResponse.newBuilder().setNode(3).setSettings(settings.toJson());
     }
 }

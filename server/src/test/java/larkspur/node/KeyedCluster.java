@@ -228,7 +228,8 @@ final class KeyedCluster {
                 hour,
                 hour,
                 false,
-                BackupSettings.OFF);
+                BackupSettings.OFF,
+                PrivacySettings.DEFAULT);
     }
 
     private static Profile profile(int node) {

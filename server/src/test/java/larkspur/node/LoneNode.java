@@ -217,7 +217,8 @@ final class LoneNode {
                 Duration.ofSeconds(10),
                 Duration.ofMinutes(1),
                 false,
-                BackupSettings.OFF);
+                BackupSettings.OFF,
+                PrivacySettings.DEFAULT);
         return new NodeSettings(
                 0,
                 NodeSettings.founder(cluster, 0, ""),

@@ -65,6 +65,9 @@ class SettingsEditorTest {
         'storefront_key': 'x'               | storefront_key must have at least 16
         'operator_key': 'the-operator-key,x' | operator_key must have at least 16
         'backup_endpoint': 'http://s3.invalid' | backup_endpoint needs backup s3://
+        'erase_within': '5s'                | erase_within must be from a minute
+        'allowed_origins': '*'              | allowed_origins must be like
+        'allowed_origins': 'https://a.example/shop' | allowed_origins must be like
         'backup': 'relative'                | backup must be an absolute path
         'backup': 's3://bucket'             | needs backup_endpoint
         'backup_wait': true                 | backup_wait needs backup
@@ -120,6 +123,15 @@ class SettingsEditorTest {
         assertThat(cluster.changeSettings(1, "{'backup': '" + place + "-2'}").status())
                 .isEqualTo(400);
         assertThat(cluster.changeSettings(1, "{'backup': 'off'}").status()).isEqualTo(200);
+    }
+
+    @Test
+    void originsAreStoredAsBrowsersSpellThem() {
+        HttpResponse answer =
+                cluster.changeSettings(0, "{'allowed_origins': 'HTTPS://Shop.example:443/, http://localhost:3000'}");
+
+        assertThat(json(answer).path("allowed_origins").asString())
+                .isEqualTo("http://localhost:3000,https://shop.example");
     }
 
     private JsonNode read(int node, String path) {

@@ -31,6 +31,7 @@ import larkspur.node.ClusterSettings;
 import larkspur.node.LoadSignals;
 import larkspur.node.Node;
 import larkspur.node.NodeSettings;
+import larkspur.node.PrivacySettings;
 import larkspur.platform.Loop;
 import larkspur.platform.Network;
 import larkspur.replication.Machine;
@@ -452,7 +453,8 @@ final class Fleet {
                 plan.callTimeout(),
                 plan.repairAfter(),
                 false,
-                backup);
+                backup,
+                PrivacySettings.DEFAULT);
     }
 
     private static List<URI> addresses(String provider, int regions) {
