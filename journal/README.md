@@ -123,6 +123,7 @@ Each bug that was fixed has its story in [bugs](bugs/).
 - [Simulate the whole cluster](simulation.md)
 - [Simulate moves, repairs and 1,000 nodes](simulating-moves.md)
 - [Model-check changes of members](membership-model.md)
+- [A dead voter leaves its groups, even if nobody replaces it](absent-voter.md)
 - [Other systems' failures, as tests](known-failures.md)
 - [Faults on real processes](chaos.md)
 - [What the outside check found](outside-check.md)

@@ -29,7 +29,7 @@ That costs a start on an empty or old disk one more round trip, and a start on a
 An epoch is stored as the vote of a log without entries. So it shares the tick's sync, and the log's format is unchanged.
 
 The model has fixed members. A learner can pass its gate before a member restarts, and be added after, so that the member's gate never asks it.
-The leader therefore sends the epochs with its appends to a learner. That part rests on this argument and on the simulation alone.
+The leader therefore sends the epochs with its appends to a learner. That part was [model-checked later](absent-voter.md#the-model).
 
 ## Which process stops
 

@@ -57,6 +57,12 @@ membership() {
   check 1 "$@" -DNO_INFERENCE -DONLY_KEPT -DFOUNDERS=2
   check 1 "$@" -DNO_VOTERS_ONLY_FLOOR
   check 1 "$@" -DNO_ANSWER_WITHOUT_REPLICA
+  check 1 "$@" -DTWIN -DDELETIONS=0 -DNO_EPOCHS_TO_LEARNERS -DONLY_KEPT
+  check 1 "$@" -DTWIN -DDELETIONS=0 -DLOSSES=2 -DCHANGES=0 -DNO_DROPPING_ANSWERS -DONLY_KEPT
+  # This fails too. Of two voters, a replaced process that still lives and a lost disk are both copies.
+  check 1 "$@" -DTWIN -DDELETIONS=0 -DLOSSES=2 -DCHANGES=1 -DONLY_KEPT
+  check 0 "$@" -DTWIN -DDELETIONS=0 -DLOSSES=2 -DCHANGES=0
+  check 0 "$@" -DTWIN -DDELETIONS=0
   check 0 "$@" -DFOUNDERS=2
   check 0 "$@"
 }
@@ -100,6 +106,7 @@ quick() {
   model=membership
   check 1 -DFOUNDERS=2 -DCHANGES=1 -DNO_ANSWER_WITHOUT_REPLICA
   check 0 -DFOUNDERS=2 -DCHANGES=1
+  check 0 -DTWIN -DDELETIONS=0 -DWRITES=0
   model=twins
   check 1 -DRESTARTS=0 -DEPOCHS=2 -DNO_EPOCHS
   check 0 -DRESTARTS=0 -DEPOCHS=2

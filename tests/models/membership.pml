@@ -12,6 +12,9 @@
  * that was ever committed. Nobody remembers a commit index. A node without a replica is one with an empty log and a closed
  * gate. One disk is lost at a time, with the map on it: until its node has reached its floor, or has learned that it is out.
  *
+ * -DTWIN lets the process whose disk is lost live on beside the one that replaces it. Either may take the node's next step, and a
+ * peer hears the first until it knows of the second's epoch. twins.pml has the order of epochs, but its members don't change.
+ *
  * Each -DNO_... takes out one part of the rule. check.sh shows that each part is needed. -DLAST_WORD adds the rule of that name in
  * start-gate.pml, which StartGate.java does not have, for one orderly stop.
  */
@@ -35,6 +38,10 @@
 #endif
 #ifndef DELETIONS
 #define DELETIONS 1
+#endif
+/* Restarts on a sound disk, which may come while another disk is lost. */
+#ifndef RESTARTS
+#define RESTARTS 0
 #endif
 /* How often a node's map is brought up to date, other than for a deletion or its gate. */
 #ifndef NEWS
@@ -82,7 +89,7 @@ byte newest[N], witnesses[N], answered[N], highestTerm[N], reports[N * N], repor
 #define reportedMembership(x, peer) reportedMemberships[(x) * N + (peer)]
 
 /* History, which no node can read. */
-byte committed, committedBy[TERMS + 1], lostDisk = NOBODY, changes, writes, losses, deletions, news, pauses;
+byte committed, committedBy[TERMS + 1], lostDisk = NOBODY, changes, writes, losses, deletions, news, pauses, restarts;
 
 #ifdef LAST_WORD
 /* Who has left a last word with whom, and its term, log and committed membership. */
@@ -95,6 +102,52 @@ byte stops, wordOf = NOBODY, wordAt = NOBODY, wordTerm, wordLog, wordKnown;
 bool isOver;
 byte a, b, p;
 hidden byte i, j, k, set, required, missing, recorded, holders, opened, winners;
+
+#ifdef TWIN
+/* The node with two processes, the peers that know of the second, and the state of the process that is not taking this step. */
+#define SCALARS 15
+byte twin = NOBODY, knowSecond, other[SCALARS + 3 * N];
+bool isFirstsTurn;
+hidden byte swapped;
+
+inline swap(variable, place) { swapped = variable; variable = other[place]; other[place] = swapped }
+inline keep(variable, place) { other[place] = variable }
+#define eachOfTwin(f) \
+  f(role[twin], 0); f(term[twin], 1); f(logs[twin], 2); f(map[twin], 3); f(votes[twin], 4); f(commitOf[twin], 5); f(voted[twin], 6); \
+  f(known[twin], 7); f(inForce[twin], 8); f(floors[twin], 9); f(open[twin], 10); f(pastFloor[twin], 11); f(newest[twin], 12); \
+  f(witnesses[twin], 13); f(answered[twin], 14); \
+  for (i : 0 .. N - 1) { f(match(twin, i), SCALARS + i); f(report(twin, i), SCALARS + N + i); f(reportedMembership(twin, i), SCALARS + 2 * N + i) }
+inline changeTurn() { d_step { eachOfTwin(swap); isFirstsTurn = !isFirstsTurn } }
+#define liveOn(x) if :: twin == NOBODY && open[x] -> twin = x; eachOfTwin(keep) :: else -> knowSecond = knowSecond & ~only(x) fi;
+
+#define isFirstOfTwo(x) (isFirstsTurn && (x) == twin)
+#define refuses(x, y) (isFirstOfTwo(y) && has(knowSecond, x))
+#define hear(x, y) (!refuses(x, y) && !refuses(y, x))
+inline learnEpochIf(condition, x) {
+  if
+  :: (condition) && x != twin && !has(knowSecond, x) ->
+#ifndef NO_DROPPING_ANSWERS
+       if :: !open[x] -> answered[x] = answered[x] & ~only(twin) :: else fi;
+#endif
+       knowSecond = knowSecond | only(x); match(x, twin) = 0
+  :: else
+  fi
+}
+#define meet(x, y) learnEpochIf(y == twin && !isFirstsTurn, x); learnEpochIf(x == twin && !isFirstsTurn, y);
+#define passEpochs(from, to) learnEpochIf(has(knowSecond, from) && has(members[known[from]] | membersOf(from), twin), to);
+#else
+#define liveOn(x)
+#define isFirstOfTwo(x) false
+#define hear(x, y) true
+#define meet(x, y)
+#define passEpochs(from, to)
+#endif
+
+#ifdef NO_EPOCHS_TO_LEARNERS
+#define getsEpochs(leader, x) false
+#else
+#define getsEpochs(leader, x) isLearner(leader, x)
+#endif
 
 #ifdef NO_ASKING_LEARNERS
 #define asked voters
@@ -141,13 +194,14 @@ inline restart(x) { dropWordIf(wordAt == x) follow(x); open[x] = false; pastFloo
 inline latchFloor(x) {
   reckon(x);
   if
-  :: open[x] && !pastFloor[x] && logs[x] >= floors[x] -> pastFloor[x] = true; forgetAnswers(x); lostDisk = (lostDisk == x -> NOBODY : lostDisk)
+  :: open[x] && !pastFloor[x] && logs[x] >= floors[x] -> pastFloor[x] = true; forgetAnswers(x); lostDisk = (lostDisk == x && !isFirstOfTwo(x) -> NOBODY : lostDisk)
   :: else
   fi
 }
 
 inline ask(x, peer) {
   dropWordIf(wordOf == x && wordAt == peer)
+  meet(x, peer) passEpochs(peer, x)
 #ifdef NO_VOTERS_ONLY_FLOOR
   j = logs[peer];
 #else
@@ -283,6 +337,9 @@ active proctype group() {
   }
   do
   :: atomic { !isOver ->
+#ifdef TWIN
+    if :: twin != NOBODY -> changeTurn() :: true fi;
+#endif
     anyNode(a);
     if
     :: pastFloor[a] && has(votersOf(a), a) && term[a] < TERMS ->
@@ -291,8 +348,8 @@ active proctype group() {
     :: role[a] == CANDIDATE -> anyNode(b);
          d_step {
            if
-           :: has(votersOf(a), b) && open[b] && logs[a] >= max(logs[b], floors[b]) && term[a] >= term[b] + voted[b] && isWorthAsking(a) ->
-                hearTerm(b, term[a]); voted[b] = true; votes[a] = votes[a] | only(b);
+           :: has(votersOf(a), b) && open[b] && logs[a] >= max(logs[b], floors[b]) && term[a] >= term[b] + voted[b] && isWorthAsking(a) && hear(a, b) ->
+                meet(a, b) hearTerm(b, term[a]); voted[b] = true; votes[a] = votes[a] | only(b);
                 if :: isMajority(votes[a], votersOf(a)) -> lead(a) :: else fi
            :: else
            fi
@@ -300,8 +357,10 @@ active proctype group() {
     :: role[a] == LEADER && writes < WRITES -> d_step { writes++; append(a) }
     :: role[a] == LEADER -> anyNode(b);
          if
-         :: b != a && has(membersOf(a), b) && open[b] && term[a] >= term[b] -> p = logs[a]; anyPrefix();
+         :: b != a && has(membersOf(a), b) && open[b] && term[a] >= term[b] && hear(a, b) -> p = logs[a]; anyPrefix();
               d_step {
+                meet(a, b)
+                if :: getsEpochs(a, b) -> passEpochs(a, b) skip :: else fi;
                 hearTerm(b, term[a]); follow(b);
                 logs[b] = (holds(logs[b], p) -> logs[b] : p); latchFloor(b);
                 match(a, b) = max(match(a, b), (termOf(p) == term[a] -> p : 0)); commit(a, p)
@@ -319,6 +378,7 @@ active proctype group() {
          do
          :: p == 0 -> d_step { openGate(a) }; break
          :: p != 0 -> anyOf(p, b);
+              if :: !hear(a, b) -> break :: else fi;
               d_step { ask(a, b); findRequired(a); p = missing }
               if :: p != 0 && pauses < PAUSES -> pauses++; break :: true fi
          od
@@ -339,11 +399,12 @@ active proctype group() {
            ask(a, b); openGate(a)
          }
 #endif
-    :: witnesses[a] != 0 -> anyOf(witnesses[a], b); d_step { ask(a, b); latchFloor(a) }
+    :: witnesses[a] != 0 -> anyOf(witnesses[a], b); d_step { if :: hear(a, b) -> ask(a, b); latchFloor(a) :: else fi }
+    :: restarts < RESTARTS && open[a] && !isFirstOfTwo(a) -> d_step { restarts++; restart(a) }
 
     :: news < NEWS -> anyCommittedMembership(); d_step { if :: p > map[a] -> news++; map[a] = p; latchFloor(a) :: else fi }
 
-    :: deletions < DELETIONS && (open[a] || logs[a] > 0) -> anyCommittedMembership();
+    :: deletions < DELETIONS && (open[a] || logs[a] > 0) && !isFirstOfTwo(a) -> anyCommittedMembership();
          d_step {
            latestWith(a);
 #ifdef NO_DELETION_GUARD
@@ -358,21 +419,24 @@ active proctype group() {
          }
 
     /* Any log that a node ever had is a prefix of some leader's. */
-    :: losses < LOSSES && (lostDisk == NOBODY || lostDisk == a) ->
+    :: losses < LOSSES && (lostDisk == NOBODY || lostDisk == a) && !isFirstOfTwo(a) ->
          select (b : 1 .. TERMS);
          p = (end(b, b) > 0 -> b * SPAN + end(b, b) : 0); anyPrefix();
          d_step {
            if
            :: termOf(p) <= term[a] && (holds(logs[a], p) || has(members[effective[p]], a) && !holds(committed, p)) ->
-                losses++; lostDisk = a; logs[a] = p; term[a] = termOf(p); map[a] = 0; restart(a)
+                liveOn(a) losses++; lostDisk = a; logs[a] = p; term[a] = termOf(p); map[a] = 0; restart(a)
            :: else
            fi
          }
-#ifndef ONLY_KEPT
+#if !defined(ONLY_KEPT) && !defined(TWIN)
     :: a == 0 -> d_step { checkElectable(); isOver = true }
 #endif
     :: true
     fi;
+#ifdef TWIN
+    if :: isFirstsTurn -> changeTurn() :: else fi;
+#endif
     a = 0; b = 0; p = 0
   }
   od

@@ -37,6 +37,8 @@ final class DirectoryLeader implements Store.Leader {
     /** Nodes join and drain in batches, and one plan for the whole batch moves less. */
     private static final int QUIET_REVIEWS = 3 * REVIEWS_PER_HEARTBEAT;
 
+    private static final int FEWEST_VOTERS = 2;
+
     /** How it reaches the nodes. */
     interface Audience {
         /** Takes the directory's whole map, once it has committed in this term. */
@@ -247,14 +249,26 @@ final class DirectoryLeader implements Store.Leader {
 
     private void aim(GroupPlacement berth, List<Integer> target) {
         GroupPlacement.Builder next = berth.toBuilder();
-        if (!target.equals(berth.getTargetList())) {
+        List<Integer> absent = absentFrom(target);
+        boolean moves = !target.equals(berth.getTargetList());
+        if (moves) {
             LOG.info("Moving {} from nodes {} to {}", GroupPlacements.idOf(berth), berth.getTargetList(), target);
-            next = GroupPlacements.retarget(berth, target, ledger.nextVersion());
+        }
+        if (moves || !absent.equals(berth.getAbsentList())) {
+            next = GroupPlacements.retarget(berth, target, absent, ledger.nextVersion());
         }
         next.setUnfinished(!target.equals(goals.get(GroupPlacements.idOf(berth))));
         if (!next.build().equals(berth)) {
             ledger.put(next);
         }
+    }
+
+    /** At most one, since a sole voter that had lost its disk would have nobody to ask. */
+    private List<Integer> absentFrom(List<Integer> target) {
+        List<Integer> lost = target.stream()
+                .filter(node -> atlas.stateOf(node) == NodeRecord.State.LOST)
+                .toList();
+        return target.size() - lost.size() >= FEWEST_VOTERS ? lost : List.of();
     }
 
     private void callTheRoll() {

@@ -45,11 +45,12 @@ public final class GroupPlacements {
     /** Whether the group may have removed this member without the map's knowledge, under this target or an earlier one. */
     static boolean mayHaveLeft(GroupPlacement berth, int node) {
         return !berth.getTargetList().contains(node)
+                || berth.getAbsentList().contains(node)
                 || (berth.getRecorded().getPlan() < berth.getPlan()
                         && berth.getLeftOutList().contains(node));
     }
 
-    static GroupPlacement.Builder retarget(GroupPlacement berth, List<Integer> target, long plan) {
+    static GroupPlacement.Builder retarget(GroupPlacement berth, List<Integer> target, List<Integer> absent, long plan) {
         List<Integer> dropped = Stream.concat(stillDropped(berth).stream(), berth.getTargetList().stream())
                 .filter(node -> !target.contains(node) && !Memberships.includes(berth.getRecorded(), node))
                 .distinct()
@@ -61,6 +62,8 @@ public final class GroupPlacements {
                 .addAllLeftOut(leftOut)
                 .clearTarget()
                 .addAllTarget(target)
+                .clearAbsent()
+                .addAllAbsent(absent)
                 .setPlan(plan)
                 .clearDropped()
                 .addAllDropped(dropped);
@@ -81,6 +84,7 @@ public final class GroupPlacements {
     static Assignment assignmentOf(GroupPlacement berth) {
         return new Assignment(
                 berth.getTargetList(),
+                berth.getAbsentList(),
                 berth.getPlan(),
                 berth.getRecorded(),
                 !stillDropped(berth).isEmpty(),

@@ -81,8 +81,8 @@ class MishapsTest {
     @Test
     void aNodeThatAnOldPlanMayStillAddIsNeededUntilTheGroupFollowsANewOne() {
         GroupPlacement berth = atlasOf(5).berth(Directory.GROUP);
-        berth = GroupPlacements.retarget(berth, List.of(0, 1, 3), 1).build();
-        GroupPlacement.Builder moved = GroupPlacements.retarget(berth, List.of(0, 1, 4), 2);
+        berth = GroupPlacements.retarget(berth, List.of(0, 1, 3), List.of(), 1).build();
+        GroupPlacement.Builder moved = GroupPlacements.retarget(berth, List.of(0, 1, 4), List.of(), 2);
         assertThat(GroupPlacements.nodesNeededBy(moved.build())).contains(3);
 
         moved.getRecordedBuilder().addLearners(4).setPlan(2);
@@ -91,10 +91,10 @@ class MishapsTest {
 
     @Test
     void aNodeThatAMoveWasCalledOffToIsNeededUntilTheGroupHasSaidSo() {
-        GroupPlacement berth = GroupPlacements.retarget(atlasOf(4).berth(Directory.GROUP), List.of(0, 1, 3), 1)
+        GroupPlacement berth = GroupPlacements.retarget(atlasOf(4).berth(Directory.GROUP), List.of(0, 1, 3), List.of(), 1)
                 .build();
         assertThat(GroupPlacements.nodesNeededBy(
-                        GroupPlacements.retarget(berth, List.of(0, 1, 2), 2).build()))
+                        GroupPlacements.retarget(berth, List.of(0, 1, 2), List.of(), 2).build()))
                 .contains(3);
 
         Town town = new Town(1, 3);

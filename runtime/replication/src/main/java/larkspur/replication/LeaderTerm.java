@@ -159,7 +159,7 @@ final class LeaderTerm {
         List<Integer> target = group.assignment().target();
         List<Integer> voters = group.members().getVotersList();
         // Each hand-over puts the calls in flight in doubt, so in mid-move it waits until it is the one to go.
-        if (!voters.containsAll(target) && voters.size() <= target.size()) {
+        if (!voters.containsAll(group.assignment().wantedVoters()) && voters.size() <= target.size()) {
             return null;
         }
         // A node that is to leave the group must hand on, even if all that stay are slower.
@@ -221,10 +221,10 @@ final class LeaderTerm {
 
     private Optional<Membership> nextMembership() {
         Membership now = group.members();
-        List<Integer> target = group.assignment().target();
+        List<Integer> wanted = group.assignment().wantedVoters();
         if (now.getLearnersCount() == 0
-                && now.getVotersCount() == target.size()
-                && now.getVotersList().containsAll(target)
+                && now.getVotersCount() == wanted.size()
+                && now.getVotersList().containsAll(wanted)
                 && !group.assignment().recordPlan()) {
             return Optional.empty();
         }

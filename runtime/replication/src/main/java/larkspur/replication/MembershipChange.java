@@ -9,7 +9,7 @@ import larkspur.replication.v1.Membership;
 /**
  * Chooses a leader's next step from its group's membership to the target. Each step adds, promotes or removes one node, so any
  * two majorities before and after it overlap. A planned move goes through four voters, and never has fewer than three copies.
- * A dead voter goes first instead: it adds nothing, and the start gate of every other member would wait for it.
+ * A dead voter goes first instead, even if nobody replaces it: it adds nothing, and the start gate of every other member would wait for it.
  *
  * @param silent it has not taken part for a while
  * @param reachable it has opened its replica and spoken to the leader
@@ -28,15 +28,16 @@ record MembershipChange(
         if (assignment.plan() < now.getPlan()) {
             return Optional.empty();
         }
-        List<Integer> target = assignment.target();
+        List<Integer> wanted = assignment.wantedVoters();
         List<Integer> voters = now.getVotersList();
         List<Integer> learners = now.getLearnersList();
-        if (!target.containsAll(learners)) {
+        if (!wanted.containsAll(learners)) {
             return Optional.of(of(voters, List.of()));
         }
-        boolean spare = voters.size() > target.size();
+        // An absent node is no spare, so it stays a voter for as long as this leader hears it.
+        boolean spare = voters.size() > assignment.target().size();
         Stream<Membership> removals = voters.stream()
-                .filter(node -> node != leader && !target.contains(node))
+                .filter(node -> node != leader && !wanted.contains(node))
                 .sorted((one, other) -> Boolean.compare(silent.test(other), silent.test(one)))
                 .filter(node -> spare || (silent.test(node) && voters.size() > 2))
                 .map(node ->
@@ -44,7 +45,7 @@ record MembershipChange(
         Stream<Membership> promotions = learners.stream()
                 .filter(node -> !spare && caughtUp.test(node))
                 .map(node -> of(Stream.concat(voters.stream(), Stream.of(node)).toList(), List.of()));
-        Stream<Membership> additions = target.stream()
+        Stream<Membership> additions = wanted.stream()
                 .filter(node -> learners.isEmpty() && !spare && !voters.contains(node) && reachable.test(node))
                 .map(node -> of(voters, List.of(node)));
         Stream<Membership> repetition = Stream.of(of(voters, learners))

@@ -181,6 +181,8 @@ final class StartGate {
         if (node != group.self() && epochs.raise(node, latest)) {
             peer(node).ticketGiven = NO_TICKET;
             peer(node).ticketHeld = NO_TICKET;
+            // The process that answered has been replaced, and knows nothing of what its successor acknowledged.
+            peer(node).answered &= open;
             onPeerRestart.accept(node);
         }
     }

@@ -49,7 +49,7 @@ final class Office {
             // The second store is quiet, so that its few entries lie in old segments.
             Duration pace = Duration.ofMillis(number == 0 ? 4 : 150);
             Assignment assignment =
-                    new Assignment(nodes, 0, Assignment.founding(nodes).recorded(), false, started);
+                    new Assignment(nodes, List.of(), 0, Assignment.founding(nodes).recorded(), false, started);
             stores.place(new GroupId("test", number), assignment, store -> {
                 Clerk clerk = new Clerk(store, process.loop(), simulation.newRandom(), histories.get(number), pace);
                 shifts.add(new Shift(process.node(), number, process, clerk));

@@ -87,6 +87,29 @@ class TwinsTest {
     }
 
     @Test
+    void aPeerThatLostItsDiskDoesNotGoByTheAnswerOfAProcessThatWasReplaced() {
+        Office office = running(1);
+        Twin first = freezeAndReplace(office, C, office.cluster.disk(C).backUp());
+        office.awaitLeader(A);
+        office.simulation.network().isolate(B);
+        office.run(2);
+        office.cluster.kill(A);
+        office.cluster.disk(A).wipe();
+        office.cluster.revertTo(first);
+        first.process().resume();
+        office.cluster.start(A);
+        office.run(1);
+
+        // The first process has answered A. Only now can B tell A of the second, which has the last copy.
+        first.process().pause();
+        office.simulation.network().heal();
+        office.run(10);
+
+        assertThat(office.status(A))
+                .allSatisfy(replica -> assertThat(replica.waitingFor()).isEqualTo(List.of(C)));
+    }
+
+    @Test
     void aPeerRemembersTheOrderWhenNobodyElseCanTellIt() {
         Office office = running(1);
         Twin first = freezeAndReplace(office, C, office.cluster.disk(C).backUp());
