@@ -50,7 +50,8 @@ public final class GroupPlacements {
                         && berth.getLeftOutList().contains(node));
     }
 
-    static GroupPlacement.Builder retarget(GroupPlacement berth, List<Integer> target, List<Integer> absent, long plan) {
+    static GroupPlacement.Builder retarget(
+            GroupPlacement berth, List<Integer> target, List<Integer> absent, long plan) {
         List<Integer> dropped = Stream.concat(stillDropped(berth).stream(), berth.getTargetList().stream())
                 .filter(node -> !target.contains(node) && !Memberships.includes(berth.getRecorded(), node))
                 .distinct()

@@ -91,10 +91,11 @@ class MishapsTest {
 
     @Test
     void aNodeThatAMoveWasCalledOffToIsNeededUntilTheGroupHasSaidSo() {
-        GroupPlacement berth = GroupPlacements.retarget(atlasOf(4).berth(Directory.GROUP), List.of(0, 1, 3), List.of(), 1)
+        GroupPlacement berth = GroupPlacements.retarget(
+                        atlasOf(4).berth(Directory.GROUP), List.of(0, 1, 3), List.of(), 1)
                 .build();
-        assertThat(GroupPlacements.nodesNeededBy(
-                        GroupPlacements.retarget(berth, List.of(0, 1, 2), List.of(), 2).build()))
+        assertThat(GroupPlacements.nodesNeededBy(GroupPlacements.retarget(berth, List.of(0, 1, 2), List.of(), 2)
+                        .build()))
                 .contains(3);
 
         Town town = new Town(1, 3);

@@ -13,7 +13,13 @@ import larkspur.replication.v1.Membership;
  * @param recordPlan the group is to commit a membership under this plan even if it is on target, which bars every earlier plan
  * @param started it has committed something, so a replica with an empty log must not lead it even if all the others are empty too
  */
-public record Assignment(List<Integer> target, List<Integer> absent, long plan, Membership recorded, boolean recordPlan, boolean started) {
+public record Assignment(
+        List<Integer> target,
+        List<Integer> absent,
+        long plan,
+        Membership recorded,
+        boolean recordPlan,
+        boolean started) {
     public Assignment {
         target = List.copyOf(target);
         absent = List.copyOf(absent);
@@ -35,7 +41,9 @@ public record Assignment(List<Integer> target, List<Integer> absent, long plan, 
 
     /** Those that should vote, in the target's order. */
     List<Integer> wantedVoters() {
-        return absent.isEmpty() ? target : target.stream().filter(node -> !absent.contains(node)).toList();
+        return absent.isEmpty()
+                ? target
+                : target.stream().filter(node -> !absent.contains(node)).toList();
     }
 
     /** The lower, the better a leader. All nodes outside the target come last. */

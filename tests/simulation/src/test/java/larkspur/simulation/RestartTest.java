@@ -1,6 +1,7 @@
 package larkspur.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
 import java.time.Duration;
 import java.util.List;
@@ -11,6 +12,7 @@ import larkspur.load.v1.SeenOrder;
 import larkspur.simulators.Provider;
 import larkspur.simulators.v1.Call;
 import larkspur.testkit.SimulatedCluster;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -24,28 +26,15 @@ class RestartTest {
     @ValueSource(ints = {2, 900})
     void aBacklogIsRecoveredAtAPaceThatTheProvidersCanStand(int budgetSeconds) {
         Shop.run(plan(budgetSeconds), Plant.NONE, shop -> {
-            shop.fail("refuse authorize");
-            List<Exchange> backlog = shop.sell(SELLING_SECONDS);
-            shop.idle(10);
+            List<Exchange> backlog = refusedBacklog(shop);
             Backups.Copy copy = shop.world.backups.take();
             shop.fail("refuse reserve");
             shop.post("/v1/replays", "{}");
             shop.idle(70);
 
-            shop.world.backups.restore(copy, () -> {
-                shop.heal();
-                for (Provider provider : Provider.values()) {
-                    shop.world.providers.put(
-                            provider,
-                            "settings",
-                            "{'capacity':" + CAPACITY + ",'collapse':{'over_ratio':1.5,'for_s':3,'down_s':20}}");
-                }
-            });
-            shop.awaitNodes();
-            shop.idle(120);
+            restoreWithoutOverloadingTheProviders(shop, copy);
 
-            List<Call> calls = shop.world.providers.calls();
-            Set<String> lookedUp = calls.stream()
+            Set<String> lookedUp = shop.world.providers.calls().stream()
                     .filter(call -> call.getResult().equals("looked_up"))
                     .map(Call::getOrder)
                     .collect(Collectors.toSet());
@@ -56,17 +45,71 @@ class RestartTest {
                     .size()
                     .isZero();
             assertThat(orders).extracting(SeenOrder::getCharge).containsOnly("charged");
-            assertThat(calls.stream()
-                            .filter(call -> call.getResult().equals("throttled"))
-                            .count())
-                    .as("calls that found no room")
-                    .isLessThan(calls.size() / 5);
+        });
+    }
+
+    @Test
+    void aStuckBacklogStaysStuckAcrossARestore() {
+        Shop.run(plan(2), Plant.NONE, shop -> {
+            List<Exchange> backlog = refusedBacklog(shop);
+
+            restoreWithoutOverloadingTheProviders(shop, shop.world.backups.take());
+
+            assertStillStuck(shop, backlog);
+        });
+    }
+
+    @Test
+    void aStuckBacklogStaysStuckAcrossAPowerCutAndCostsNoCall() {
+        Shop.run(plan(2), Plant.NONE, shop -> {
+            List<Exchange> backlog = refusedBacklog(shop);
+            int callsBefore = shop.world.providers.calls().size();
+
+            shop.cutPower(shop::heal);
+            shop.idle(120);
+
+            assertStillStuck(shop, backlog);
+            assertThat(shop.world.providers.calls().size()).as("calls").isEqualTo(callsBefore);
+        });
+    }
+
+    private static List<Exchange> refusedBacklog(Shop shop) {
+        shop.fail("refuse authorize");
+        List<Exchange> backlog = shop.sell(SELLING_SECONDS);
+        shop.idle(10);
+        return backlog;
+    }
+
+    private static void assertStillStuck(Shop shop, List<Exchange> backlog) {
+        assertThat(shop.read(backlog))
+                .extracting(SeenOrder::getStatus, SeenOrder::getCharge)
+                .containsOnly(tuple("stuck", "uncharged"));
+        assertThat(shop.executed()).isEmpty();
+    }
+
+    private static void restoreWithoutOverloadingTheProviders(Shop shop, Backups.Copy copy) {
+        shop.world.backups.restore(copy, () -> {
+            shop.heal();
             for (Provider provider : Provider.values()) {
-                assertThat(shop.world.providers.get(provider, "stats").getFirst())
-                        .contains("\"collapses\":0");
-                shop.world.providers.put(provider, "settings", "{'capacity':null,'collapse':null}");
+                shop.world.providers.put(
+                        provider,
+                        "settings",
+                        "{'capacity':" + CAPACITY + ",'collapse':{'over_ratio':1.5,'for_s':3,'down_s':20}}");
             }
         });
+        shop.awaitNodes();
+        shop.idle(120);
+
+        List<Call> calls = shop.world.providers.calls();
+        assertThat(calls.stream()
+                        .filter(call -> call.getResult().equals("throttled"))
+                        .count())
+                .as("calls that found no room")
+                .isLessThan(calls.size() / 5);
+        for (Provider provider : Provider.values()) {
+            assertThat(shop.world.providers.get(provider, "stats").getFirst()).contains("\"collapses\":0");
+            shop.world.providers.put(provider, "settings", "{'capacity':null,'collapse':null}");
+        }
     }
 
     @ParameterizedTest
