@@ -108,7 +108,8 @@ class Client:
         letters, cursor, failures = [], "", 0
         while cursor is not None and failures < 3 and len(letters) < MOST_LETTERS:
             start = time.time()
-            if page := await self.ask(f"/v1/dead-letters?limit=100&cursor={quote(cursor)}"):
+            page = await self.ask(f"/v1/dead-letters?limit=100&cursor={quote(cursor)}")
+            if page and not page.get("unanswered_shards"):
                 fields = ([letter[name] for name in Letter._fields[2:]] for letter in page["dead_letters"])
                 letters += [Letter(start, time.time(), *values) for values in fields]
                 cursor, failures = page["next_cursor"], 0

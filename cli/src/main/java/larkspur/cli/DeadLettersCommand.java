@@ -41,11 +41,13 @@ final class DeadLettersCommand {
         Api api = operator.api();
         ObjectNode result = Json.MAPPER.createObjectNode();
         ArrayNode letters = result.putArray("dead_letters");
+        ArrayNode unanswered = result.putArray("unanswered_shards");
         String next = Objects.requireNonNullElse(cursor, "");
         do {
             JsonNode page = api.get("/v1/dead-letters?limit=%s&cursor=%s&%s"
                     .formatted(Math.min(PAGE, limit - letters.size()), Api.escape(next), filter.query()));
             page.path("dead_letters").forEach(letters::add);
+            page.path("unanswered_shards").forEach(unanswered::add);
             result.set("next_cursor", page.path("next_cursor"));
             next = page.path("next_cursor").stringValueOpt().orElse("");
         } while (!next.isEmpty() && letters.size() < limit);
@@ -56,6 +58,7 @@ final class DeadLettersCommand {
             } else {
                 Table.of(letters, "id", "reason", "parked_at", "error").print(out);
             }
+            printUnanswered(result, out);
             if (result.hasNonNull("next_cursor")) {
                 out.println("There may be more: add --cursor=" + Table.text(result.path("next_cursor")));
             }
@@ -108,10 +111,7 @@ final class DeadLettersCommand {
         operator.print(jobs, out -> {
             Table.of(jobs.path("jobs"), "id", "state", "started_at", "matched", "done", "refused", "filter")
                     .print(out);
-            if (!jobs.path("unanswered_shards").isEmpty()) {
-                out.println("These shards did not answer: "
-                        + Table.few(jobs.path("unanswered_shards").valueStream()));
-            }
+            printUnanswered(jobs, out);
         });
     }
 
@@ -130,6 +130,14 @@ final class DeadLettersCommand {
             out.println(filter.noMatch());
         } else {
             Table.of(counted.path("causes"), "service", "reason", "count").print(out);
+        }
+        printUnanswered(counted, out);
+    }
+
+    private static void printUnanswered(JsonNode list, PrintWriter out) {
+        if (!list.path("unanswered_shards").isEmpty()) {
+            out.println("These shards did not answer: "
+                    + Table.few(list.path("unanswered_shards").valueStream()) + ". The list is incomplete.");
         }
     }
 

@@ -140,8 +140,13 @@ final class Routes {
         String node = any(
                 lastRefreshFailed ? List.of() : inUse,
                 Stream.concat(known.stream(), seeds.stream()).toList());
-        server(node).send(mapRequest, MAP_TIMEOUT, answer -> {
+        server(node).send(topology.unlessCurrent(mapRequest), MAP_TIMEOUT, answer -> {
             refreshing = false;
+            if (answer instanceof HttpResponse response && response.status() == HttpResponse.NOT_MODIFIED) {
+                lastRefreshFailed = false;
+                olderMapsInARow = 0;
+                return;
+            }
             Optional<Topology> map = Topology.of(answer);
             lastRefreshFailed = map.isEmpty();
             map.ifPresentOrElse(found -> consider(found, inUse.isEmpty()), this::refreshSoon);

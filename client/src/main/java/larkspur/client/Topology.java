@@ -10,7 +10,9 @@ import java.util.Optional;
 import java.util.TreeMap;
 import larkspur.platform.Buckets;
 import larkspur.transport.HttpClient;
+import larkspur.transport.HttpRequest;
 import larkspur.transport.HttpResponse;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
@@ -21,9 +23,14 @@ public final class Topology {
     private final List<String> nodes;
     private final Map<String, String> urlsByNumber;
     private final long version;
+    private final @Nullable String tag;
 
     private Topology(
-            NavigableMap<Integer, List<String>> byFirstBucket, Map<String, String> urlsByNumber, long version) {
+            NavigableMap<Integer, List<String>> byFirstBucket,
+            Map<String, String> urlsByNumber,
+            long version,
+            @Nullable String tag) {
+        this.tag = tag;
         this.urlsByNumber = urlsByNumber;
         this.byFirstBucket = byFirstBucket;
         this.nodes =
@@ -54,7 +61,11 @@ public final class Topology {
                                 .toList());
             }
             return shards.containsKey(0) && !shards.containsValue(List.of())
-                    ? Optional.of(new Topology(shards, urls, map.path("version").asLong(0)))
+                    ? Optional.of(new Topology(
+                            shards,
+                            urls,
+                            map.path("version").asLong(0),
+                            response.headers().get("etag")))
                     : Optional.empty();
         } catch (JacksonException | IllegalArgumentException _) {
             return Optional.empty();
@@ -86,6 +97,13 @@ public final class Topology {
         return byFirstBucket
                 .subMap(byFirstBucket.floorKey(firstBucket), endBucket)
                 .values();
+    }
+
+    /** The same request, but answered with 304 while this map is current. */
+    HttpRequest unlessCurrent(HttpRequest request) {
+        return tag == null
+                ? request
+                : HttpRequest.get(request.target(), request.headers().with("if-none-match", tag));
     }
 
     /** A node that has missed some news gives an older map. */

@@ -4,7 +4,9 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import larkspur.intake.v1.Causes.Cause;
 import larkspur.intake.v1.DeadLetterFilter;
 import larkspur.intake.v1.Previewed;
@@ -12,29 +14,28 @@ import larkspur.intake.v1.Reply;
 import larkspur.intake.v1.Request;
 import tools.jackson.core.JsonGenerator;
 
-/** How many dead letters the cluster has of each cause, the largest first, and what each shard had. */
-record CauseCounts(List<Cause> causes, List<Previewed> byShard) {
-    /** Answers with the counts, or with 503 unless every shard gives its own. */
-    static void answer(
-            Call call, Shards shards, DeadLetterFilter filter, BiConsumer<JsonGenerator, CauseCounts> fields) {
+/** How many dead letters the cluster has of each cause, the largest first, and what each shard had, of those that answered. */
+record CauseCounts(List<Cause> causes, List<Previewed> byShard, Shards.Heard heard) {
+    static void gather(Shards shards, DeadLetterFilter filter, Consumer<CauseCounts> then) {
         Map<Cause, Long> sums = new LinkedHashMap<>();
-        Previewed[] byShard = new Previewed[shards.count()];
+        Map<Integer, Previewed> byShard = new TreeMap<>();
         BiConsumer<Integer, Reply> add = (shard, reply) -> {
             List<Cause> parts = reply.getCauses().getCausesList();
             parts.forEach(part -> sums.merge(part.toBuilder().clearCount().build(), part.getCount(), Long::sum));
-            byShard[shard] = partOf(reply);
+            byShard.put(shard, partOf(reply));
         };
-        shards.askAll(Request.newBuilder().setCountDeadLetters(filter), add, heard -> {
-            if (heard.complete()) {
-                CauseCounts counts = new CauseCounts(largestFirst(sums), List.of(byShard));
-                call.ok(json -> {
-                    fields.accept(json, counts);
-                    Json.objects(json, "causes", counts.causes(), CauseCounts::write);
-                });
-            } else {
-                call.fail(heard.incomplete("their dead letters can't be counted"));
-            }
-        });
+        shards.askAll(
+                Request.newBuilder().setCountDeadLetters(filter),
+                add,
+                heard -> then.accept(new CauseCounts(largestFirst(sums), List.copyOf(byShard.values()), heard)));
+    }
+
+    void answer(Call call, Consumer<JsonGenerator> fields) {
+        call.ok(fields.andThen(json -> Json.objects(json, "causes", causes, CauseCounts::write)));
+    }
+
+    Problem incomplete() {
+        return heard.incomplete("their dead letters can't be counted");
     }
 
     static Previewed partOf(Reply reply) {

@@ -6,6 +6,7 @@ import java.util.stream.IntStream;
 import larkspur.api.v1.NodeReport;
 import larkspur.platform.Buckets;
 import larkspur.platform.Loop;
+import larkspur.transport.HttpResponse;
 import tools.jackson.core.JsonGenerator;
 
 /** What the cluster looks like, and whether this node is well. */
@@ -28,13 +29,21 @@ final class ClusterEndpoints {
         return () -> census.take(loop, shards);
     }
 
+    /** The tag is weak and names the map alone, so that it is the same at every node, whoever that node believes to lead. */
     Runnable topology(Call call) {
-        return () -> call.ok(json -> {
+        return () -> {
             Topology map = cluster.topology();
-            json.writeNumberProperty("version", map.version()).writeNumberProperty("buckets", Buckets.COUNT);
-            Json.objects(json, "nodes", map.nodes(), MapView::writeIdentity);
-            Json.objects(json, "shards", upTo(cluster.shards()), this::writeShard);
-        });
+            String tag = '"' + Long.toHexString(map.era()) + "-" + map.version() + '"';
+            HttpResponse response = EntityTags.callerHas(call.headers(), tag)
+                    ? HttpResponse.notModified(Json.HEADERS)
+                    : Json.response(200, json -> {
+                        json.writeNumberProperty("version", map.version())
+                                .writeNumberProperty("buckets", Buckets.COUNT);
+                        Json.objects(json, "nodes", map.nodes(), MapView::writeIdentity);
+                        Json.objects(json, "shards", upTo(cluster.shards()), this::writeShard);
+                    });
+            call.respond(response.with("etag", "W/" + tag));
+        };
     }
 
     Runnable health(Call call) {

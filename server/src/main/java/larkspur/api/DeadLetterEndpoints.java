@@ -46,8 +46,16 @@ final class DeadLetterEndpoints {
 
     Runnable causes(Call call) {
         DeadLetterFilter filter = Filters.read(call.query());
-        return () -> CauseCounts.answer(
-                call, shards, filter, (json, counts) -> json.writeNumberProperty("total", counts.total()));
+        return () -> CauseCounts.gather(shards, filter, counts -> {
+            if (counts.byShard().isEmpty()) {
+                call.fail(counts.incomplete());
+                return;
+            }
+            counts.answer(call, json -> {
+                json.writeNumberProperty("total", counts.total());
+                Json.numbers(json, "unanswered_shards", counts.heard().unanswered());
+            });
+        });
     }
 
     Runnable read(Call call) {
@@ -142,7 +150,7 @@ final class DeadLetterEndpoints {
 
     /**
      * Takes letters from one shard after another. Once full it looks for one more, so that no cursor leads to an empty page.
-     * Of thousands of shards most have none, so it glances ahead at several at once.
+     * Of thousands of shards most have none, so it glances ahead at several at once. It passes over a shard that does not answer, and names it.
      */
     private final class Page {
         private final Call call;
@@ -150,6 +158,7 @@ final class DeadLetterEndpoints {
         private final int limit;
         private final List<DeadLetter> letters = new ArrayList<>();
         private final Map<Integer, Glance> glances = new HashMap<>();
+        private final List<Integer> unanswered = new ArrayList<>();
         private int glancedUntil;
         private int awaitedShard = -1;
 
@@ -234,8 +243,11 @@ final class DeadLetterEndpoints {
         private void failed(Cursor at, Problem problem) {
             if (isFull()) {
                 answer(at.text());
-            } else {
+            } else if (!problem.isUnavailable() || unanswered.size() + 1 == shards.count()) {
                 call.fail(problem);
+            } else {
+                unanswered.add(at.shard());
+                loop.execute(() -> seek(at.shard() + 1));
             }
         }
 
@@ -247,6 +259,7 @@ final class DeadLetterEndpoints {
             call.ok(json -> {
                 Json.objects(json, "dead_letters", letters, DeadLetterEndpoints::write);
                 Json.text(json, "next_cursor", nextCursor);
+                Json.numbers(json, "unanswered_shards", unanswered);
             });
         }
     }

@@ -118,12 +118,19 @@ final class JobEndpoints {
     }
 
     private void preview(Call call, DeadLetterFilter filter) {
-        CauseCounts.answer(call, shards, filter, (json, counts) -> {
-            json.writeStringProperty("verb", Json.name(verb));
-            Json.object(json, "filter", filter, Filters::write);
-            json.writeNumberProperty("matched", counts.total());
-            json.writeStringProperty(
-                    Preview.FIELD, Preview.of(verb, filter, counts.byShard()).text());
+        CauseCounts.gather(shards, filter, counts -> {
+            if (!counts.heard().complete()) {
+                call.fail(counts.incomplete());
+                return;
+            }
+            counts.answer(call, json -> {
+                json.writeStringProperty("verb", Json.name(verb));
+                Json.object(json, "filter", filter, Filters::write);
+                json.writeNumberProperty("matched", counts.total());
+                json.writeStringProperty(
+                        Preview.FIELD,
+                        Preview.of(verb, filter, counts.byShard()).text());
+            });
         });
     }
 

@@ -206,4 +206,8 @@ final class Problem extends RuntimeException {
                         .writeStringProperty("detail", getMessage())
                         .writeStringProperty("field", field)));
     }
+
+    boolean isUnavailable() {
+        return status == 503;
+    }
 }

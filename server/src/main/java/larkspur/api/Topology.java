@@ -6,9 +6,10 @@ import java.util.List;
  * The map of the cluster that this node holds. It may be a moment behind the directory's.
  *
  * @param version rises with every change
+ * @param era tells apart the maps that a restore has given the same version
  * @param nodes by number. The list only grows
  */
-public record Topology(long version, List<Node> nodes, List<Group> groups) {
+public record Topology(long version, long era, List<Node> nodes, List<Group> groups) {
 
     /** One node. Its zone is empty if it names none. */
     public record Node(int id, String url, String zone, State state) {}

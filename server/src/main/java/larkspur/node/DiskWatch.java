@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
 import larkspur.engine.routing.ShardGossip;
 import larkspur.engine.transactions.NodeContext;
 import larkspur.platform.Network.Topic;
@@ -15,13 +16,13 @@ final class DiskWatch {
     DiskWatch(
             NodeContext world,
             Topic topic,
-            int shards,
+            Supplier<List<Integer>> listeners,
             IntFunction<List<Integer>> nodesOfShard,
             BooleanSupplier shortOfDisk) {
         shortages = new ShardGossip(
                 world,
                 topic,
-                shards,
+                listeners,
                 nodesOfShard,
                 () -> shortOfDisk.getAsBoolean() ? Optional.of("") : Optional.empty());
     }

@@ -33,4 +33,8 @@ final class Elections {
         Long atNanos = ledNanos.get(group);
         return atNanos != null && loop.nanoTime() - atNanos < LONGEST.toNanos();
     }
+
+    boolean wasAnyLedLately(String groupName) {
+        return ledNanos.keySet().stream().anyMatch(group -> group.name().equals(groupName) && wasLedLately(group));
+    }
 }

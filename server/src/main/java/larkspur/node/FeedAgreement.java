@@ -30,7 +30,12 @@ final class FeedAgreement implements Peers {
         this.mode = setup.mode();
         this.disks = disks;
         this.own = Destination.unknown(setup.topic());
-        words = new ShardGossip(world, Topic.FEED, placement.shards(), placement::nodesOfShard, this::word);
+        words = new ShardGossip(
+                world,
+                Topic.FEED,
+                () -> placement.nodesSharingShardsWith(world.node()),
+                placement::nodesOfShard,
+                this::word);
     }
 
     /** What this node does to the shard's feed. */

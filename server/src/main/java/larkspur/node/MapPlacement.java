@@ -4,6 +4,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import larkspur.directory.ClusterMap;
+import larkspur.directory.Directory;
 import larkspur.directory.GroupPlacements;
 import larkspur.engine.routing.Placement;
 import larkspur.engine.transactions.StoreId;
@@ -16,6 +17,7 @@ final class MapPlacement implements Placement {
     private final ClusterSettings settings;
     private final ClusterMap atlas;
     private final Map<GroupId, List<Integer>> nodes = new HashMap<>();
+    private final Map<Integer, List<Integer>> sharing = new HashMap<>();
     private long version;
 
     MapPlacement(ClusterSettings settings, ClusterMap atlas) {
@@ -36,11 +38,23 @@ final class MapPlacement implements Placement {
 
     @Override
     public List<Integer> nodesOf(GroupId group) {
-        if (version != atlas.version()) {
-            version = atlas.version();
-            nodes.clear();
-        }
+        forgetIfOld();
         return nodes.computeIfAbsent(group, id -> GroupPlacements.nodesOf(atlas.berth(id)));
+    }
+
+    @Override
+    public List<Integer> nodesSharingShardsWith(int node) {
+        forgetIfOld();
+        return sharing.computeIfAbsent(
+                node,
+                _ -> atlas.groupsNeeding(node).stream()
+                        .filter(group -> !group.equals(Directory.GROUP))
+                        .map(group -> nodesOfShard(group.shard()))
+                        .filter(holders -> holders.contains(node))
+                        .flatMap(List::stream)
+                        .distinct()
+                        .sorted()
+                        .toList());
     }
 
     /** The nodes that hold any of a shard's stores. */
@@ -49,5 +63,13 @@ final class MapPlacement implements Placement {
                 .flatMap(service -> nodesOf(groupOf(new StoreId(service, shard))).stream())
                 .distinct()
                 .toList();
+    }
+
+    private void forgetIfOld() {
+        if (version != atlas.version()) {
+            version = atlas.version();
+            nodes.clear();
+            sharing.clear();
+        }
     }
 }

@@ -122,7 +122,11 @@ public record Node(
         RegionGates warehouse = gatesTo.apply("warehouse", clocks.warehouseRegions());
         MapPlacement placement = new MapPlacement(settings, directory.atlas());
         DiskWatch disks = new DiskWatch(
-                world, Topic.SHORT_OF_DISK, settings.shards(), placement::nodesOfShard, strain.shortOfDisk());
+                world,
+                Topic.SHORT_OF_DISK,
+                () -> placement.nodesSharingShardsWith(world.node()),
+                placement::nodesOfShard,
+                strain.shortOfDisk());
         FeedAgreement feedAgreement = new FeedAgreement(world, placement, feedSetup, disks);
         Borrower borrower = new Borrower(world.loop(), settings.shards());
         Intake intake = new Intake(
@@ -160,7 +164,11 @@ public record Node(
         Requests<Request, Reply> requests = saga.requestsTo(intake, strain.floorPerSecond());
         borrower.askThrough(requests);
         DiskWatch filling = new DiskWatch(
-                world, Topic.DISK_FILLING, settings.shards(), placement::nodesOfShard, strain.diskFilling());
+                world,
+                Topic.DISK_FILLING,
+                () -> placement.nodesSharingShardsWith(world.node()),
+                placement::nodesOfShard,
+                strain.diskFilling());
         IntakesView intakes =
                 new IntakesView(own.id(), settings.nodes().size() == 1, placement, saga, requests, filling);
         Archive archive =

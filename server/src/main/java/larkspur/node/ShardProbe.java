@@ -2,9 +2,7 @@ package larkspur.node;
 
 import java.time.Duration;
 import java.util.LinkedHashSet;
-import java.util.List;
 import java.util.Set;
-import java.util.stream.IntStream;
 import larkspur.api.v1.NodeReport;
 import larkspur.engine.routing.Placement;
 import larkspur.engine.transactions.NodeContext;
@@ -19,6 +17,12 @@ final class ShardProbe {
     private static final Duration PERIOD = Duration.ofSeconds(1);
     private static final Duration REMEMBERED = Duration.ofSeconds(5);
 
+    /** Each node that is asked costs a link, so it goes round only this many shards, which lie far apart. */
+    private static final int CIRCLE = 4;
+
+    /** After this many probes it takes their neighbours instead. */
+    private static final int PROBES_PER_SHIFT = 20;
+
     private record Found(int leader, long atNanos) {}
 
     private final NodeContext world;
@@ -26,7 +30,8 @@ final class ShardProbe {
     private final Elections elections;
     private final Placement placement;
     private final Reports reports;
-    private final List<GroupId> groups;
+    private final String groupName;
+    private int probes;
     private @Nullable Found found;
 
     ShardProbe(NodeContext world, Stores stores, Elections elections, Placement placement, Reports reports) {
@@ -35,31 +40,32 @@ final class ShardProbe {
         this.stores = stores;
         this.placement = placement;
         this.reports = reports;
-        this.groups = IntStream.range(0, placement.shards())
-                .mapToObj(shard -> placement.groupOf(new StoreId(Intake.NAME, shard)))
-                .toList();
+        this.groupName = placement.groupOf(new StoreId(Intake.NAME, 0)).name();
         world.loop().execute(this::probe);
     }
 
     boolean reachesAny() {
         return knowsLeader()
-                || groups.stream().anyMatch(elections::wasLedLately)
+                || elections.wasAnyLedLately(groupName)
                 || (found != null && world.loop().nanoTime() - found.atNanos < REMEMBERED.toNanos());
     }
 
     private boolean knowsLeader() {
-        return groups.stream().anyMatch(group -> stores.leadership(group) != null);
+        return stores.status().stream()
+                .anyMatch(replica -> replica.id().name().equals(groupName) && replica.leadership() != null);
     }
 
-    /** Asks the leader that was last found, and the nodes of one shard at random. */
+    /** Asks the leader that was last found, and the nodes of one shard. */
     private void probe() {
         world.loop().schedule(PERIOD, this::probe);
         elections.look();
         if (knowsLeader()) {
             return;
         }
-        Set<Integer> asked =
-                new LinkedHashSet<>(placement.nodesOf(groups.get(world.random().nextInt(groups.size()))));
+        int shards = placement.shards();
+        int shard = (world.node() + probes / PROBES_PER_SHIFT + probes % CIRCLE * shards / CIRCLE) % shards;
+        probes++;
+        Set<Integer> asked = new LinkedHashSet<>(placement.nodesOf(new GroupId(groupName, shard)));
         if (found != null) {
             asked.add(found.leader);
         }
@@ -75,6 +81,6 @@ final class ShardProbe {
         return report.getReplicasList().stream()
                 .anyMatch(replica -> replica.hasLeader()
                         && replica.getLeader() == node
-                        && groups.contains(new GroupId(replica.getService(), replica.getShard())));
+                        && replica.getService().equals(groupName));
     }
 }

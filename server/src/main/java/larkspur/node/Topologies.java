@@ -33,6 +33,7 @@ final class Topologies {
                 .collect(Collectors.toSet());
         return new Topology(
                 atlas.version(),
+                atlas.history().era().getId(),
                 atlas.seats().stream()
                         .map(seat -> node(seat, holders.contains(seat.getNode())))
                         .toList(),

@@ -6,10 +6,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import larkspur.api.v1.NodeReport;
 import larkspur.intake.v1.Backlog;
 import larkspur.intake.v1.Reply;
 import larkspur.platform.Buckets;
+import larkspur.transport.HttpRequest;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.JsonNode;
@@ -121,6 +123,18 @@ class ClusterTest {
             }
         }
         assertThat(bucket).isEqualTo(Buckets.COUNT);
+    }
+
+    @Test
+    void aCallerWhoHasTheTopologyIsNotSentItAgain() {
+        String tag = Objects.requireNonNull(rig.get("/v1/topology").headers().get("etag"));
+        assertThat(rig.send(HttpRequest.get("/v1/topology", Rig.OPERATOR.with("if-none-match", tag)))
+                        .status())
+                .isEqualTo(304);
+        assertThat(rig.send(HttpRequest.get(
+                                "/v1/topology", Rig.OPERATOR.with("if-none-match", tag.replace("-7", "-6"))))
+                        .status())
+                .isEqualTo(200);
     }
 
     @Test

@@ -52,11 +52,24 @@ class DeadLettersTest {
     }
 
     @Test
-    void doesNotSkipAShardThatIsDown() {
+    void namesAShardThatIsDownAndListsTheOthers() {
         park(2, 1, 1);
         rig.cluster.down.add(1);
+        JsonNode page = json(rig.get("/v1/dead-letters"));
+        assertThat(page.findValuesAsString("order")).containsExactly("0-0", "0-1", "2-0");
+        assertThat(page.get("unanswered_shards")).hasToString("[1]");
+        assertThat(json(rig.get("/v1/dead-letters/causes")).get("unanswered_shards"))
+                .hasToString("[1]");
+
+        rig.cluster.down.addAll(List.of(0, 2));
         assertProblem(rig.get("/v1/dead-letters"), 503, "unavailable");
         assertProblem(rig.get("/v1/dead-letters/causes"), 503, "unavailable");
+    }
+
+    @Test
+    void aFullPageDoesNotPassOverAShardThatIsDown() {
+        park(2, 1, 1);
+        rig.cluster.down.add(1);
         String cursor =
                 json(rig.get("/v1/dead-letters?limit=2")).get("next_cursor").asString();
         rig.cluster.down.clear();

@@ -146,6 +146,7 @@ final class FakeCluster implements Cluster {
     public Topology topology() {
         return new Topology(
                 7,
+                0,
                 ClusterEndpoints.upTo(states.size()).stream()
                         .map(id -> new Topology.Node(
                                 id, "http://" + id + ".test", id == 0 ? "" : "z" + id, states.get(id)))

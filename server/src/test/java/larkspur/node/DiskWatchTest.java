@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import larkspur.engine.transactions.NodeContext;
@@ -56,13 +57,19 @@ class DiskWatchTest {
                     InstantSource.fixed(Instant.EPOCH),
                     simulation.newRandom());
             processes.add(process);
+            IntFunction<List<Integer>> nodesOf = shard -> Stream.concat(
+                            Stream.of(shard, (shard + 1) % NODES, (shard + 2) % NODES), inEveryShard.stream())
+                    .toList();
             watches.add(new DiskWatch(
                     world,
                     Topic.SHORT_OF_DISK,
-                    NODES,
-                    shard -> Stream.concat(
-                                    Stream.of(shard, (shard + 1) % NODES, (shard + 2) % NODES), inEveryShard.stream())
+                    () -> IntStream.range(0, NODES)
+                            .mapToObj(nodesOf)
+                            .filter(nodes -> nodes.contains(process.node()))
+                            .flatMap(List::stream)
+                            .distinct()
                             .toList(),
+                    nodesOf,
                     () -> shortOfDisk.contains(process.node())));
         }
     }

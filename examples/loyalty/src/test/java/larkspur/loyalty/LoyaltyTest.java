@@ -268,6 +268,12 @@ class LoyaltyTest {
 
     private final class OneGroup implements Placement {
         @Override
+        public List<Integer> nodesSharingShardsWith(int node) {
+            List<Integer> all = nodesOf(groupOf(new StoreId(Intake.NAME, 0)));
+            return all.contains(node) ? all : List.of();
+        }
+
+        @Override
         public int shards() {
             return 1;
         }

@@ -3,12 +3,15 @@ package larkspur.directory;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import larkspur.directory.v1.Era;
 import larkspur.directory.v1.GroupPlacement;
 import larkspur.directory.v1.News;
@@ -21,6 +24,7 @@ public final class ClusterMap {
     private final Founding founding;
     private final List<NodeRecord> seats = new ArrayList<>();
     private final Map<GroupId, GroupPlacement> berths = new LinkedHashMap<>();
+    private final Map<Integer, Set<GroupId>> groupsByNode = new HashMap<>();
     private String cluster = ClusterId.NONE;
     private List<Era> eras = List.of();
     private Settings settings = Settings.getDefaultInstance();
@@ -91,9 +95,12 @@ public final class ClusterMap {
     public boolean hasLeft(int node) {
         return hasRetired(node)
                 && (stateOf(node) == NodeRecord.State.GONE
-                        || berths.values().stream()
-                                .noneMatch(berth ->
-                                        GroupPlacements.nodesNeededBy(berth).contains(node)));
+                        || groupsNeeding(node).isEmpty());
+    }
+
+    /** See {@link GroupPlacements#nodesNeededBy}. */
+    public Set<GroupId> groupsNeeding(int node) {
+        return Collections.unmodifiableSet(groupsByNode.getOrDefault(node, Set.of()));
     }
 
     /** Differs between two nodes that were given this number, before and after a restore. Empty if the map has no such node. */
@@ -133,8 +140,26 @@ public final class ClusterMap {
     }
 
     /** False if it is not news, or leaves a gap. */
+    boolean canApply(News news) {
+        return news.getVersion() > version && news.getSince() <= version;
+    }
+
+    /** An id comes only with the whole of the sender's map. */
+    boolean isIdentifiedBy(News news) {
+        return (canApply(news) || version >= news.getVersion()) && ClusterId.givesWayTo(cluster, news.getCluster());
+    }
+
+    /** Takes the rows and the cluster's id, as far as it can. */
+    void take(News news) {
+        if (isIdentifiedBy(news)) {
+            cluster = news.getCluster();
+        }
+        apply(news);
+    }
+
+    /** Returns whether it {@linkplain #canApply could}. */
     boolean apply(News news) {
-        if (news.getVersion() <= version || news.getSince() > version) {
+        if (!canApply(news)) {
             return false;
         }
         news.getSeatsList().forEach(this::put);
@@ -191,7 +216,16 @@ public final class ClusterMap {
     }
 
     void put(GroupPlacement berth) {
-        berths.put(GroupPlacements.idOf(berth), berth);
+        GroupId group = GroupPlacements.idOf(berth);
+        GroupPlacement old = berths.put(group, berth);
+        if (old != null) {
+            GroupPlacements.nodesNeededBy(old).forEach(node -> groupsOf(node).remove(group));
+        }
+        GroupPlacements.nodesNeededBy(berth).forEach(node -> groupsOf(node).add(group));
         version = Math.max(version, berth.getVersion());
+    }
+
+    private Set<GroupId> groupsOf(int node) {
+        return groupsByNode.computeIfAbsent(node, _ -> new LinkedHashSet<>());
     }
 }

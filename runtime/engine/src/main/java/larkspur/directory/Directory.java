@@ -24,6 +24,7 @@ import larkspur.replication.Memberships;
 import larkspur.replication.Store;
 import larkspur.replication.Stores;
 import larkspur.replication.v1.LogPosition;
+import larkspur.storage.Worker;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -58,6 +59,8 @@ public final class Directory {
     private final ColdStarts coldStarts;
     private final RestoreCount restores;
     private final MapCatchUp catchUp;
+    private final MapSaver saver;
+    private final Worker planner;
     /** Nodes of a younger history, which are dismissed once this one's directory has answered. */
     private final Set<Integer> rivals = new HashSet<>();
 
@@ -90,6 +93,8 @@ public final class Directory {
         this.inquiry = new Inquiry(self, atlas, courier, petitions, vetting, stores, this::setGates);
         this.wait = new ColdStartWait(self.loop(), atlas, this::setGates);
         this.coldStarts = new ColdStarts(atlas, stores);
+        this.saver = new MapSaver(self.disk(), atlas, stores.newWorker("map"));
+        this.planner = stores.newWorker("planner");
         this.restores = new RestoreCount(self.disk());
         this.catchUp = new MapCatchUp(self, atlas, courier, stores, () -> settingsListener.run());
     }
@@ -219,38 +224,55 @@ public final class Directory {
 
     /** Takes the whole map of a confirmed node, which this one got on joining. Call it after the start. */
     public void takeWelcome(News map) {
-        adopt(map);
+        saver.whenIdle(() -> {
+            adopt(map);
+            saver.flush();
+        });
     }
 
+    /** The map may show the news only {@linkplain MapSaver#afterSaved later}. */
     private void adopt(News news) {
-        History history = atlas.history();
-        if (news.getVersion() > history.version() && coldStarts.contradict(news)) {
-            abandoned.accept(history.conflictWith(news.getCluster()));
+        if (news.getVersion() > atlas.version() && coldStarts.contradict(news)) {
+            abandoned.accept(atlas.history().conflictWith(news.getCluster()));
             return;
         }
-        // Any node may be the one that gives the map to a trio with empty disks.
-        boolean anyStarted = news.getBerthsList().stream()
-                .anyMatch(berth -> berth.getStarted()
-                        && !atlas.berth(GroupPlacements.idOf(berth)).getStarted());
-        boolean applied = atlas.apply(news);
-        // An id comes only with the whole of the sender's map.
-        boolean identified = atlas.version() >= news.getVersion() && atlas.identify(news.getCluster());
-        if (!applied && !identified) {
+        boolean identifies = atlas.isIdentifiedBy(news);
+        if (identifies || saver.isBusy() || (atlas.canApply(news) && mustOutlastCrash(news))) {
+            inquiry.markFolder();
+            saver.save(news, () -> apply(news));
+        } else {
+            apply(news);
+        }
+        // The inquiry would find the id in the folder, and take it without its map.
+        if (identifies) {
+            saver.flush();
+        }
+    }
+
+    /**
+     * A replica may be deleted only once the map that says where it went is saved. And any node may be the one that gives the map to a trio
+     * with empty disks, so all save that a group has started.
+     */
+    private boolean mustOutlastCrash(News news) {
+        return news.getErasCount() > 0
+                || news.getSeatsCount() > 0
+                || news.hasSettings()
+                || news.getBerthsList().stream()
+                        .anyMatch(berth -> (berth.getStarted()
+                                        && !atlas.berth(GroupPlacements.idOf(berth))
+                                                .getStarted())
+                                || concernsThisNode(berth));
+    }
+
+    private void apply(News news) {
+        long before = atlas.version();
+        atlas.take(news);
+        if (atlas.version() == before) {
             return;
         }
         List<GroupPlacement> changed = news.getBerthsList().stream()
-                .filter(berth -> berth.getVersion() > history.version())
+                .filter(berth -> berth.getVersion() > before)
                 .toList();
-        // A replica may be deleted only once the map that says where it went will outlast a crash.
-        if (identified
-                || anyStarted
-                || news.getErasCount() > 0
-                || news.getSeatsCount() > 0
-                || news.hasSettings()
-                || changed.stream().anyMatch(this::concernsThisNode)) {
-            inquiry.markFolder();
-            MapFile.save(self.disk(), atlas.since(0));
-        }
         if (news.hasSettings()) {
             settingsListener.run();
         }
@@ -259,9 +281,7 @@ public final class Directory {
 
     private boolean concernsThisNode(GroupPlacement berth) {
         GroupId group = GroupPlacements.idOf(berth);
-        return group.equals(GROUP)
-                || GroupPlacements.assignmentOf(berth).names(self.node())
-                || stores.status().stream().anyMatch(replica -> replica.id().equals(group));
+        return group.equals(GROUP) || GroupPlacements.assignmentOf(berth).names(self.node()) || stores.holds(group);
     }
 
     private void follow(Collection<NodeRecord> seats, Collection<GroupPlacement> berths) {
@@ -290,6 +310,8 @@ public final class Directory {
     }
 
     private Store.Leader lead(Store store) {
+        // An era must go on from all that this node has agreed to follow.
+        saver.flush();
         DirectoryLeader.Audience audience = new DirectoryLeader.Audience() {
             @Override
             public void confirm(News map) {
@@ -298,8 +320,10 @@ public final class Directory {
                     return;
                 }
                 Directory.this.adopt(map);
-                vetting.confirm();
-                catchUp.finish();
+                saver.afterSaved(() -> {
+                    vetting.confirm();
+                    catchUp.finish();
+                });
             }
 
             @Override
@@ -308,11 +332,16 @@ public final class Directory {
             }
 
             @Override
+            public void afterAdopted(Runnable task) {
+                saver.afterSaved(task);
+            }
+
+            @Override
             public void brief(int node, long since) {
                 Directory.this.brief(node, since);
             }
         };
-        keeper = new DirectoryLeader(atlas, store, stores.committed(GROUP), self, audience);
+        keeper = new DirectoryLeader(atlas, store, stores.committed(GROUP), self, planner, audience);
         return keeper;
     }
 
@@ -359,6 +388,21 @@ public final class Directory {
             throw new InvalidProtocolBufferException("Node %d speaks directory version %d, but this node only %d"
                     .formatted(from, message.getFormat(), HeartbeatSender.FORMAT));
         }
+        // News are judged against the map, so they wait until it shows those before them.
+        if (newsOf(message).getVersion() > atlas.version()) {
+            saver.whenIdle(() -> receive(from, message));
+        } else {
+            receive(from, message);
+        }
+    }
+
+    private static News newsOf(DirectoryMessage message) {
+        return message.hasVerdict()
+                ? message.getVerdict().getNews()
+                : message.getBriefing().getNews();
+    }
+
+    private void receive(int from, DirectoryMessage message) {
         Stamp stamp = message.getStamp();
         wait.hear(from, stamp);
         if (message.hasAbandoned()) {
@@ -371,15 +415,17 @@ public final class Directory {
                 // A stamp may not show the other node that the two have parted. The eras do.
                 brief(from, 0);
             }
-        } else if (takeNews(
-                from,
-                stamp,
-                message.hasVerdict()
-                        ? message.getVerdict().getNews()
-                        : message.getBriefing().getNews())) {
-            confirmBy(stamp);
-            inquiry.hear(from, stamp);
-            act(from, stamp.getVersion(), message);
+        } else if (takeNews(from, stamp, newsOf(message))) {
+            Runnable rest = () -> {
+                confirmBy(stamp);
+                inquiry.hear(from, stamp);
+                act(from, stamp.getVersion(), message);
+            };
+            if (newsOf(message).getVersion() > atlas.version()) {
+                saver.afterSaved(rest);
+            } else {
+                rest.run();
+            }
         }
     }
 

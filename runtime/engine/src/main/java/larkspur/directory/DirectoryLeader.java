@@ -21,6 +21,7 @@ import larkspur.replication.GroupId;
 import larkspur.replication.Memberships;
 import larkspur.replication.Store;
 import larkspur.replication.v1.LogPosition;
+import larkspur.storage.Worker;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -47,6 +48,9 @@ final class DirectoryLeader implements Store.Leader {
         /** Takes committed news into this node's own map. */
         void adopt(News news);
 
+        /** Runs the task once that map shows all that it has been given. */
+        void afterAdopted(Runnable task);
+
         /** Sends a node what that map has gained since a version. */
         void brief(int node, long since);
     }
@@ -59,6 +63,7 @@ final class DirectoryLeader implements Store.Leader {
     private final MapRows ledger;
     private final ClusterMap atlas;
     private final Audience audience;
+    private final Worker planner;
     private final Supplier<Duration> repairAfter;
     private final Map<Integer, Heard> heard = new HashMap<>();
     private final Set<Integer> shortOfDisk = new HashSet<>();
@@ -70,6 +75,7 @@ final class DirectoryLeader implements Store.Leader {
     private Map<GroupId, List<Integer>> goals = Map.of();
     private Set<Integer> stillDraining = Set.of();
     private boolean planIsOld = true;
+    private boolean planning;
     private long review;
     private long seatsChangedAt;
     private boolean current = true;
@@ -79,7 +85,9 @@ final class DirectoryLeader implements Store.Leader {
      * @param own this node's map
      * @param firstEntry of this term
      */
-    DirectoryLeader(ClusterMap own, Store store, LogPosition firstEntry, LocalNode self, Audience audience) {
+    DirectoryLeader(
+            ClusterMap own, Store store, LogPosition firstEntry, LocalNode self, Worker planner, Audience audience) {
+        this.planner = planner;
         this.self = self.node();
         this.loop = self.loop();
         this.store = store;
@@ -185,7 +193,9 @@ final class DirectoryLeader implements Store.Leader {
         }
         ledger.seal((news, concerned) -> {
             audience.adopt(news);
-            concerned.stream().filter(this::isPresent).forEach(node -> audience.brief(node, heardOf(node).version));
+            audience.afterAdopted(() -> concerned.stream()
+                    .filter(this::isPresent)
+                    .forEach(node -> audience.brief(node, heardOf(node).version)));
         });
     }
 
@@ -218,23 +228,47 @@ final class DirectoryLeader implements Store.Leader {
             planIsOld |= hot.review(
                     atlas.berths().stream().map(GroupPlacements::idOf).toList());
         }
-        Set<Integer> draining = findStillDraining();
-        if (planIsOld || !draining.equals(stillDraining)) {
-            planIsOld = false;
-            stillDraining = draining;
-            goals = Planner.goals(atlas, shortOfDisk, stillDraining, hot.weights());
-            List.copyOf(atlas.berths()).forEach(berth -> aim(berth, berth.getTargetList()));
+        if (!planning) {
+            plan();
         }
+        loop.schedule(period(), this::review);
+    }
+
+    /** A large fleet's plan takes long, so another thread makes it, from a copy of the map. No target changes meanwhile. */
+    private void plan() {
+        List<Runnable> due = List.copyOf(verdicts);
+        verdicts.clear();
+        Set<Integer> draining = findStillDraining();
+        if (!planIsOld && draining.equals(stillDraining)) {
+            move(due);
+            return;
+        }
+        planIsOld = false;
+        planning = true;
+        stillDraining = draining;
+        News map = atlas.since(0);
+        Set<Integer> full = Set.copyOf(shortOfDisk);
+        Map<GroupId, Integer> weights = hot.weights();
+        planner.call(() -> Planner.goals(ClusterMap.of(atlas.founding(), map), full, draining, weights), planned -> {
+            planning = false;
+            if (current) {
+                goals = planned;
+                List.copyOf(atlas.berths()).forEach(berth -> aim(berth, berth.getTargetList()));
+                move(due);
+            }
+        });
+    }
+
+    /** @param due the verdicts on the commands that the goals take into account */
+    private void move(List<Runnable> due) {
         new Mover(atlas, this::isPresent, this::isOverdue, shortOfDisk)
                 .steps(goals, review - seatsChangedAt < QUIET_REVIEWS)
                 .forEach((group, target) -> aim(atlas.berth(group), target));
-        if (!verdicts.isEmpty()) {
+        if (!due.isEmpty()) {
             // The tick's news is queued when it is sealed, behind this task. So the answers wait for one more round.
-            List<Runnable> due = List.copyOf(verdicts);
-            store.whenCommitted(() -> store.whenConfirmed(() -> due.forEach(Runnable::run)));
-            verdicts.clear();
+            store.whenCommitted(
+                    () -> store.whenConfirmed(() -> audience.afterAdopted(() -> due.forEach(Runnable::run))));
         }
-        loop.schedule(period(), this::review);
     }
 
     private Set<Integer> findStillDraining() {

@@ -49,7 +49,7 @@ public record History(String cluster, List<Era> eras, long version) {
         return Stamp.newBuilder().setCluster(cluster).setVersion(version).setEra(era());
     }
 
-    Era era() {
+    public Era era() {
         return eras.isEmpty() ? Era.getDefaultInstance() : eras.getLast();
     }
 

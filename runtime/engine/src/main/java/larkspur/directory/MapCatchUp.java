@@ -13,8 +13,13 @@ import larkspur.replication.Stores;
  */
 final class MapCatchUp {
     private static final Duration STEP = Duration.ofMillis(250);
-    /** So a node tries 16 others a second, and a fleet that starts together is not flooded. */
     private static final int ASKED_AT_ONCE = 4;
+
+    /** It goes round this many others. Each costs a link, and a fleet that starts together would otherwise connect every pair. */
+    private static final int CIRCLE = 8;
+
+    /** The circle moves on by one node in this many steps, in case none of it can help. */
+    private static final int STEPS_PER_SHIFT = 20;
 
     private final LocalNode self;
     private final ClusterMap atlas;
@@ -23,6 +28,7 @@ final class MapCatchUp {
     private final Runnable onDone;
     private boolean done;
     private int turn;
+    private int steps;
 
     MapCatchUp(LocalNode self, ClusterMap atlas, HeartbeatSender courier, Stores stores, Runnable onDone) {
         this.self = self;
@@ -30,7 +36,6 @@ final class MapCatchUp {
         this.courier = courier;
         this.stores = stores;
         this.onDone = onDone;
-        this.turn = self.node();
     }
 
     void start() {
@@ -77,9 +82,10 @@ final class MapCatchUp {
                 .map(NodeRecord::getNode)
                 .filter(node -> atlas.hasCluster() && node != self.node() && !atlas.hasRetired(node))
                 .toList();
+        int first = self.node() + steps++ / STEPS_PER_SHIFT;
         for (int count = 0; count < Math.min(ASKED_AT_ONCE, others.size()); count++) {
-            turn %= others.size();
-            courier.ask(others.get(turn++));
+            turn %= Math.min(CIRCLE, others.size());
+            courier.ask(others.get((first + turn++) % others.size()));
         }
     }
 }

@@ -38,8 +38,13 @@ class DirectoryLeaderTest {
                 town.cluster.disk(0),
                 () -> false,
                 () -> Duration.ofMinutes(1));
-        DirectoryLeader keeper =
-                new DirectoryLeader(own, empty, LogPosition.getDefaultInstance(), self, new DirectoryLeader.Audience() {
+        DirectoryLeader keeper = new DirectoryLeader(
+                own,
+                empty,
+                LogPosition.getDefaultInstance(),
+                self,
+                town.cluster.stores(0).newWorker("planner"),
+                new DirectoryLeader.Audience() {
                     @Override
                     public void confirm(News map) {
                         own.apply(map);
@@ -48,6 +53,11 @@ class DirectoryLeaderTest {
                     @Override
                     public void adopt(News news) {
                         own.apply(news);
+                    }
+
+                    @Override
+                    public void afterAdopted(Runnable task) {
+                        task.run();
                     }
 
                     @Override

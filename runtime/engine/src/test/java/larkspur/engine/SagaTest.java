@@ -18,6 +18,7 @@ import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import larkspur.engine.fence.GroupFence;
 import larkspur.engine.routing.Placement;
 import larkspur.engine.routing.Requests;
@@ -62,6 +63,16 @@ class SagaTest {
         @Override
         public List<Integer> nodesOf(GroupId group) {
             return group.name().equals("source") ? SOURCE_NODES : SINK_NODES;
+        }
+
+        @Override
+        public List<Integer> nodesSharingShardsWith(int node) {
+            List<Integer> all = shared
+                    ? SOURCE_NODES
+                    : Stream.concat(SOURCE_NODES.stream(), SINK_NODES.stream())
+                            .distinct()
+                            .toList();
+            return all.contains(node) ? all : List.of();
         }
     }
 

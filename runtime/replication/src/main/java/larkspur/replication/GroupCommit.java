@@ -84,7 +84,7 @@ final class GroupCommit {
         this.stamp = stamp;
     }
 
-    /** @param frame the log's frame that must be durable first */
+    /** @param frame the log's frame that must be durable first, as must every barrier so far */
     void send(int node, String store, Envelope.Builder message, long frame) {
         boolean stuck = sync instanceof Writing(long since) && loop.nanoTime() - since > STUCK.toNanos();
         if (stuck && held.size() >= MOST_HELD_WHILE_STUCK) {
@@ -94,7 +94,9 @@ final class GroupCommit {
             message.setStamp(stamp.get());
         }
         held.add(new Held(
-                node, message.setVersion(WIRE_VERSION).setStore(store).build(), stuck ? log.lastFrame() : frame));
+                node,
+                message.setVersion(WIRE_VERSION).setStore(store).build(),
+                stuck ? log.lastFrame() : Math.max(frame, log.barrierFrame())));
         committing.request();
     }
 
@@ -146,10 +148,7 @@ final class GroupCommit {
     }
 
     private void commit() {
-        if (log.hasOpenBarrier()) {
-            // Barriers are rare, and an election has no turns to spare.
-            log.sync();
-        } else if (log.hasUnwritten() && areTurnsLong()) {
+        if (log.hasUnwritten() && areTurnsLong()) {
             long startNanos = loop.nanoTime();
             log.sync();
             noteTime(Duration.ofNanos(loop.nanoTime() - startNanos));

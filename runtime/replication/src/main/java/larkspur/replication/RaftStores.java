@@ -30,6 +30,7 @@ import larkspur.storage.Position;
 import larkspur.storage.Rows;
 import larkspur.storage.SharedLog;
 import larkspur.storage.StoreFolder;
+import larkspur.storage.Worker;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -269,6 +270,11 @@ public final class RaftStores implements Stores {
     }
 
     @Override
+    public boolean holds(GroupId id) {
+        return replicas.containsKey(id);
+    }
+
+    @Override
     public long loggedBytesPerSecond(GroupId id) {
         Replica replica = replicas.get(id);
         return replica == null ? 0 : replica.rate().lastingBytesPerSecond();
@@ -277,6 +283,11 @@ public final class RaftStores implements Stores {
     @Override
     public boolean refusesNewStores() {
         return fetcher.refusesNewStores();
+    }
+
+    @Override
+    public Worker newWorker(String name) {
+        return Host.worker(host.machine, name);
     }
 
     @Override

@@ -8,6 +8,7 @@ import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import larkspur.replication.v1.LogPosition;
 import larkspur.replication.v1.Membership;
+import larkspur.storage.Worker;
 import org.jspecify.annotations.Nullable;
 
 /** The replicas on one node. They share one log, one fsync a tick and one connection to each peer. Use it on the loop. */
@@ -55,11 +56,17 @@ public interface Stores {
 
     List<ReplicaStatus> status();
 
+    /** Whether this node has a replica of the group. */
+    boolean holds(GroupId id);
+
     /** How fast the group's log has grown over the last few minutes, or 0 if this node has no such replica. */
     long loggedBytesPerSecond(GroupId id);
 
     /** Whether a store that it was last given would leave the node short of disk, and so has not been fetched. */
     boolean refusesNewStores();
+
+    /** Makes a thread of that name, for work that would hold the loop up. */
+    Worker newWorker(String name);
 
     /** Hands on every leadership that it can within a few seconds, takes no more, and then runs the task. */
     void handOver(Runnable done);

@@ -169,9 +169,9 @@ public final class SharedLog implements AutoCloseable {
         return syncedFrame + (writing == null ? 0 : 1) + (hasUnwritten() ? 1 : 0);
     }
 
-    /** Whether a {@linkplain GroupLog#barrier barrier} of any group is not durable yet. */
-    public boolean hasOpenBarrier() {
-        return barrierFrame > syncedFrame;
+    /** The number of the frame that has the latest {@linkplain GroupLog#barrier barrier} of any group. */
+    public long barrierFrame() {
+        return barrierFrame;
     }
 
     void barrier() {

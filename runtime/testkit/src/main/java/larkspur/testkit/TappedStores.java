@@ -10,6 +10,7 @@ import larkspur.replication.Stores;
 import larkspur.replication.Stores.Leadership;
 import larkspur.replication.Stores.ReplicaStatus;
 import larkspur.replication.v1.LogPosition;
+import larkspur.storage.Worker;
 import org.jspecify.annotations.Nullable;
 
 /** Passes every call on but {@link #place}, where a test can get between a store and its leader. */
@@ -83,5 +84,15 @@ public abstract class TappedStores implements Stores {
     @Override
     public void handOver(Runnable done) {
         real.handOver(done);
+    }
+
+    @Override
+    public Worker newWorker(String name) {
+        return real.newWorker(name);
+    }
+
+    @Override
+    public boolean holds(GroupId id) {
+        return real.holds(id);
     }
 }

@@ -32,6 +32,7 @@ record Frame(int type, byte[] payload) {
     static final int PING = 0xf3;
     static final int PONG = 0xf4;
     static final int DUPLICATE = 0xf5;
+    static final int GOODBYE = 0xf6;
 
     private static final byte MARK = 'L';
     private static final int HEADER_BYTES = 11;

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * One connection between two nodes: its handshake, its frames and its signs of life. A side that has been sent something
  * answers within a beat, with an empty frame if it has nothing to say. So silence after sending means that the connection is
- * dead, and an idle one costs no packets.
+ * dead, and an idle one costs no packets. One that stays idle is closed, so that a node keeps links only to those that it works with.
  */
 @SuppressWarnings("FutureReturnValueIgnored")
 final class Link extends ByteToMessageDecoder {
@@ -56,6 +56,7 @@ final class Link extends ByteToMessageDecoder {
     private boolean owesAnswer;
     private boolean awaitsAnswer;
     private int silentBeats;
+    private int idleBeats;
 
     /** The peer is known if this side dialled. */
     Link(PeerNetwork network, Channel channel, @Nullable Peer dialledPeer) {
@@ -105,6 +106,7 @@ final class Link extends ByteToMessageDecoder {
 
     void send(byte[] frame) {
         awaitsAnswer = true;
+        idleBeats = 0;
         write(frame);
     }
 
@@ -117,6 +119,7 @@ final class Link extends ByteToMessageDecoder {
         }
         awaitsAnswer = true;
         owesAnswer = false;
+        idleBeats = 0;
         Frame.encode(type, message, network.scratch);
         outflow.pack().writeBytes(network.scratch, 0, size);
     }
@@ -135,6 +138,10 @@ final class Link extends ByteToMessageDecoder {
             close();
         } else if (owesAnswer) {
             write(ALIVE);
+        } else if (established && peer != null && ++idleBeats == network.mostIdleBeats) {
+            // The other side closes it, so that what it has sent meanwhile is still read here.
+            peer.retire(this);
+            send(Frame.GOODBYE, Empty.getDefaultInstance());
         }
     }
 
@@ -190,6 +197,10 @@ final class Link extends ByteToMessageDecoder {
             case Frame.PING -> write(Frame.encode(Frame.PONG, Ping.parseFrom(frame.payload())));
             case Frame.PONG -> from.answeredPing(this, Ping.parseFrom(frame.payload()));
             case Frame.DUPLICATE -> readDuplicate(from, Duplicate.parseFrom(frame.payload()));
+            case Frame.GOODBYE -> {
+                from.retire(this);
+                outflow.whenSent().addListener(_ -> channel.close());
+            }
             default -> from.receive(this, frame);
         }
     }

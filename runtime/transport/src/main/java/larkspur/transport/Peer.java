@@ -39,6 +39,8 @@ final class Peer {
     private @Nullable Link current;
     private @Nullable Link spare;
     private @Nullable Link attempt;
+    /** Idle links that are being closed. They are still read, but nothing more is sent on them. */
+    private final List<Link> retired = new ArrayList<>();
     /** Links of earlier processes, by the number of the ping that the current one has yet to answer. */
     private final Map<Long, Link> contenders = new HashMap<>();
 
@@ -91,6 +93,7 @@ final class Peer {
             current.send(Frame.PING, Ping.newBuilder().setNumber(pings).build());
             return;
         }
+        retired.removeIf(old -> !old.incarnation().equals(link.incarnation()));
         if (current == null) {
             LOG.info("Connected to node {}", node);
         } else if (!current.incarnation().equals(link.incarnation()) || current.dialled() == link.dialled()) {
@@ -110,8 +113,17 @@ final class Peer {
             spare = current;
             current = link;
         }
-        if (link.equals(current) || link.equals(spare)) {
+        if (link.equals(current) || link.equals(spare) || retired.contains(link)) {
             network.deliver(node, frame);
+        }
+    }
+
+    /** The link's end will then be no news of the node, and the next message dials anew. */
+    void retire(Link link) {
+        if (link.equals(current) || link.equals(spare)) {
+            retired.add(link);
+            current = link.equals(current) ? spare : current;
+            spare = null;
         }
     }
 
@@ -132,6 +144,7 @@ final class Peer {
 
     void closed(Link link) {
         contenders.values().remove(link);
+        retired.remove(link);
         if (link.equals(attempt)) {
             failedToConnect();
         } else if (link.equals(current)) {

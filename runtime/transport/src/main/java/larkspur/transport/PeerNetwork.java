@@ -6,6 +6,7 @@ import com.google.protobuf.MessageLite;
 import com.google.protobuf.UnsafeByteOperations;
 import io.netty.channel.Channel;
 import java.net.InetSocketAddress;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -33,11 +34,15 @@ public final class PeerNetwork implements Network, AutoCloseable {
     private static final int BEATS_BETWEEN_EQUAL_WARNINGS = 240;
     private static final int MAX_DISTINCT_WARNINGS = 100;
 
+    /** Several times the longest pause between the routine messages of nodes that work together. */
+    private static final Duration LONGEST_IDLE = Duration.ofSeconds(20);
+
     final NettyLoop loop;
     final int self;
     final Credentials credentials;
     final byte[] scratch = new byte[Outflow.PACK_BYTES];
 
+    long mostIdleBeats = LONGEST_IDLE.dividedBy(Link.BEAT);
     IntPredicate hasLeft = _ -> false;
     IntFunction<OptionalLong> seats = _ -> OptionalLong.empty();
 
@@ -256,6 +261,10 @@ public final class PeerNetwork implements Network, AutoCloseable {
 
     void closeLinks() {
         List.copyOf(links).forEach(Link::close);
+    }
+
+    int countLinks() {
+        return links.size();
     }
 
     boolean isOpen() {

@@ -132,6 +132,26 @@ class PeerNetworkTest {
     }
 
     @Test
+    void idleLinksCloseWithoutAnAlarmAndTheNextMessageOpensOne() {
+        List<Integer> unreachable = new CopyOnWriteArrayList<>();
+        PeerNetwork one = start(1);
+        PeerNetwork zero = start(0);
+        loop.execute(() -> {
+            zero.onUnreachable(unreachable::add);
+            zero.mostIdleBeats = 2;
+        });
+        farLoop.execute(() -> one.onUnreachable(unreachable::add));
+        for (String round : List.of("first", "second", "third")) {
+            send(zero, 1, round);
+            send(one, 0, round);
+            await().atMost(Rig.PATIENCE).until(() -> heard.containsAll(List.of("0>1 " + round, "1>0 " + round)));
+            await().atMost(Rig.PATIENCE).until(() -> loop.call(zero::countLinks) + farLoop.call(one::countLinks) == 0);
+        }
+        assertThat(unreachable).isEmpty();
+        assertThat(log).noneMatch(line -> line.startsWith("Lost"));
+    }
+
+    @Test
     void boundsItsQueueForAFrozenPeerAndReplacesTheConnection() {
         PeerNetwork zero = start(0);
         PeerNetwork one = start(1);

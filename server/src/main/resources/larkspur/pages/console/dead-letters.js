@@ -153,6 +153,7 @@ export const deadLetters = {
   draw() {
     // The jobs stay when the letters can't be counted, since an operator may need to stop one just then.
     return html`${trouble && notice("bad", "The dead letters could not be listed.", trouble)}
+      ${causes?.unanswered_shards?.length > 0 ? notice("bad", "The counts are incomplete.", `These shards did not answer: ${causes.unanswered_shards.join(", ")}.`) : ""}
       ${causes && section("By cause", causeTable(), `${number(causes.total)} in all`)}${listed?.visit === visit ? preview(listed) : ""}
       ${jobSection()}`;
   },

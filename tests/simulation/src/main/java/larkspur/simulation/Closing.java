@@ -107,7 +107,19 @@ final class Closing {
     private record Letter(SeenOrder order, String service, String reason) {}
 
     private List<Letter> letters() {
-        JsonNode letters = operate("GET", Operators.DEAD_LETTERS, "").get("dead_letters");
+        JsonNode letters = world.<JsonNode>insist(
+                        Operators.DEAD_LETTERS,
+                        then -> world.clients.operate(
+                                "GET",
+                                Operators.DEAD_LETTERS,
+                                "",
+                                page -> then.accept(
+                                        page != null
+                                                        && page.get("unanswered_shards")
+                                                                .isEmpty()
+                                                ? page
+                                                : null)))
+                .get("dead_letters");
         letters.forEach(letter -> Operators.requireExplained(letter, world.plan));
         return letters.valueStream()
                 .map(letter -> new Letter(

@@ -34,7 +34,8 @@ public final class ServiceRoster {
                 .distinct()
                 .toList();
         Optional<String> word = Optional.of(Integer.toString(own));
-        peers = new ShardGossip(world, Topic.SERVICES, placement.shards(), nodesOfShard, () -> word);
+        peers = new ShardGossip(
+                world, Topic.SERVICES, () -> placement.nodesSharingShardsWith(world.node()), nodesOfShard, () -> word);
     }
 
     /**

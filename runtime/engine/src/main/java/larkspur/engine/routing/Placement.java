@@ -13,4 +13,7 @@ public interface Placement {
 
     /** The nodes that hold a group's replicas, with the preferred leader first. They may change at any time. */
     List<Integer> nodesOf(GroupId group);
+
+    /** The nodes of all the shards of which this node holds a store. */
+    List<Integer> nodesSharingShardsWith(int node);
 }

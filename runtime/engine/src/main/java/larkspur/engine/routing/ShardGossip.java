@@ -9,7 +9,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 import larkspur.engine.transactions.NodeContext;
 import larkspur.platform.Network.Topic;
 
@@ -25,20 +24,21 @@ public final class ShardGossip {
 
     private final NodeContext world;
     private final Topic topic;
-    private final int shards;
+    private final Supplier<List<Integer>> listeners;
     private final IntFunction<List<Integer>> nodesOfShard;
     private final Supplier<Optional<String>> own;
     private final Map<Integer, Word> words = new HashMap<>();
 
+    /** @param listeners see {@link Placement#nodesSharingShardsWith} */
     public ShardGossip(
             NodeContext world,
             Topic topic,
-            int shards,
+            Supplier<List<Integer>> listeners,
             IntFunction<List<Integer>> nodesOfShard,
             Supplier<Optional<String>> own) {
         this.world = world;
         this.topic = topic;
-        this.shards = shards;
+        this.listeners = listeners;
         this.nodesOfShard = nodesOfShard;
         this.own = own;
         world.network()
@@ -74,12 +74,8 @@ public final class ShardGossip {
         words.values().removeIf(word -> now - word.heardNanos > REMEMBERED.toNanos());
         own.get()
                 .map(StringValue::of)
-                .ifPresent(word -> IntStream.range(0, shards)
-                        .mapToObj(nodesOfShard)
-                        .filter(nodes -> nodes.contains(world.node()))
-                        .flatMap(List::stream)
-                        .distinct()
-                        .forEach(node -> world.network().send(node, topic, word)));
+                .ifPresent(
+                        word -> listeners.get().forEach(node -> world.network().send(node, topic, word)));
         world.loop().schedule(PERIOD, this::repeat);
     }
 }
