@@ -21,6 +21,7 @@ import java.util.stream.Stream;
 import larkspur.api.Cluster;
 import larkspur.api.v1.NodeReport;
 import larkspur.archive.Archive;
+import larkspur.directory.Directory;
 import larkspur.events.v1.Reason;
 import larkspur.intake.v1.Backlog;
 import larkspur.intake.v1.Causes;
@@ -33,6 +34,10 @@ import larkspur.transport.NettyLoop;
 /** The gauges that alarms rest on. A shard's backlog is shown by the node that leads it, so sums over nodes are true. */
 final class NodeMetrics {
     private static final Duration PERIOD = Duration.ofSeconds(2);
+
+    /** A disk can fill without a commit of the shard's. */
+    private static final int SAMPLES_BETWEEN_ASKING_ALL = 5;
+
     private static final Request READ_BACKLOG =
             Request.newBuilder().setReadBacklog(true).build();
 
@@ -51,6 +56,8 @@ final class NodeMetrics {
     private final Map<Series, Double> values = new HashMap<>();
     private final long process = new SecureRandom().nextLong();
     private final Map<Integer, OrderCounters> counters = new HashMap<>();
+    private final Map<Integer, Long> emptyAtCommit = new HashMap<>();
+    private long samples;
     private final OutageLog outages = new OutageLog();
 
     NodeMetrics(NettyLoop loop, Cluster cluster, MeterRegistry registry) {
@@ -86,25 +93,62 @@ final class NodeMetrics {
     private void sample() {
         set("loop.lag.seconds", Tags.empty(), loop.load().usualDelay().toNanos() / 1e9);
         set("loop.busy.ratio", Tags.empty(), loop.load().busyShare());
-        cluster.report(cluster.self(), report -> report.ifPresent(this::show));
-        for (int shard = 0; shard < cluster.shards(); shard++) {
-            Tags tags = Tags.of("shard", Integer.toString(shard));
-            boolean leading = cluster.nodesOf(shard).getFirst() == cluster.self();
-            counters.computeIfAbsent(shard, this::countersOf).sample(leading);
-            if (leading) {
-                ask(shard, READ_BACKLOG, reply -> {
-                    show(tags, reply.getBacklog());
-                    set("oldest.pending.seconds", tags, reply.getOldestPendingMillis() / 1e3);
-                    show(tags, reply.getFeedBacklog());
-                });
-                ask(shard, COUNT_DEAD_LETTERS, reply -> show(tags, reply.getCauses()));
-            } else if (values.containsKey(new Series("backlog.limit", tags))) {
-                show(tags, Backlog.getDefaultInstance());
-                show(tags, FeedBacklog.getDefaultInstance());
-                show(tags, Causes.getDefaultInstance());
-            }
-        }
+        cluster.report(
+                cluster.self(),
+                report -> report.ifPresent(own -> {
+                    show(own);
+                    sampleShards(own);
+                }));
         loop.schedule(PERIOD, this::sample);
+    }
+
+    /** Each question costs a round of Raft, so a shard that is empty and has committed nothing since is seldom asked. */
+    private void sampleShards(NodeReport report) {
+        Map<Integer, Long> commits = new HashMap<>();
+        report.getReplicasList().stream()
+                .filter(replica -> !replica.getService().equals(Directory.GROUP.name()))
+                .forEach(replica -> commits.merge(replica.getShard(), replica.getCommitIndex(), Long::sum));
+        commits.keySet().forEach(shard -> counters.computeIfAbsent(shard, this::countersOf));
+        if (++samples % SAMPLES_BETWEEN_ASKING_ALL == 0) {
+            emptyAtCommit.clear();
+        }
+        counters.forEach((shard, ofShard) -> {
+            long commit = commits.getOrDefault(shard, -1L);
+            if (!Long.valueOf(commit).equals(emptyAtCommit.get(shard))) {
+                sample(shard, ofShard, commit);
+            }
+        });
+    }
+
+    private void sample(int shard, OrderCounters ofShard, long commit) {
+        Tags tags = Tags.of("shard", Integer.toString(shard));
+        boolean leading = cluster.nodesOf(shard).getFirst() == cluster.self();
+        ofShard.sample(leading);
+        if (leading) {
+            ask(shard, READ_BACKLOG, reply -> {
+                Backlog backlog = reply.getBacklog();
+                show(tags, backlog);
+                set("oldest.pending.seconds", tags, reply.getOldestPendingMillis() / 1e3);
+                show(tags, reply.getFeedBacklog());
+                if (backlog.getMoving()
+                                        + backlog.getShardsStorageFull()
+                                        + reply.getFeedBacklog().getEvents()
+                                == 0
+                        && ofShard.isSettled()) {
+                    emptyAtCommit.put(shard, commit);
+                }
+            });
+            ask(shard, COUNT_DEAD_LETTERS, reply -> show(tags, reply.getCauses()));
+            return;
+        }
+        if (values.containsKey(new Series("backlog.limit", tags))) {
+            show(tags, Backlog.getDefaultInstance());
+            show(tags, FeedBacklog.getDefaultInstance());
+            show(tags, Causes.getDefaultInstance());
+        }
+        if (ofShard.isSettled()) {
+            emptyAtCommit.put(shard, commit);
+        }
     }
 
     private void ask(int shard, Request request, Consumer<Reply> then) {

@@ -34,6 +34,11 @@ final class OrderCounters {
         }
     }
 
+    /** Whether no request is in doubt. */
+    boolean isSettled() {
+        return answersWanted == 0;
+    }
+
     private void count(Reply reply) {
         answersWanted = Math.max(0, answersWanted - 1);
         OrderCounts handed = reply.getCounts();

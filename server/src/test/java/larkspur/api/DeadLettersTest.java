@@ -133,7 +133,7 @@ class DeadLettersTest {
                                 .setCount(shard + 2))));
         JsonNode counted = json(rig.get("/v1/dead-letters/causes"));
         assertThat(counted).isEqualTo(json("""
-                {"total": 9, "causes": [{"service": "payment", "reason": "processing_error", "count": 7},
+                {"total": 9, "unanswered_shards": [], "causes": [{"service": "payment", "reason": "processing_error", "count": 7},
                                         {"service": "stock", "reason": "processing_error", "count": 2}]}"""));
         for (String flag : List.of("dry_run=true", "dry_run", "dry_run=TRUE")) {
             JsonNode preview = json(rig.post("/v1/cancellations?" + flag, Rig.OPERATOR, "{}"));

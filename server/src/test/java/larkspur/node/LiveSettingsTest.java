@@ -40,6 +40,9 @@ class LiveSettingsTest {
     @Test
     void foundersThatAllStartWithANewKeyNeverAcceptTheOldOneNorRefuseTheNew() {
         KeyedCluster cluster = new KeyedCluster(3);
+        // So that no message of the old processes is still on its way.
+        FOUNDERS.forEach(cluster::stop);
+        cluster.run(1);
         FOUNDERS.forEach(founder -> cluster.start(founder, NEW));
 
         Map<String, List<Integer>> seen = cluster.watch(15, FOUNDERS, OLD, NEW);

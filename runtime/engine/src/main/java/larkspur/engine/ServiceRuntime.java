@@ -38,6 +38,14 @@ final class ServiceRuntime implements ServiceStore.Outputs {
     /** How often waiting work is looked at again when nothing else prompts it. */
     private static final Duration UPKEEP_PERIOD = Duration.ofMillis(100);
 
+    /** A store with no work is dormant once its group has written nothing but clocks for this long. Any other write ends that. */
+    private static final Duration DORMANT_AFTER = Duration.ofSeconds(10);
+
+    private static final Duration DORMANT_UPKEEP_PERIOD = Duration.ofSeconds(4);
+
+    /** A change of leader loses this much of the clock. With no work waiting, that only makes keys last longer. */
+    private static final Duration CLOCK_AGE_WHEN_DORMANT = Duration.ofMinutes(5);
+
     private static final Duration CLOCK_AGE_WHEN_BUSY = Duration.ofMillis(250);
     private static final Duration CLOCK_AGE_WHEN_IDLE = Duration.ofSeconds(5);
 
@@ -56,6 +64,11 @@ final class ServiceRuntime implements ServiceStore.Outputs {
     private final @Nullable Dispatcher dispatcher;
     private final List<LedgerSource> ledgers;
     private @Nullable ShardRecovery recovery;
+    private boolean written = true;
+    private long writtenMillis;
+
+    /** The next upkeep, while the store is dormant. */
+    private Loop.@Nullable Timer dormancy;
 
     ServiceRuntime(
             NodeContext world,
@@ -89,7 +102,8 @@ final class ServiceRuntime implements ServiceStore.Outputs {
         if (dispatcher != null) {
             dispatcher.seal();
         }
-        if (writing) {
+        if (writing || store.hasChangedCells()) {
+            wake();
             outbox.trim();
             store.header().saveClockAfter(CLOCK_AGE_WHEN_BUSY);
         }
@@ -188,7 +202,13 @@ final class ServiceRuntime implements ServiceStore.Outputs {
             return;
         }
         store.fence().closeIfMarked();
-        store.header().saveClockAfter(CLOCK_AGE_WHEN_IDLE);
+        dormancy = null;
+        if (written) {
+            written = false;
+            writtenMillis = store.elapsedMillis();
+        }
+        boolean dormant = isDormant();
+        store.header().saveClockAfter(dormant ? CLOCK_AGE_WHEN_DORMANT : CLOCK_AGE_WHEN_IDLE);
         if (recovery != null) {
             recovery.upkeep();
         }
@@ -198,8 +218,27 @@ final class ServiceRuntime implements ServiceStore.Outputs {
         boolean busy = store.fence().isWorking() && work();
         // On a common beat, so that an idle node wakes once for all its stores.
         Loop loop = store.world().loop();
-        long period = busy ? BUSY_UPKEEP_PERIOD.toNanos() * store.share().stores() : UPKEEP_PERIOD.toNanos();
-        long wait = busy ? period : period - Math.floorMod(loop.nanoTime(), period);
-        loop.schedule(Duration.ofNanos(wait), this::upkeep);
+        long period = (dormant ? DORMANT_UPKEEP_PERIOD : UPKEEP_PERIOD).toNanos();
+        long wait = busy
+                ? BUSY_UPKEEP_PERIOD.toNanos() * store.share().stores()
+                : period - Math.floorMod(loop.nanoTime(), period);
+        Loop.Timer next = loop.schedule(Duration.ofNanos(wait), this::upkeep);
+        dormancy = dormant && !busy ? next : null;
+    }
+
+    private boolean isDormant() {
+        return store.elapsedMillis() - writtenMillis >= DORMANT_AFTER.toMillis()
+                && store.fence().isWorking()
+                && store.header().trimmed() == store.header().lastBatch()
+                && (dispatcher == null || dispatcher.isIdle());
+    }
+
+    private void wake() {
+        written = true;
+        if (dormancy != null) {
+            dormancy.cancel();
+            dormancy = null;
+            store.world().loop().execute(this::upkeep);
+        }
     }
 }

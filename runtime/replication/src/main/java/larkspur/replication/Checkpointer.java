@@ -55,6 +55,10 @@ final class Checkpointer {
         return demanded || (host.pressure.stallsWrites() && canMakeRoom()) ? 1 + usual : usual;
     }
 
+    boolean isIdle() {
+        return rows.stage() == Rows.Stage.IDLE && urgency() < 1;
+    }
+
     /** A peer waits for a snapshot that covers this entry. It asks again if the entry has not been applied yet. */
     void demand(long index) {
         if (index <= rows.applied().index()) {

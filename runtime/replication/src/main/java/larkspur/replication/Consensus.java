@@ -36,7 +36,7 @@ import org.slf4j.LoggerFactory;
 /**
  * One MicroRaft node, behind plain calls that are over when they return. MicroRaft decides elections, what a follower accepts
  * and what is committed. This class reaches past its public interface only to move a follower's indexes back, to send
- * sooner, to give a leader up and to step down, none of which Raft's safety depends on, and to say who the members are
+ * sooner, to give a leader up or keep it, and to step down, none of which Raft's safety depends on, and to say who the members are
  * and how much of a leader's own log is durable.
  */
 final class Consensus {
@@ -49,6 +49,8 @@ final class Consensus {
      * would claim entries from before the restore, which it does not have.
      */
     private static final int ENTRIES_PER_EMPTY_SNAPSHOT = 16;
+
+    private static final long NO_REQUEST = -1;
 
     private static final int WINNER_PULSES = 3 * RaftClock.PER_SECOND / 4;
 
@@ -356,6 +358,17 @@ final class Consensus {
             raft.runPreVote();
         }
         run(false);
+    }
+
+    /** Acts as if the leader's heartbeat, or a follower's answer to it, had come from that node so many pulses ago. No read is confirmed by that. */
+    void heardNode(int node, long pulsesAgo) {
+        executor.backdate(pulsesAgo, () -> {
+            if (isFollower(node)) {
+                follower(node).responseReceived(NO_REQUEST, raft.getClock().millis());
+            } else if (new Member(node).equals(state.leader())) {
+                raft.leaderHeartbeatReceived();
+            }
+        });
     }
 
     /** Repeats the request of the pre-vote that is under way. */

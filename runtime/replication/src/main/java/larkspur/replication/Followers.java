@@ -18,6 +18,7 @@ final class Followers {
 
     private static final class Follower {
         long heardAt;
+        long answeredAt;
         long plan;
         long willingAt = Long.MIN_VALUE;
         boolean notYet;
@@ -43,6 +44,7 @@ final class Followers {
         follower.heardAt = pulse.now();
         if (message.hasAppended()) {
             follower.plan = message.getPlan();
+            follower.answeredAt = pulse.now();
         }
         follower.notYet = message.getNotYet();
         follower.handicapMillis = message.getHandicapMillis();
@@ -52,6 +54,34 @@ final class Followers {
         } else if (message.hasAppended()) {
             follower.willingAt = pulse.now();
         }
+    }
+
+    /** Counts a word from its node, so many pulses ago, as a repeat of the follower's last answer. */
+    void heardNode(int node, long pulsesAgo) {
+        Follower follower = followers.get(node);
+        if (follower != null) {
+            follower.heardAt = Math.max(follower.heardAt, pulse.now() - pulsesAgo);
+            if (follower.willingAt != Long.MIN_VALUE) {
+                follower.willingAt = follower.heardAt;
+            }
+        }
+    }
+
+    List<Integer> nodes() {
+        return group.members().getVotersList().stream()
+                .filter(node -> node != group.self())
+                .toList();
+    }
+
+    boolean haveAllAnsweredSince(long pulseThen) {
+        return nodes().stream()
+                .map(followers::get)
+                .allMatch(follower -> follower != null && follower.answeredAt >= pulseThen);
+    }
+
+    /** Whether each voter holds this entry, and could lead. */
+    boolean areAllAt(long index) {
+        return nodes().stream().allMatch(node -> consensus.matchIndex(node) == index && isWilling(node));
     }
 
     boolean isSilent(int node) {

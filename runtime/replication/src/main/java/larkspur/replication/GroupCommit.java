@@ -31,6 +31,8 @@ final class GroupCommit {
     /** On the other thread a sync costs a further turn of the loop. That is not worth it once turns take this much longer than several syncs. */
     private static final Duration LONG_TURN = Duration.ofMillis(40);
 
+    private static final Duration LONG_TURN_FOR_A_VOTE = Duration.ofMillis(15);
+
     private static final int SYNCS_WORTH_A_TURN = 4;
 
     /** A node whose sync has taken this long falls silent, so that its groups elect others and its unsynced entries stop growing. */
@@ -163,7 +165,9 @@ final class GroupCommit {
     }
 
     private boolean areTurnsLong() {
-        return pulse.latenessNanos(loop.nanoTime()) > LONG_TURN.toNanos() + SYNCS_WORTH_A_TURN * lastSync.toNanos();
+        // An election has no turns to spare.
+        Duration longTurn = log.barrierFrame() > log.syncedFrame() ? LONG_TURN_FOR_A_VOTE : LONG_TURN;
+        return pulse.latenessNanos(loop.nanoTime()) > longTurn.toNanos() + SYNCS_WORTH_A_TURN * lastSync.toNanos();
     }
 
     private void noteTime(Duration time) {

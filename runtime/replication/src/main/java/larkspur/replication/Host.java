@@ -22,6 +22,7 @@ final class Host {
     final LeaderPenalty handicap = new LeaderPenalty();
     final DiskPressure pressure;
     final GroupCommit commit;
+    final Contacts contacts;
     /** Writes, exports and closes databases. Being one thread, it keeps those apart. */
     final Worker rowsWorker;
     /** Reads and writes snapshots' files. */
@@ -49,6 +50,7 @@ final class Host {
         this.log = log;
         this.pressure = new DiskPressure(machine, limits, pulse, log);
         this.commit = new GroupCommit(machine, log, pulse);
+        this.contacts = new Contacts(pulse, commit);
         this.rowsWorker = worker(machine, "checkpoints");
         this.snapshotWorker = worker(machine, "snapshots");
         this.verifyWorker = worker(machine, "verifies");

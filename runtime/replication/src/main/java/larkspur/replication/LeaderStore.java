@@ -276,6 +276,10 @@ final class LeaderStore implements Store {
         }
     }
 
+    boolean isIdle() {
+        return isDrained() && !wantsSeal;
+    }
+
     boolean isDrained() {
         return waiting.isEmpty();
     }

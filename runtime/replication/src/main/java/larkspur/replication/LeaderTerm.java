@@ -71,6 +71,22 @@ final class LeaderTerm {
         followers.heard(follower, message);
     }
 
+    Followers followers() {
+        return followers;
+    }
+
+    /** Whether the group is as the map wants it, and has nothing under way. */
+    boolean isIdle() {
+        return store != null
+                && store.isIdle()
+                && isFree()
+                && consensus.commitIndex() == log.lastIndex()
+                && group.assignment().rank(group.self()) == 0
+                && group.members().getLearnersCount() == 0
+                && followers.areAllAt(log.lastIndex())
+                && nextMembership().isEmpty();
+    }
+
     boolean awaitsStore() {
         return store == null && stage instanceof Leading;
     }

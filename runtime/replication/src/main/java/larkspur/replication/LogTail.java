@@ -86,6 +86,7 @@ public final class LogTail {
 
     /** Whether a checkpoint covers this entry. If none does, one is begun soon. */
     public boolean demandCheckpoint(long index) {
+        replica.wake();
         replica.checkpointer().demand(index);
         return rows.checkpoint().index() >= index;
     }

@@ -11,6 +11,9 @@ final class RaftClock {
     static final int PER_SECOND = 16;
     static final Duration PERIOD = Duration.ofSeconds(1).dividedBy(PER_SECOND);
 
+    /** See {@link #round}. */
+    static final int PER_ROUND = 4 * PER_SECOND;
+
     private static final int PER_HEARTBEAT = 4;
 
     /** More would let a slow node's election time out before the votes can be back. */
@@ -23,6 +26,8 @@ final class RaftClock {
     private static final int LATENESS_SMOOTHING = 8;
 
     private long count;
+    private long elapsed;
+    private long round;
     private long countedHalves;
     private long usualLatenessNanos;
     private long lastLatenessNanos;
@@ -40,6 +45,7 @@ final class RaftClock {
         long nowNanos = loop.nanoTime();
         long owed = 1 + (nowNanos - dueNanos) / PERIOD.toNanos();
         noteLateness(nowNanos - dueNanos);
+        elapsed += owed;
         countedHalves += isStrained() ? Math.min(owed, 2 * MOST_SILENCE_AT_ONCE) : 2 * Math.min(owed, MOST_AT_ONCE);
         dueNanos += owed * PERIOD.toNanos();
         loop.schedule(Duration.ofNanos(dueNanos - nowNanos), () -> beat(loop, task));
@@ -47,6 +53,7 @@ final class RaftClock {
             count++;
             // Peers count the pulses that this node has missed, so they must hear from it no less often for that.
             heartbeatOwed = owed > MOST_AT_ONCE;
+            round = isHeartbeat() ? elapsed / PER_ROUND : round;
             task.run();
         }
     }
@@ -83,6 +90,11 @@ final class RaftClock {
 
     long now() {
         return count;
+    }
+
+    /** Rises at a heartbeat every four seconds, however many pulses a late loop has left out. */
+    long round() {
+        return round;
     }
 
     /** True once a second. */

@@ -62,6 +62,13 @@ final class RaftExecutor implements RaftNodeExecutor {
         return pulses.withZone(ZoneOffset.UTC);
     }
 
+    /** Runs a task that reads the clock, as if it had run so many pulses ago. */
+    void backdate(long pulses, Runnable task) {
+        clockAheadPulses -= pulses;
+        task.run();
+        clockAheadPulses += pulses;
+    }
+
     /** Makes the leader's last heartbeat too old. Timers keep their places, and there are no leases that trust the clock. */
     void skipLeaderTimeout() {
         clockAheadPulses += SILENCE_RAFT_SECONDS * PULSES_PER_RAFT_SECOND;

@@ -152,6 +152,7 @@ public final class RaftStores implements Stores {
         recorded.put(id.toString(), assignment.recorded());
         Replica replica = replicas.get(id);
         if (replica != null) {
+            replica.wake();
             replica.group().assign(assignment);
         } else if (deleting.containsKey(id)) {
             deleting.put(id, () -> place(id, assignment, onLeading));
@@ -219,6 +220,7 @@ public final class RaftStores implements Stores {
     @Override
     public void setWarmingUp(boolean cold) {
         host.handicap.setWarmingUp(cold);
+        wakeAll();
     }
 
     @Override
@@ -297,6 +299,7 @@ public final class RaftStores implements Stores {
         logIdChanged = false;
         changeLogIdOnce(replicas.values());
         handOvers.add(new HandOver(host.pulse.now() + HAND_OVER_PULSES, done));
+        wakeAll();
         replicas.values().forEach(Replica::leave);
     }
 
@@ -316,6 +319,7 @@ public final class RaftStores implements Stores {
         if ((message.hasAsk() || message.hasAnswer()) && !screen.admits(from, message.getStamp())) {
             return;
         }
+        host.contacts.hear(from, message);
         if (replica == null) {
             Membership members = recorded.get(message.getStore());
             if (members != null && message.hasAsk()) {
@@ -324,6 +328,7 @@ public final class RaftStores implements Stores {
             }
             return;
         }
+        replica.wake();
         switch (message.getBodyCase()) {
             case RAFT -> replica.receive(from, message.getRaft());
             case ASK -> replica.receive(from, message.getAsk());
@@ -334,7 +339,7 @@ public final class RaftStores implements Stores {
             case CHUNK_REQUEST -> sender.serve(replica, from, message.getChunkRequest());
             case MANIFEST -> fetcher.receive(message.getManifest());
             case CHUNK -> fetcher.receive(message.getChunk());
-            case BODY_NOT_SET -> {}
+            case HEARTBEAT, HEARTBEAT_ANSWER, BODY_NOT_SET -> {}
         }
         host.commit.hurryMessages();
     }
@@ -342,17 +347,24 @@ public final class RaftStores implements Stores {
     private void onPulse() {
         host.pressure.update(replicas.values());
         changeLogIdOnce(replicas.values());
-        // A leader that starts may open further stores.
-        List.copyOf(replicas.values()).forEach(Replica::onPulse);
+        host.contacts.onPulse(_ -> wakeAll());
+        if (host.pressure.stallsWrites()) {
+            wakeAll();
+        }
+        // A copy, since a leader that starts may open further stores.
+        List<Replica> awake = replicas.values().stream()
+                .filter(replica -> !replica.isAsleep())
+                .toList();
+        awake.forEach(Replica::onPulse);
         if (host.pulse.isHeartbeat()) {
-            List.copyOf(replicas.values()).forEach(this::deleteIfDismissed);
+            awake.forEach(this::deleteIfDismissed);
             host.balancer.onHeartbeat(replicas.values());
         }
-        host.uptake.onPulse(replicas.values());
+        host.uptake.onPulse(awake);
         fetcher.onPulse();
         sender.onPulse();
         upkeep.onPulse(replicas.values());
-        beginMostUrgentCheckpoint();
+        beginMostUrgentCheckpoint(awake);
         if (host.pulse.isSecond()) {
             host.handicap.onSecond(host.pressure.room() == Room.ROOM_NONE);
             host.log.shrink(this::isStalled);
@@ -363,6 +375,10 @@ public final class RaftStores implements Stores {
             reportAwaited();
             reportDamaged();
         }
+    }
+
+    private void wakeAll() {
+        replicas.values().forEach(Replica::wake);
     }
 
     private boolean isStalled(String store) {
@@ -401,8 +417,8 @@ public final class RaftStores implements Stores {
     }
 
     /** One a pulse, which staggers stores that fall due together. */
-    private void beginMostUrgentCheckpoint() {
-        replicas.values().stream()
+    private static void beginMostUrgentCheckpoint(List<Replica> awake) {
+        awake.stream()
                 .filter(replica -> replica.checkpointUrgency() >= 1)
                 .max(Comparator.comparingDouble(Replica::checkpointUrgency))
                 .ifPresent(Replica::beginCheckpoint);

@@ -66,6 +66,7 @@ final class Replica {
     private final StoreFolder folder;
     private final GroupLog log;
     private final LogRate rate;
+    private final Quiescence quiescence;
     private StartGate gate;
     private Rows rows;
     private Checkpointer checkpointer;
@@ -99,6 +100,7 @@ final class Replica {
 
         this.rate = new LogRate(host.machine.loop(), log);
         this.gate = newGate();
+        this.quiescence = new Quiescence(host.pulse, host.contacts);
         log.onSynced(() -> host.commit.noteSynced(this));
         adopt(folder.recover(group.hasPeers()));
         if (folder.isMarkedDamaged()) {
@@ -211,6 +213,9 @@ final class Replica {
             if (message.hasAppended() || message.hasVoteRequest()) {
                 message.setPlan(group.assignment().plan());
             }
+            if (message.hasAppend() && quiescence.isAnnounced(log.lastIndex())) {
+                message.getAppendBuilder().setQuiescent(true);
+            }
             if (message.hasVote()) {
                 message.addAllDoubts(gate.doubts());
             }
@@ -228,6 +233,7 @@ final class Replica {
     }
 
     void receive(int from, Ask ask) {
+        quiescence.distrust(from);
         gate.answer(from, ask);
     }
 
@@ -276,6 +282,7 @@ final class Replica {
             gate.shareDoubts(message.getTerm(), message.getDoubtsList());
         }
         consensus.receive(from, message);
+        followQuiescence(from, message, consensus);
         if (message.hasAppend() && message.getTerm() == consensus.term()) {
             Raft.Append append = message.getAppend();
             leadersCommitIndex = append.getCommitIndex();
@@ -300,8 +307,57 @@ final class Replica {
         }
     }
 
+    private void followQuiescence(int from, Raft message, Consensus consensus) {
+        if (message.getAppend().getQuiescent() && message.getTerm() == consensus.term()) {
+            quiescence.trust(List.of(from));
+        } else if (!message.hasAppended()) {
+            quiescence.distrust(from);
+        }
+    }
+
+    boolean isAsleep() {
+        return quiescence.isAsleep();
+    }
+
+    /** Call it before anything that a pulse may have to follow up. The replica falls asleep again at the next pulse if it is still idle. */
+    void wake() {
+        if (quiescence.isTrusting()) {
+            quiescence.wake(this::heardNode);
+        }
+    }
+
+    private void heardNode(int node, long pulsesAgo) {
+        if (state instanceof Running running) {
+            running.consensus().heardNode(node, pulsesAgo);
+        }
+        if (state instanceof Leading leading) {
+            leading.term.followers().heardNode(node, pulsesAgo);
+        }
+    }
+
+    private void sleepIfIdle() {
+        boolean calm = !host.isLeaving() && !host.pressure.stallsWrites();
+        if (state instanceof Leading leading) {
+            if (calm && log.lastIndex() == indexASecondAgo && leading.term.isIdle()) {
+                quiescence.noteIdleLeader(log.lastIndex(), leading.term.followers());
+            } else {
+                quiescence.end();
+            }
+        }
+        if (calm
+                && quiescence.isTrusting()
+                && !busy
+                && leadership() != null
+                && rows.applied().index() == log.lastIndex()
+                && checkpointer.isIdle()) {
+            quiescence.sleepIfTrusting();
+        }
+    }
+
     /** The node can't be reached. If it is the leader, there is no silence to wait out. */
     void doubt(int node) {
+        wake();
+        quiescence.distrust(node);
         if (state instanceof Running running) {
             running.consensus().giveUpLeader(node);
         }
@@ -318,6 +374,7 @@ final class Replica {
     }
 
     void onPulse() {
+        wake();
         noteEpoch();
         if (host.pulse.isHeartbeat()) {
             rate.update();
@@ -344,6 +401,7 @@ final class Replica {
         }
         followRole();
         advance();
+        sleepIfIdle();
     }
 
     /** Ties the rows to this log, so that a start on another can be refused. */
@@ -364,16 +422,19 @@ final class Replica {
     /** Must follow every call that can change Raft's role, before anybody else runs. */
     private void followRole() {
         if (state instanceof Leading(Consensus consensus, LeaderTerm term) && term.isOver()) {
+            quiescence.end();
             state = new Following(consensus);
             term.end();
         }
         if (state instanceof Following(Consensus consensus) && consensus.leads()) {
             LOG.info("Leading {} in term {}", group.name(), consensus.term());
+            quiescence.end();
             state = new Leading(consensus, new LeaderTerm(group, consensus, gate, log, host));
         }
     }
 
     void seal() {
+        wake();
         followRole();
         LeaderStore store = leaderStore();
         if (store != null) {
@@ -556,6 +617,7 @@ final class Replica {
     }
 
     private void stopConsensus(State next) {
+        quiescence.end();
         State before = state;
         state = next;
         if (before instanceof Leading leading) {

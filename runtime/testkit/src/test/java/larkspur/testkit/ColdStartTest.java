@@ -101,12 +101,14 @@ class ColdStartTest {
         NODES.forEach(cluster::start);
         cluster.stores(LATE).holdGates(false);
         simulation.runFor(Duration.ofSeconds(3));
+        assertThat(terms.getLast().node()).isZero();
+        terms.clear();
         List<SimulatedDisk> copies =
                 NODES.stream().map(node -> cluster.disk(node).backUp()).toList();
         simulation.network().isolate(0);
         cluster.process(0).pause();
         simulation.runFor(Duration.ofSeconds(5));
-        assertThat(terms).hasSize(2);
+        assertThat(terms).hasSize(1);
 
         restore(2, copies);
         restore(LATE, copies);

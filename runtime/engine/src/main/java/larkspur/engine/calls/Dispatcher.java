@@ -164,6 +164,11 @@ public final class Dispatcher {
         return more;
     }
 
+    /** Whether it has no call, and no outage to time. */
+    public boolean isIdle() {
+        return !outage.isDown() && !hasCallsInFlight() && operations.stream().allMatch(Lanes::isEmpty);
+    }
+
     public boolean hasCallsInFlight() {
         return !store.slots().pinsOf(store.number()).isEmpty();
     }

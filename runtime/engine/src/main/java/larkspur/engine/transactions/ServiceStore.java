@@ -107,6 +107,10 @@ public final class ServiceStore {
         header.seal();
     }
 
+    public boolean hasChangedCells() {
+        return rows.hasChangedCells();
+    }
+
     public void requestSeal() {
         group.requestSeal();
     }

@@ -41,6 +41,10 @@ final class StoreRows implements Rows {
         this.requestSeal = requestSeal;
     }
 
+    boolean hasChangedCells() {
+        return kept.stream().anyMatch(cell -> cell.changed);
+    }
+
     /** Writes the cells that have changed, into the entry that holds the rest of their transactions. */
     void seal() {
         for (Kept cell : kept) {
