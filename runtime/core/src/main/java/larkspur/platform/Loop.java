@@ -7,6 +7,14 @@ public interface Loop {
     /** Monotonic time. Only differences mean anything. Any thread may read it. */
     long nanoTime();
 
+    /**
+     * The same time, as it was read during the task or the round of input at hand. It costs no reading of the clock, and may be behind
+     * by as long as that work has taken. It is never before an earlier {@link #nanoTime} of the loop's. Call it on the loop.
+     */
+    default long recentNanos() {
+        return nanoTime();
+    }
+
     /** How busy it is. Call it on the loop. */
     LoadMonitor load();
 

@@ -41,6 +41,8 @@ public final class NettyLoop implements Loop, AutoCloseable {
     private final Consumer<Throwable> onBug;
     private final Queue<Runnable> ownTasks = new ArrayDeque<>();
     private boolean draining;
+    private long recentNanos;
+    private boolean hasRecentNanos;
     private @Nullable LoadMonitor load;
     private long acceptedFromBacklog;
 
@@ -70,7 +72,8 @@ public final class NettyLoop implements Loop, AutoCloseable {
         group = new MultiThreadIoEventLoopGroup(
                 1,
                 new DefaultThreadFactory(threadName),
-                executor -> new SleepTimer(NioIoHandler.newFactory().newHandler(executor), () -> load));
+                executor ->
+                        new SleepTimer(NioIoHandler.newFactory().newHandler(executor), () -> load, this::forgetTime));
         thread = group.next();
         ticker = new Ticker(this, tickPeriod);
         poller = new Poller(this, ticker);
@@ -100,7 +103,17 @@ public final class NettyLoop implements Loop, AutoCloseable {
 
     @Override
     public long nanoTime() {
-        return System.nanoTime();
+        long now = System.nanoTime();
+        if (thread.inEventLoop()) {
+            recentNanos = now;
+            hasRecentNanos = true;
+        }
+        return now;
+    }
+
+    @Override
+    public long recentNanos() {
+        return hasRecentNanos ? recentNanos : nanoTime();
     }
 
     @Override
@@ -128,7 +141,13 @@ public final class NettyLoop implements Loop, AutoCloseable {
 
     @Override
     public Timer schedule(Duration delay, Runnable task) {
-        Future<?> scheduled = thread.schedule(() -> guard(task), delay.toNanos(), NANOSECONDS);
+        Future<?> scheduled = thread.schedule(
+                () -> {
+                    forgetTime();
+                    guard(task);
+                },
+                delay.toNanos(),
+                NANOSECONDS);
         return () -> scheduled.cancel(false);
     }
 
@@ -159,6 +178,10 @@ public final class NettyLoop implements Loop, AutoCloseable {
         } catch (Throwable bug) {
             onBug.accept(bug);
         }
+    }
+
+    private void forgetTime() {
+        hasRecentNanos = false;
     }
 
     private static void halt(Throwable bug) {

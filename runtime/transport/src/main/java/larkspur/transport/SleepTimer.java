@@ -18,14 +18,17 @@ final class SleepTimer implements IoHandler {
 
     private final IoHandler sockets;
     private final Supplier<@Nullable LoadMonitor> monitor;
+    private final Runnable beforeWaiting;
 
-    SleepTimer(IoHandler sockets, Supplier<@Nullable LoadMonitor> monitor) {
+    SleepTimer(IoHandler sockets, Supplier<@Nullable LoadMonitor> monitor, Runnable beforeWaiting) {
         this.sockets = sockets;
         this.monitor = monitor;
+        this.beforeWaiting = beforeWaiting;
     }
 
     @Override
     public int run(IoHandlerContext context) {
+        beforeWaiting.run();
         LoadMonitor load = monitor.get();
         if (load == null) {
             return sockets.run(context);

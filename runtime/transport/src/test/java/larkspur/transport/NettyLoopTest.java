@@ -40,6 +40,19 @@ class NettyLoopTest {
         await().atMost(Rig.PATIENCE).until(() -> loop.call(() -> loop.load().busyShare()) < 0.3);
     }
 
+    @Test
+    void theRecentTimeStandsWithinATaskAndIsReadAgainAfterASleep() {
+        Duration sleep = Duration.ofMillis(20);
+        CompletableFuture<Long> slept = new CompletableFuture<>();
+        boolean stands = loop.call(() -> {
+            long before = loop.nanoTime();
+            loop.schedule(sleep, () -> slept.complete(loop.recentNanos() - before));
+            return loop.recentNanos() == before;
+        });
+        assertThat(stands).isTrue();
+        assertThat(slept.join()).isGreaterThanOrEqualTo(sleep.toNanos());
+    }
+
     private void stallUntilLagging(CompletableFuture<Void> noticed) {
         if (loop.load().isSaturated()) {
             noticed.complete(null);
