@@ -16,6 +16,7 @@
     <module>runtime/engine</module>
     <module>orders</module>
     <module>server</module>
+    <module>adapter</module>
     <module>client</module>
     <module>tools</module>
     <module>cli</module>

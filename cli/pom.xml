@@ -57,6 +57,14 @@
       <type>test-jar</type>
       <scope>test</scope>
     </dependency>
+    <!-- Its scope keeps the adapter's libraries off the nodes' class path, and it is still built before this module. -->
+    <dependency>
+      <groupId>larkspur</groupId>
+      <artifactId>adapter</artifactId>
+      <version>${project.version}</version>
+      <type>test-jar</type>
+      <scope>test</scope>
+    </dependency>
     <dependency>
       <groupId>com.networknt</groupId>
       <artifactId>json-schema-validator</artifactId>

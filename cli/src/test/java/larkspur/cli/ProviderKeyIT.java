@@ -58,9 +58,7 @@ class ProviderKeyIT {
 
     private static void makePaymentDemandTheKey(TestCluster cluster) throws Exception {
         JsonNode payment = cluster.file().path("simulators").path(0);
-        ProcessHandle old = ProcessHandle.of(payment.path("pid").asLong()).orElseThrow();
-        old.destroyForcibly();
-        await().atMost(Run.PATIENCE).until(() -> cluster.running().noneMatch(old::equals));
+        cluster.kill("payment");
         Stream<String> command = payment.path("command").valueStream().skip(1).map(JsonNode::asString);
         Run.command(Stream.concat(command, Stream.of("--provider-key=former," + KEY))
                         .toArray(String[]::new))

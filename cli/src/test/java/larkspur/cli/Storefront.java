@@ -66,6 +66,16 @@ final class Storefront {
                 .POST(BodyPublishers.ofString(basket.json())));
     }
 
+    /** Cancels or refunds, always under the same key. */
+    void change(JsonNode order, String route, String json) {
+        body(
+                send(request(path(order) + "/" + route)
+                        .header("Idempotency-Key", route)
+                        .header("Content-Type", "application/json")
+                        .POST(BodyPublishers.ofString(json))),
+                202);
+    }
+
     JsonNode read(JsonNode order) {
         return get(path(order));
     }

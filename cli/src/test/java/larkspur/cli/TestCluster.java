@@ -90,6 +90,13 @@ final class TestCluster implements AutoCloseable {
         await().atMost(Run.PATIENCE).until(() -> running().noneMatch(process -> process.pid() == pid));
     }
 
+    /** By its name in cluster.json, also if it was started by hand. */
+    void kill(String name) {
+        Path pidFile = Member.pidFolder(dir).resolve(name + ".pid");
+        PidFile.holder(pidFile).orElseThrow().destroyForcibly();
+        await().atMost(Run.PATIENCE).until(() -> PidFile.holder(pidFile).isEmpty());
+    }
+
     /** Runs a node's {@code command}, from another directory and with an empty environment. */
     Process startByHand(int node) throws IOException {
         return startByHand(node, Map.of());

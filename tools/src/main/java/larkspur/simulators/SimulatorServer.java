@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.random.RandomGenerator;
+import larkspur.transport.BearerCheck;
 import larkspur.transport.Http2Client;
 import larkspur.transport.HttpClient;
 import larkspur.transport.HttpHandler;
@@ -66,7 +67,11 @@ public final class SimulatorServer implements AutoCloseable {
                     random);
             HttpHandler open = new Handoff(sockets, parser, logic, simulator);
             HttpServer http = HttpServer.start(
-                    sockets, address, identity, MOST_BODY_BYTES, keys.isEmpty() ? open : new KeyCheck(keys, open));
+                    sockets,
+                    address,
+                    identity,
+                    MOST_BODY_BYTES,
+                    keys.isEmpty() ? open : new BearerCheck("/v1/", keys, open));
             return new SimulatorServer(loops, store, http);
         } catch (IOException | UncheckedIOException | IllegalArgumentException failure) {
             loops.forEach(NettyLoop::close);

@@ -1,24 +1,22 @@
-package larkspur.simulators;
+package larkspur.transport;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.security.MessageDigest;
 import java.util.List;
-import larkspur.transport.Exchange;
-import larkspur.transport.HttpHandler;
-import larkspur.transport.HttpRequest;
-import larkspur.transport.HttpResponse;
 
-/** Demands a key for the providers' API, as an adapter does. The simulator's controls need none. */
-final class KeyCheck implements HttpHandler {
-    private static final HttpResponse UNAUTHORIZED = Answers.problem(
-                    401, "unauthorized", "send this provider's key as Authorization: Bearer KEY")
+/** Demands one of some keys as the bearer token of every request whose path has a prefix. */
+public final class BearerCheck implements HttpHandler {
+    private static final HttpResponse UNAUTHORIZED = HttpResponse.of(
+                    401, "text/plain; charset=utf-8", "Send the key as Authorization: Bearer KEY\n".getBytes(UTF_8))
             .with("www-authenticate", "Bearer");
 
+    private final String prefix;
     private final List<byte[]> accepted;
     private final HttpHandler next;
 
-    KeyCheck(List<String> keys, HttpHandler next) {
+    public BearerCheck(String prefix, List<String> keys, HttpHandler next) {
+        this.prefix = prefix;
         this.accepted =
                 keys.stream().map(key -> ("Bearer " + key).getBytes(UTF_8)).toList();
         this.next = next;
@@ -26,7 +24,7 @@ final class KeyCheck implements HttpHandler {
 
     @Override
     public void handle(Exchange exchange) {
-        if (!exchange.request().path().startsWith("/v1/") || hasKey(exchange.request())) {
+        if (!exchange.request().path().startsWith(prefix) || hasKey(exchange.request())) {
             next.handle(exchange);
         } else {
             exchange.respond(UNAUTHORIZED);

@@ -1,0 +1,38 @@
+package larkspur.adapter;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * How a provider carries out one operation. The adapter commits a call's plan before it executes it, so it can always ask the provider
+ * what became of a call that may have had an effect.
+ */
+public interface Action {
+    /** A verdict that needs no effect, or the plan for one. */
+    sealed interface Prepared permits Plan, Verdict {}
+
+    /**
+     * Must move no money and no goods, since nothing records that it has run.
+     *
+     * @param earlier the order's calls that have a verdict or are in doubt
+     */
+    Prepared prepare(Call call, List<Attempt> earlier) throws ProviderFailure;
+
+    /** Is called at most once for a plan. */
+    Verdict execute(Plan plan) throws ProviderFailure;
+
+    /**
+     * Finds out what became of a plan whose request may have been lost, have executed, or still be on its way. It may finish the work
+     * itself if that can't happen twice, but not for a reserve or a book, whose Execute-Before may have passed.
+     *
+     * @param age since the call arrived
+     * @return empty if it has had no effect so far, and {@link #callOff} can make that final
+     */
+    Optional<Verdict> settle(Plan plan, Duration age) throws ProviderFailure;
+
+    /** Makes sure that the plan never takes effect, and takes back any that it has had since it was settled. It may be repeated. */
+    default void callOff(Plan plan) throws ProviderFailure {
+        throw new IllegalStateException("An action that can't be called off must settle every plan with a verdict");
+    }
+}

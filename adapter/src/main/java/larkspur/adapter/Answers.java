@@ -1,0 +1,23 @@
+package larkspur.adapter;
+
+import java.util.Map;
+import larkspur.transport.HttpResponse;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.json.JsonMapper;
+
+/** The adapter's HTTP answers. */
+final class Answers {
+    private Answers() {}
+
+    static HttpResponse json(int status, Object body) {
+        return HttpResponse.of(status, "application/json", JsonMapper.shared().writeValueAsBytes(body));
+    }
+
+    static HttpResponse error(int status, @Nullable String detail) {
+        return json(status, Map.of("detail", String.valueOf(detail)));
+    }
+
+    static HttpResponse notExecuted(int status, @Nullable String detail, String key) {
+        return json(status, Map.of("detail", String.valueOf(detail), "not_executed", key));
+    }
+}

@@ -1,0 +1,106 @@
+package larkspur.adapter;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.List;
+import larkspur.transport.Headers;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** One row for each request that has passed its fence. Rows are never changed or deleted. */
+record CallTable(Database database) {
+    static final String LOOK_UP = "lookup";
+
+    private static final int MOST_PAGE_ROWS = 300;
+
+    /** Half of what a node reads of one answer. */
+    private static final int FULL_PAGE_BYTES = 128 << 10;
+
+    private static final String WITH_VERDICTS = """
+             FROM calls c LEFT JOIN keys k ON (k.key, k.order_id, k.operation) = (c.key, c.order_id, c.operation)
+            """;
+
+    private record Listed(String cursor, String json) {}
+
+    /** Checks the request's fence and stores its position, as one step that is durable on return. */
+    void admit(Headers headers, String operation, String key, JsonNode body) {
+        String caller = headers.get("caller");
+        String position = headers.get("position");
+        @Nullable
+        Object[] row = {
+            caller,
+            position,
+            Input.nameIn(body, "order"),
+            Input.customerIn(body),
+            key,
+            operation,
+            Input.optionalAmountIn(body),
+            Input.optionalNameIn(body, "currency"),
+            Input.optionalNameIn(body, "client_key_digest"),
+            Input.optionalNameIn(body, "reason")
+        };
+        database.transact(tx -> {
+            if (caller == null && position == null) {
+                FenceTable.requireNoFencedCluster(tx);
+            } else {
+                FenceTable.requireFence(tx, Input.name("Caller", caller), Input.name("Position", position));
+            }
+            tx.run("""
+                    INSERT INTO calls (caller, position, order_id, customer, key, operation, amount, currency,
+                                       client_key_digest, reason)
+                    VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?, ?)""", row);
+            return key;
+        });
+    }
+
+    /** The answer to a look-up. */
+    ObjectNode ofOrder(String order) {
+        ObjectNode answer = JsonMapper.shared().createObjectNode();
+        ArrayNode verdicts = answer.putArray("verdicts");
+        ArrayNode unanswered = answer.putArray("unanswered");
+        database.query(
+                """
+                SELECT DISTINCT k.version, k.verdict IS NOT NULL,
+                    jsonb_strip_nulls(jsonb_build_object('key', c.key, 'operation', c.operation, 'reason', c.reason))
+                        || coalesce(k.verdict, '{}')""" + WITH_VERDICTS + "WHERE c.order_id = ? AND c.operation <> ? ORDER BY k.version",
+                row -> (row.getBoolean(2) ? verdicts : unanswered)
+                        .add(JsonMapper.shared().readTree(row.getString(3))),
+                order,
+                LOOK_UP);
+        return answer;
+    }
+
+    /** One page of a caller's rows above a position. Many rows can share a position, so a cursor is the id of the last row given. */
+    ObjectNode ofCaller(String caller, String after, String cursor) {
+        Input.require(cursor.matches("\\d{0,18}"), "cursor must be the next_cursor of an earlier page");
+        long lastId = cursor.isEmpty() ? Long.MAX_VALUE : Long.parseLong(cursor);
+        List<Listed> rows = database.query(
+                """
+                SELECT c.id, jsonb_strip_nulls(jsonb_build_object(
+                    'position', position, 'order', c.order_id, 'customer', customer, 'key', c.key,
+                    'operation', c.operation, 'amount', amount, 'currency', currency,
+                    'client_key_digest', client_key_digest, 'reason', reason, 'verdict', verdict))""" + WITH_VERDICTS + """
+                WHERE caller = ? AND (position, c.id) > (coalesce((SELECT position FROM calls WHERE id = ?), ?), ?)
+                ORDER BY position, c.id LIMIT ?""",
+                row -> new Listed(row.getString(1), row.getString(2)),
+                caller,
+                lastId,
+                after,
+                lastId,
+                MOST_PAGE_ROWS);
+        ObjectNode page = JsonMapper.shared().createObjectNode();
+        ArrayNode calls = page.putArray("calls");
+        int bytes = 0;
+        for (Listed row : rows) {
+            calls.add(JsonMapper.shared().readTree(row.json));
+            bytes += row.json.getBytes(UTF_8).length;
+            if (bytes >= FULL_PAGE_BYTES || calls.size() == MOST_PAGE_ROWS) {
+                return page.put("next_cursor", row.cursor);
+            }
+        }
+        return page.putNull("next_cursor");
+    }
+}

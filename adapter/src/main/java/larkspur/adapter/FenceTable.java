@@ -1,0 +1,80 @@
+package larkspur.adapter;
+
+import java.util.List;
+import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ObjectNode;
+
+/** Each caller's fence. Calls share an advisory lock on their caller, and a new fence takes it alone, so calls update no common row. */
+record FenceTable(Database database) {
+    /** A request that gets 412, with this body. */
+    static final class Refusal extends RuntimeException {
+        private static final long serialVersionUID = 1;
+
+        final ObjectNode body;
+
+        private Refusal(ObjectNode body) {
+            this.body = body;
+        }
+    }
+
+    /** Keeps the fence in place until the transaction ends. */
+    static void requireFence(Database.Transaction tx, String caller, String position) {
+        // The fence is read by a later statement, whose snapshot has any fence that this one waited for.
+        tx.run("SELECT pg_advisory_xact_lock_shared(hashtextextended(?, 0))", caller);
+        String fence = fenceOf(tx, caller);
+        if (fence.isEmpty() || !position.startsWith(fence + "-")) {
+            throw new Refusal(describe(caller, fence, highestOf(tx, caller)));
+        }
+    }
+
+    /** Nodes before 0.4.0 send no position. They are served until a cluster has a fence, which check-provider's don't count as. */
+    static void requireNoFencedCluster(Database.Transaction tx) {
+        Input.require(
+                tx.query("SELECT FROM fences WHERE caller NOT LIKE 'check-provider/%' LIMIT 1", _ -> true)
+                        .isEmpty(),
+                "a cluster has a fence here, so a call needs a Caller and a Position");
+    }
+
+    void install(String caller, String fence, List<String> replaces, String upTo) {
+        database.transact(tx -> {
+            tx.run("SELECT pg_advisory_xact_lock(hashtextextended(?, 0))", caller);
+            String current = fenceOf(tx, caller);
+            String highest = highestOf(tx, caller);
+            if (!current.equals(fence) && (!replaces.contains(current) || highest.compareTo(upTo) > 0)) {
+                throw new Refusal(describe(caller, current, highest));
+            }
+            tx.run(
+                    "INSERT INTO fences VALUES (?, ?) ON CONFLICT (caller) DO UPDATE SET fence = excluded.fence",
+                    caller,
+                    fence);
+            return fence;
+        });
+    }
+
+    List<ObjectNode> list(String prefix) {
+        return database.query("""
+                SELECT caller, fence, (SELECT coalesce(max(position), '') FROM calls WHERE caller = fences.caller)
+                FROM fences WHERE starts_with(caller, ?) ORDER BY caller""", row -> describe(row.getString(1), row.getString(2), row.getString(3)), prefix);
+    }
+
+    private static String fenceOf(Database.Transaction tx, String caller) {
+        return tx.query("SELECT coalesce(max(fence), '') FROM fences WHERE caller = ?", row -> row.getString(1), caller)
+                .getFirst();
+    }
+
+    private static String highestOf(Database.Transaction tx, String caller) {
+        return tx.query(
+                        "SELECT coalesce(max(position), '') FROM calls WHERE caller = ?",
+                        row -> row.getString(1),
+                        caller)
+                .getFirst();
+    }
+
+    private static ObjectNode describe(String caller, String fence, String highest) {
+        return JsonMapper.shared()
+                .createObjectNode()
+                .put("caller", caller)
+                .put("fence", fence.isEmpty() ? null : fence)
+                .put("highest", highest.isEmpty() ? null : highest);
+    }
+}

@@ -1,0 +1,127 @@
+package larkspur.adapter;
+
+import static java.util.Objects.requireNonNull;
+
+import java.time.InstantSource;
+import java.util.Map;
+import java.util.Optional;
+import larkspur.adapter.KeyTable.Row;
+import larkspur.adapter.KeyTable.State;
+
+/**
+ * Executes calls and closes keys, so that each key ends with one verdict or with no effect. It keeps nothing in memory, and a process may die
+ * between any two of its steps.
+ */
+record KeyProtocol(KeyTable keys, Map<Operation, Action> actions, InstantSource clock) {
+    /** How a call ended. */
+    sealed interface Outcome {}
+
+    record Decided(Verdict verdict) implements Outcome {}
+
+    /** Nothing has happened, and the key is free again. */
+    record NotExecuted(ProviderFailure cause) implements Outcome {}
+
+    enum Rejected implements Outcome {
+        BLOCKED,
+        STILL_RUNNING,
+        OTHER_BODY
+    }
+
+    /** Throws if the call is in doubt. */
+    Outcome execute(Call call) throws ProviderFailure {
+        Optional<Row> open = keys.insertOpen(call);
+        if (open.isEmpty()) {
+            return keys.find(call.key()).map(row -> outcomeOfRepeat(call, row)).orElse(Rejected.STILL_RUNNING);
+        }
+        Action.Prepared prepared;
+        try {
+            if (call.operation().isUndo()) {
+                close(call.text("of"), call.order());
+            }
+            prepared = actionOf(call.operation()).prepare(call, keys.attemptsOf(call.order()));
+        } catch (ProviderFailure failure) {
+            return free(open.get(), failure);
+        }
+        Optional<Row> row = keys.store(open.get(), prepared);
+        if (row.isPresent() && prepared instanceof Plan plan) {
+            try {
+                row = send(call, plan, row.get());
+            } catch (ProviderFailure failure) {
+                if (failure.kind() != ProviderFailure.Kind.THROTTLED) {
+                    throw failure;
+                }
+                return free(row.get(), failure);
+            }
+        }
+        // A call that has lost a step to a look-up must give that look-up's answer, whatever the provider told it.
+        return outcomeOf(row.isPresent() ? row.get() : close(call.key(), call.order()));
+    }
+
+    /** Returns once the key is decided or closed for good. Whoever loses a step goes on from the winner's state. */
+    Row close(String key, String order) throws ProviderFailure {
+        while (true) {
+            Row row = keys.find(key).or(() -> keys.insertClosed(key, order)).orElse(null);
+            if (row == null) {
+                continue;
+            }
+            switch (row.state()) {
+                case DECIDED, CLOSED -> {
+                    return row;
+                }
+                case OPEN -> keys.move(row, State.CLOSED);
+                // Settling may finish the work, so the call must first lose its right to free the key.
+                case SENT -> keys.move(row, State.SETTLING);
+                case SETTLING -> settle(row);
+                case CLOSING -> callOff(row);
+            }
+        }
+    }
+
+    private Optional<Row> send(Call call, Plan plan, Row sent) throws ProviderFailure {
+        boolean late = call.executeBefore()
+                .filter(deadline -> !clock.instant().isBefore(deadline))
+                .isPresent();
+        return late
+                ? keys.move(sent, State.CLOSED)
+                : keys.store(sent, actionOf(call.operation()).execute(plan));
+    }
+
+    /** The plan is called off only after "closing" has won. Otherwise one look-up could cancel the hold that another has just reported. */
+    private void settle(Row row) throws ProviderFailure {
+        Attempt call = row.call().orElseThrow();
+        actionOf(call.operation())
+                .settle(call.plan().orElseThrow(), row.age())
+                .ifPresentOrElse(verdict -> keys.store(row, verdict), () -> keys.move(row, State.CLOSING));
+    }
+
+    private void callOff(Row row) throws ProviderFailure {
+        Attempt call = row.call().orElseThrow();
+        actionOf(call.operation()).callOff(call.plan().orElseThrow());
+        keys.move(row, State.CLOSED);
+    }
+
+    private Outcome free(Row row, ProviderFailure failure) throws ProviderFailure {
+        if (!keys.free(row)) {
+            throw failure;
+        }
+        return new NotExecuted(failure);
+    }
+
+    private Action actionOf(Operation operation) {
+        return requireNonNull(actions.get(operation), "The database belongs to another provider's adapter");
+    }
+
+    private static Outcome outcomeOfRepeat(Call call, Row row) {
+        return row.state() == State.CLOSED || call.fingerprint().equals(row.fingerprint())
+                ? outcomeOf(row)
+                : Rejected.OTHER_BODY;
+    }
+
+    private static Outcome outcomeOf(Row row) {
+        return switch (row.state()) {
+            case DECIDED -> new Decided(row.call().flatMap(Attempt::verdict).orElseThrow());
+            case CLOSED -> Rejected.BLOCKED;
+            case OPEN, SENT, SETTLING, CLOSING -> Rejected.STILL_RUNNING;
+        };
+    }
+}

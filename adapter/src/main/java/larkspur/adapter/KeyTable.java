@@ -1,0 +1,136 @@
+package larkspur.adapter;
+
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.type.TypeReference;
+import tools.jackson.databind.json.JsonMapper;
+
+/** Each key's state. Every change is a compare-and-set on the row's version, and gives an empty result to the loser. */
+record KeyTable(Database database) {
+    private static final String COLUMNS = "*, extract(epoch FROM now() - created_at)::bigint AS age";
+    private static final TypeReference<Map<String, String>> FIELDS = new TypeReference<>() {};
+
+    enum State {
+        /** A call has the key, and has sent nothing that has an effect. */
+        OPEN,
+        /** The plan may have reached the provider. */
+        SENT,
+        /** A look-up has taken the key over from its call. */
+        SETTLING,
+        DECIDED,
+        /** No verdict can be stored any more, but the plan has yet to be called off. */
+        CLOSING,
+        CLOSED;
+
+        String word() {
+            return name().toLowerCase(Locale.ROOT);
+        }
+    }
+
+    /**
+     * One key.
+     *
+     * @param version is drawn anew for each change, so it also puts verdicts in order
+     * @param age since a call took the key, by the database's clock
+     * @param call empty for a key that was closed before any call had it
+     */
+    record Row(
+            String key,
+            long version,
+            State state,
+            Duration age,
+            @Nullable String fingerprint,
+            Optional<Attempt> call) {}
+
+    Optional<Row> find(String key) {
+        return one("SELECT " + COLUMNS + " FROM keys WHERE key = ?", key);
+    }
+
+    List<Attempt> attemptsOf(String order) {
+        return database.query(
+                "SELECT * FROM keys WHERE order_id = ? AND state IN ('sent', 'settling', 'decided') ORDER BY version",
+                KeyTable::attempt,
+                order);
+    }
+
+    Optional<Row> insertOpen(Call call) {
+        return one(
+                "INSERT INTO keys (key, order_id, state, operation, fingerprint) VALUES (?, ?, 'open', ?, ?)"
+                        + " ON CONFLICT DO NOTHING RETURNING " + COLUMNS,
+                call.key(),
+                call.order(),
+                call.operation().word(),
+                call.fingerprint());
+    }
+
+    Optional<Row> insertClosed(String key, String order) {
+        return one(
+                "INSERT INTO keys (key, order_id, state) VALUES (?, ?, 'closed') ON CONFLICT DO NOTHING RETURNING "
+                        + COLUMNS,
+                key,
+                order);
+    }
+
+    Optional<Row> move(Row row, State next) {
+        return change(row, next, null, null);
+    }
+
+    Optional<Row> store(Row row, Action.Prepared step) {
+        return switch (step) {
+            case Plan(Map<String, String> fields) ->
+                change(row, State.SENT, JsonMapper.shared().writeValueAsString(fields), null);
+            case Verdict(Map<String, String> fields) ->
+                change(row, State.DECIDED, null, JsonMapper.shared().writeValueAsString(fields));
+        };
+    }
+
+    /** Makes the key as if no call had had it. */
+    boolean free(Row row) {
+        return one("DELETE FROM keys WHERE key = ? AND version = ? RETURNING " + COLUMNS, row.key, row.version)
+                .isPresent();
+    }
+
+    private Optional<Row> change(Row row, State next, @Nullable String plan, @Nullable String verdict) {
+        return one(
+                "UPDATE keys SET version = DEFAULT, state = ?, plan = coalesce(?::jsonb, plan),"
+                        + " verdict = ?::jsonb WHERE key = ? AND version = ? RETURNING " + COLUMNS,
+                next.word(),
+                plan,
+                verdict,
+                row.key,
+                row.version);
+    }
+
+    private Optional<Row> one(String sql, @Nullable Object... values) {
+        return database.query(sql, KeyTable::row, values).stream().findFirst();
+    }
+
+    private static Row row(ResultSet row) throws SQLException {
+        return new Row(
+                row.getString("key"),
+                row.getLong("version"),
+                State.valueOf(row.getString("state").toUpperCase(Locale.ROOT)),
+                Duration.ofSeconds(row.getLong("age")),
+                row.getString("fingerprint"),
+                row.getString("operation") == null ? Optional.empty() : Optional.of(attempt(row)));
+    }
+
+    private static Attempt attempt(ResultSet row) throws SQLException {
+        return new Attempt(
+                row.getString("key"),
+                Operation.named(row.getString("operation")),
+                fields(row, "plan").map(Plan::new),
+                fields(row, "verdict").map(Verdict::new));
+    }
+
+    private static Optional<Map<String, String>> fields(ResultSet row, String column) throws SQLException {
+        return Optional.ofNullable(row.getString(column))
+                .map(json -> JsonMapper.shared().readValue(json, FIELDS));
+    }
+}

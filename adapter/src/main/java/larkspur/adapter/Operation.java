@@ -1,0 +1,41 @@
+package larkspur.adapter;
+
+import java.util.List;
+import java.util.Locale;
+
+/** The operations of docs/providers.md. */
+public enum Operation {
+    AUTHORIZE,
+    CAPTURE,
+    VOID,
+    REFUND,
+    CHECK,
+    RESERVE,
+    RELEASE,
+    BOOK,
+    UNBOOK;
+
+    boolean isUndo() {
+        return this == VOID || this == RELEASE || this == UNBOOK;
+    }
+
+    /** Besides the order and the customer. */
+    List<String> requiredFields() {
+        return switch (this) {
+            case AUTHORIZE -> List.of("amount", "currency", "payment_token");
+            case CAPTURE -> List.of("of", "amount", "currency");
+            case REFUND -> List.of("refund", "amount", "currency");
+            case VOID, RELEASE, UNBOOK -> List.of("of");
+            case CHECK, RESERVE -> List.of("lines");
+            case BOOK -> List.of("lines", "ship_to");
+        };
+    }
+
+    String word() {
+        return name().toLowerCase(Locale.ROOT);
+    }
+
+    static Operation named(String word) {
+        return valueOf(word.toUpperCase(Locale.ROOT));
+    }
+}

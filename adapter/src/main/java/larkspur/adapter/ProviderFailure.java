@@ -1,0 +1,27 @@
+package larkspur.adapter;
+
+/** A provider's request that gave no verdict. The message is logged and sent to the caller, so it must hold no secret. */
+public final class ProviderFailure extends Exception {
+    private static final long serialVersionUID = 1;
+
+    /** What the failure shows about the request. */
+    public enum Kind {
+        /** The provider is over capacity, and certainly did nothing. */
+        THROTTLED,
+        /** The request may have had its effect. Asking again soon may tell. */
+        UNAVAILABLE,
+        /** The provider answers, but can't say what became of this call. An operator may have to look. */
+        UNDECIDED
+    }
+
+    private final Kind kind;
+
+    public ProviderFailure(Kind kind, String message) {
+        super(message);
+        this.kind = kind;
+    }
+
+    Kind kind() {
+        return kind;
+    }
+}

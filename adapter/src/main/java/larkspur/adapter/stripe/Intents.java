@@ -1,0 +1,56 @@
+package larkspur.adapter.stripe;
+
+import com.stripe.exception.CardException;
+import com.stripe.exception.InvalidRequestException;
+import com.stripe.exception.StripeException;
+import com.stripe.model.PaymentIntent;
+import com.stripe.param.PaymentIntentRetrieveParams;
+import com.stripe.service.PaymentIntentService;
+import java.util.List;
+import java.util.Optional;
+import larkspur.adapter.Attempt;
+import larkspur.adapter.Call;
+import larkspur.adapter.Plan;
+import larkspur.adapter.ProviderFailure;
+
+/** What the actions on a PaymentIntent share. */
+record Intents(PaymentIntentService service) {
+    /** The fields of plans. */
+    static final String INTENT = "intent";
+
+    static final String AMOUNT = "amount";
+
+    interface Change {
+        PaymentIntent apply(String id) throws StripeException;
+    }
+
+    /** The authorization that a capture or a void names, if it succeeded. */
+    static Optional<Attempt> holdOf(Call call, List<Attempt> earlier) {
+        return earlier.stream()
+                .filter(attempt -> attempt.key().equals(call.text("of")) && attempt.ended("authorized"))
+                .findFirst();
+    }
+
+    PaymentIntent read(Plan plan) throws ProviderFailure {
+        try {
+            return service.retrieve(
+                    plan.get(INTENT),
+                    PaymentIntentRetrieveParams.builder()
+                            .addExpand("latest_charge")
+                            .build());
+        } catch (StripeException e) {
+            throw Failures.of(e);
+        }
+    }
+
+    /** Returns the intent as it is afterwards, also if its state didn't allow the change. */
+    PaymentIntent change(Plan plan, Change change) throws ProviderFailure {
+        try {
+            return change.apply(plan.get(INTENT));
+        } catch (InvalidRequestException | CardException _) {
+            return read(plan);
+        } catch (StripeException e) {
+            throw Failures.of(e);
+        }
+    }
+}

@@ -1,0 +1,53 @@
+package larkspur.adapter.stripe;
+
+import com.stripe.StripeClient;
+import com.stripe.exception.StripeException;
+import com.stripe.param.PaymentIntentListParams;
+import java.net.URI;
+import java.util.Map;
+import larkspur.adapter.Action;
+import larkspur.adapter.Backend;
+import larkspur.adapter.Operation;
+import larkspur.adapter.ProviderFailure;
+
+/** Stripe as a payment provider. An order's hold is a PaymentIntent with manual capture. */
+public final class StripeBackend implements Backend {
+    /** Together they stay under the nodes' default --call-timeout. */
+    private static final int CONNECT_TIMEOUT_MILLIS = 2_000;
+
+    private static final int READ_TIMEOUT_MILLIS = 7_000;
+
+    private final StripeClient stripe;
+
+    /** Needs a JVM with -Dsun.net.http.retryPost=false. The JDK would otherwise resend a POST in silence, and a 429 could hide an earlier try. */
+    public StripeBackend(URI api, String secretKey) {
+        stripe = StripeClient.builder()
+                .setApiBase(api.toString().replaceFirst("/+$", ""))
+                .setApiKey(secretKey)
+                .setMaxNetworkRetries(0)
+                .setConnectTimeout(CONNECT_TIMEOUT_MILLIS)
+                .setReadTimeout(READ_TIMEOUT_MILLIS)
+                .build();
+    }
+
+    @Override
+    public Map<Operation, Action> actions() {
+        Intents intents = new Intents(stripe.v1().paymentIntents());
+        return Map.of(
+                Operation.AUTHORIZE, new AuthorizeAction(intents),
+                Operation.CAPTURE, new CaptureAction(intents),
+                Operation.VOID, new VoidAction(intents),
+                Operation.REFUND, new RefundAction(stripe.v1().refunds()));
+    }
+
+    @Override
+    public void checkHealth() throws ProviderFailure {
+        try {
+            stripe.v1()
+                    .paymentIntents()
+                    .list(PaymentIntentListParams.builder().setLimit(1L).build());
+        } catch (StripeException e) {
+            throw Failures.of(e);
+        }
+    }
+}

@@ -1,0 +1,36 @@
+package larkspur.adapter.stripe;
+
+import com.stripe.model.PaymentIntent;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import larkspur.adapter.Action;
+import larkspur.adapter.Attempt;
+import larkspur.adapter.Call;
+import larkspur.adapter.Plan;
+import larkspur.adapter.ProviderFailure;
+import larkspur.adapter.Verdict;
+
+/** Cancels an intent. That is final, so a void in doubt is settled by sending it again. */
+record VoidAction(Intents intents) implements Action {
+    @Override
+    public Prepared prepare(Call call, List<Attempt> earlier) {
+        Optional<Plan> hold = Intents.holdOf(call, earlier).flatMap(Attempt::plan);
+        return hold.isPresent() ? hold.get() : Verdict.of("nothing");
+    }
+
+    @Override
+    public Verdict execute(Plan plan) throws ProviderFailure {
+        PaymentIntent intent = intents.change(plan, intents.service()::cancel);
+        return switch (intent.getStatus()) {
+            case "canceled" -> Verdict.of("voided");
+            case "succeeded" -> Verdict.of("already_captured");
+            default -> throw Failures.unfinished(intent);
+        };
+    }
+
+    @Override
+    public Optional<Verdict> settle(Plan plan, Duration age) throws ProviderFailure {
+        return Optional.of(execute(plan));
+    }
+}

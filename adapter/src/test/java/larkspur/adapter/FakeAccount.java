@@ -1,0 +1,224 @@
+package larkspur.adapter;
+
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import larkspur.transport.HttpResponse;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ObjectNode;
+
+/** The PaymentIntents and refunds behind {@link FakeStripe}. Like Stripe, it knows nothing of orders, and would charge or refund one twice. */
+public final class FakeAccount {
+    public static final String GOOD_CARD = "cus_1/pm_good";
+    public static final String EMPTY_CARD = "cus_1/pm_empty";
+    static final Duration LIFE_OF_A_HOLD = Duration.ofHours(114);
+
+    /** What has become of an order's card, in Stripe's units. */
+    public record Money(long held, long charged, long refunded) {}
+
+    private final Map<String, ObjectNode> intents = new HashMap<>();
+    private final List<ObjectNode> refunds = new ArrayList<>();
+    private String statusOfRefunds = "succeeded";
+
+    public synchronized Money of(String order) {
+        List<ObjectNode> own = intents.values().stream()
+                .filter(intent ->
+                        intent.at("/metadata/larkspur_order").asString("").equals(order))
+                .toList();
+        Stream<ObjectNode> paidBack = own.stream()
+                .flatMap(intent -> refundsOf(text(intent, "id")))
+                .filter(refund -> text(refund, "status").equals("succeeded"));
+        return new Money(
+                sum(own.stream(), "amount_capturable"), sum(own.stream(), "amount_received"), sum(paidBack, "amount"));
+    }
+
+    synchronized void expireHolds() {
+        withStatus("requires_capture")
+                .forEach(intent -> intent.put("status", "canceled").put("amount_capturable", 0));
+    }
+
+    synchronized void finishProcessing() {
+        withStatus("processing").forEach(FakeAccount::hold);
+    }
+
+    /** Sets the status of new refunds and of those that are pending. */
+    synchronized void setRefunds(String status) {
+        statusOfRefunds = status;
+        refunds.stream()
+                .filter(refund -> text(refund, "status").equals("pending"))
+                .forEach(refund -> refund.put("status", status));
+    }
+
+    synchronized HttpResponse execute(String step, String id, Map<String, String> given) {
+        if (step.equals("create")) {
+            return create(given);
+        }
+        if (step.equals("list")) {
+            return page(List.copyOf(intents.values()), given);
+        }
+        ObjectNode intent = intents.get(given.getOrDefault("payment_intent", id));
+        if (intent == null) {
+            return error(404, "code", "resource_missing");
+        }
+        String allowed = switch (step) {
+            case "confirm" -> "requires_confirmation";
+            case "capture" -> "requires_capture";
+            case "cancel" -> "requires_.*";
+            case "refund" -> "succeeded";
+            default -> ".*";
+        };
+        if (!text(intent, "status").matches(allowed)) {
+            return error(400, "code", "payment_intent_unexpected_state");
+        }
+        return switch (step) {
+            case "read" -> show(intent, given);
+            case "confirm" -> confirm(intent, given);
+            case "capture" -> capture(intent, given);
+            case "cancel" -> show(intent.put("status", "canceled").put("amount_capturable", 0), given);
+            case "refund" -> refund(intent, given);
+            case "refunds" -> page(refundsOf(text(intent, "id")).toList().reversed(), given);
+            default -> throw new AssertionError(step);
+        };
+    }
+
+    private HttpResponse create(Map<String, String> given) {
+        long amount = Long.parseLong(given.get("amount"));
+        if (amount < 50 || amount > 99_999_999) {
+            return error(400, "param", "amount", "code", amount < 50 ? "amount_too_small" : "amount_too_large");
+        }
+        if (!given.get("customer").equals("cus_1")) {
+            return error(400, "param", "customer", "code", "resource_missing");
+        }
+        ObjectNode intent = object("payment_intent", "pi_" + intents.size(), given)
+                .put("status", "requires_confirmation")
+                .put("amount", amount);
+        Stream.of("currency", "payment_method", "capture_method").forEach(name -> intent.put(name, given.get(name)));
+        intents.put(text(intent, "id"), intent);
+        return show(intent, given);
+    }
+
+    private static HttpResponse confirm(ObjectNode intent, Map<String, String> given) {
+        return switch (text(intent, "payment_method")) {
+            case "pm_empty" -> decline(intent, "code", "card_declined", "decline_code", "insufficient_funds");
+            case "pm_processing" -> show(intent.put("status", "processing"), given);
+            case "pm_authenticate" ->
+                "true".equals(given.get("error_on_requires_action"))
+                        ? decline(intent, "code", "authentication_required")
+                        : show(intent.put("status", "requires_action"), given);
+            default -> show(hold(intent), given);
+        };
+    }
+
+    private static ObjectNode hold(ObjectNode intent) {
+        intent.putObject("latest_charge")
+                .put("object", "charge")
+                .put("id", "ch_" + text(intent, "id"))
+                .putObject("payment_method_details")
+                .putObject("card")
+                .put("capture_before", Instant.now().plus(LIFE_OF_A_HOLD).getEpochSecond());
+        boolean manual = text(intent, "capture_method").equals("manual");
+        return intent.put("status", manual ? "requires_capture" : "succeeded")
+                .set(manual ? "amount_capturable" : "amount_received", intent.get("amount"));
+    }
+
+    private static HttpResponse decline(ObjectNode intent, String... fields) {
+        HttpResponse error = error(402, fields);
+        intent.put("status", "requires_payment_method")
+                .putNull("payment_method")
+                .set(
+                        "last_payment_error",
+                        JsonMapper.shared().readTree(error.body()).get("error"));
+        return error;
+    }
+
+    private static HttpResponse capture(ObjectNode intent, Map<String, String> given) {
+        long amount = Long.parseLong(given.getOrDefault("amount_to_capture", text(intent, "amount")));
+        return amount > intent.path("amount_capturable").asLong()
+                ? error(400, "code", "amount_too_large")
+                : show(
+                        intent.put("status", "succeeded")
+                                .put("amount_capturable", 0)
+                                .put("amount_received", amount),
+                        given);
+    }
+
+    private HttpResponse refund(ObjectNode intent, Map<String, String> given) {
+        long amount = Long.parseLong(given.get("amount"));
+        long before = sum(
+                refundsOf(text(intent, "id"))
+                        .filter(refund -> !text(refund, "status").equals("failed")),
+                "amount");
+        if (before + amount > intent.path("amount_received").asLong()) {
+            return error(400, "param", "amount");
+        }
+        refunds.add(object("refund", "re_" + refunds.size(), given)
+                .put("payment_intent", text(intent, "id"))
+                .put("amount", amount)
+                .put("status", statusOfRefunds));
+        return json(200, refunds.getLast());
+    }
+
+    private static HttpResponse page(List<ObjectNode> all, Map<String, String> given) {
+        int from = all.stream().map(item -> text(item, "id")).toList().indexOf(given.getOrDefault("starting_after", ""))
+                + 1;
+        int to = Math.min(all.size(), from + Integer.parseInt(given.getOrDefault("limit", "10")));
+        return json(200, Map.of("object", "list", "data", all.subList(from, to), "has_more", to < all.size()));
+    }
+
+    /** A charge is only an id unless the request expands it. */
+    private static HttpResponse show(ObjectNode intent, Map<String, String> given) {
+        return json(
+                200,
+                given.containsValue("latest_charge")
+                        ? intent
+                        : intent.deepCopy()
+                                .put(
+                                        "latest_charge",
+                                        intent.at("/latest_charge/id").asString(null)));
+    }
+
+    /** Takes names and values in turn. */
+    static HttpResponse error(int status, String... fields) {
+        Map<String, String> error =
+                new HashMap<>(Map.of("type", status == 402 ? "card_error" : "invalid_request_error"));
+        for (int i = 0; i < fields.length; i += 2) {
+            error.put(fields[i], fields[i + 1]);
+        }
+        return json(status, Map.of("error", error));
+    }
+
+    private static HttpResponse json(int status, Object body) {
+        return HttpResponse.of(status, "application/json", JsonMapper.shared().writeValueAsBytes(body));
+    }
+
+    private static ObjectNode object(String type, String id, Map<String, String> given) {
+        ObjectNode object =
+                JsonMapper.shared().createObjectNode().put("object", type).put("id", id);
+        ObjectNode metadata = object.putObject("metadata");
+        given.keySet().stream()
+                .filter(name -> name.startsWith("metadata["))
+                .forEach(name -> metadata.put(name.replaceAll("metadata\\[|]", ""), given.get(name)));
+        return object;
+    }
+
+    private Stream<ObjectNode> withStatus(String status) {
+        return intents.values().stream().filter(intent -> text(intent, "status").equals(status));
+    }
+
+    private Stream<ObjectNode> refundsOf(String intent) {
+        return refunds.stream().filter(refund -> text(refund, "payment_intent").equals(intent));
+    }
+
+    private static long sum(Stream<ObjectNode> objects, String field) {
+        return objects.mapToLong(object -> object.path(field).asLong(0)).sum();
+    }
+
+    private static String text(JsonNode object, String field) {
+        return object.path(field).asString("");
+    }
+}

@@ -1,0 +1,107 @@
+package larkspur.adapter;
+
+import static java.util.Objects.requireNonNullElse;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import java.io.File;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/** A real PostgreSQL in a temporary folder, on loopback. Tests that need one are skipped where it is not installed. */
+public final class Postgres implements AutoCloseable {
+    private static final boolean AS_ROOT = System.getProperty("user.name").equals("root");
+
+    private final Path bin;
+    private final Path dir;
+    private final String port;
+    private int databases;
+    private Process server;
+
+    public Postgres() throws IOException {
+        bin = findPrograms();
+        dir = Files.createTempDirectory("larkspur-postgres-");
+        if (AS_ROOT) {
+            Files.setOwner(
+                    dir, dir.getFileSystem().getUserPrincipalLookupService().lookupPrincipalByName("nobody"));
+        }
+        run("initdb", "--no-sync", "--auth=trust", "--username=test", "--encoding=UTF8", "--no-locale");
+        try (ServerSocket free = new ServerSocket(0, 1, InetAddress.ofLiteral("127.0.0.1"))) {
+            port = "" + free.getLocalPort();
+        }
+        start();
+    }
+
+    /** Returns the JDBC URL of an empty one. */
+    public synchronized String createDatabase() throws IOException {
+        String name = "adapter" + ++databases;
+        run("createdb", "-h", "127.0.0.1", "-p", port, "-U", "test", name);
+        return "jdbc:postgresql://127.0.0.1:%s/%s?user=test".formatted(port, name);
+    }
+
+    void start() throws IOException {
+        server = command("postgres", "-h", "127.0.0.1", "-p", port, "-k", "").start();
+        await().atMost(Duration.ofMinutes(2))
+                .until(() -> !server.isAlive()
+                        || command("pg_isready", "-h", "127.0.0.1", "-p", port)
+                                        .start()
+                                        .waitFor()
+                                == 0);
+        assertThat(server.isAlive()).as(Files.readString(dir.resolve("log"))).isTrue();
+    }
+
+    /** Stops it with no checkpoint, so that the next start recovers from its log. */
+    void crash() throws IOException {
+        run("pg_ctl", "stop", "--mode=immediate");
+        server.onExit().join();
+    }
+
+    @Override
+    public void close() throws IOException {
+        crash();
+        try (Stream<Path> files = Files.walk(dir)) {
+            files.sorted(Comparator.reverseOrder()).map(Path::toFile).forEach(File::delete);
+        }
+    }
+
+    private void run(String program, String... arguments) throws IOException {
+        int exitCode = command(program, arguments).start().onExit().join().exitValue();
+        assertThat(exitCode).as(Files.readString(dir.resolve("log"))).isZero();
+    }
+
+    /** PostgreSQL refuses to run as root. */
+    private ProcessBuilder command(String program, String... arguments) {
+        List<String> words = new ArrayList<>(
+                AS_ROOT ? List.of("setpriv", "--reuid=nobody", "--regid=65534", "--clear-groups") : List.of());
+        words.add(bin.resolve(program).toString());
+        words.addAll(List.of(arguments));
+        ProcessBuilder command =
+                new ProcessBuilder(words).directory(dir.toFile()).redirectErrorStream(true);
+        command.environment().put("PGDATA", dir.resolve("data").toString());
+        return command.redirectOutput(
+                ProcessBuilder.Redirect.appendTo(dir.resolve("log").toFile()));
+    }
+
+    /** Debian keeps them off the PATH. */
+    private static Path findPrograms() throws IOException {
+        File[] versions = requireNonNullElse(new File("/usr/lib/postgresql").listFiles(), new File[0]);
+        Optional<Path> initdb = Stream.concat(
+                        Stream.of(System.getenv("PATH").split(File.pathSeparator))
+                                .map(folder -> Path.of(folder, "initdb")),
+                        Stream.of(versions).map(version -> version.toPath().resolve("bin/initdb")))
+                .filter(Files::isExecutable)
+                .findFirst();
+        assumeTrue(initdb.isPresent(), "PostgreSQL is not installed");
+        return initdb.get().toRealPath().getParent();
+    }
+}

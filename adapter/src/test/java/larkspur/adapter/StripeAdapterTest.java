@@ -1,0 +1,381 @@
+package larkspur.adapter;
+
+import static larkspur.adapter.FakeAccount.GOOD_CARD;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import larkspur.adapter.FakeAccount.Money;
+import larkspur.adapter.FakeStripe.Fault;
+import larkspur.adapter.TestAdapter.Reply;
+import larkspur.adapter.stripe.StripeBackend;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Each test judges by the money at the fake, which check-provider can't see. */
+class StripeAdapterTest {
+    private static final Money NONE = new Money(0, 0, 0);
+    private static final Money HELD = new Money(1000, 0, 0);
+    private static final Money CHARGED = new Money(0, 1000, 0);
+    private static final Money PARTLY_REFUNDED = new Money(0, 1000, 300);
+
+    @AutoClose
+    private static Postgres postgres;
+
+    @AutoClose
+    private final FakeStripe stripe = new FakeStripe();
+
+    @AutoClose
+    private TestAdapter adapter;
+
+    private String databaseUrl;
+
+    @BeforeAll
+    static void startPostgres() throws IOException {
+        System.setProperty("sun.net.http.retryPost", "false");
+        postgres = new Postgres();
+    }
+
+    @BeforeEach
+    void startAdapter() throws IOException {
+        databaseUrl = postgres.createDatabase();
+        adapter = adapterWith(FakeStripe.KEY);
+    }
+
+    @Test
+    void passesCheckProviderBesideAClustersFence() {
+        String fence = "'caller':'cluster/s0','fence':'%s','replaces':['%s'],'up_to':''";
+        assertThat(adapter.post("fence", "none", fence.formatted("f1", "")).status())
+                .isEqualTo(200);
+        adapter.requireConformance(
+                "payment", "--payment-token=" + GOOD_CARD, "--declined-token=" + FakeAccount.EMPTY_CARD);
+        assertThat(adapter.post("fence", "none", fence.formatted("f2", "f1")).status())
+                .isEqualTo(200);
+        assertThat(adapter.database.query(
+                        "SELECT DISTINCT order_id FROM calls", row -> stripe.account.of(row.getString(1))))
+                .contains(new Money(0, 200, 200))
+                .isSubsetOf(NONE, new Money(0, 200, 200));
+    }
+
+    @Test
+    void aHoldEndsWhenItsChargeSaysAndItsTokenIsNotStored() {
+        Instant earliest = Instant.now().minusSeconds(1).plus(FakeAccount.LIFE_OF_A_HOLD);
+        Reply hold = authorize();
+        assertThat(Instant.parse(hold.field("expires_at")))
+                .isBetween(earliest, Instant.now().plus(FakeAccount.LIFE_OF_A_HOLD));
+        assertThat(hold.field("payment_reference")).isEqualTo("pi_0");
+        assertThat(money()).isEqualTo(HELD);
+        assertThat(adapter.database.query("SELECT keys::text || calls::text FROM keys, calls", row -> row.getString(1)))
+                .singleElement()
+                .asString()
+                .doesNotContain("pm_good");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"USD, 1000, 1000", "JPY, 1000, 1000", "ISK, 1000, 100000", "UGX, 5000, 500000", "MGA, 500000, 5000"})
+    void amountsAreConvertedToStripesUnits(String currency, long amount, long atStripe) {
+        String total = "'amount':%d,'currency':'%s'".formatted(amount, currency);
+        authorize(GOOD_CARD, amount, currency);
+        assertThat(money()).isEqualTo(new Money(atStripe, 0, 0));
+        adapter.post("capture", "capture", "'of':'hold'," + total);
+        adapter.post("refund", "refund", "'refund':'r1'," + total);
+        assertThat(money()).isEqualTo(new Money(0, atStripe, atStripe));
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "cus_1/pm_empty, 1000, USD, insufficient_funds",
+        "cus_1/pm_authenticate, 1000, USD, authentication_required",
+        "cus_2/pm_good, 1000, USD, resource_missing",
+        "tok_123, 1000, USD, invalid_payment_token",
+        "cus_1/pm_good, 49, USD, amount_too_small",
+        "cus_1/pm_good, 100000000, USD, amount_too_large",
+        "cus_1/pm_good, 1000, KWD, unsupported_currency_or_amount",
+        "cus_1/pm_good, 500050, MGA, unsupported_currency_or_amount"
+    })
+    void anOrderThatStripeCannotTakeIsDeclined(String token, long amount, String currency, String code) {
+        Reply reply = authorize(token, amount, currency);
+        assertThat(List.of(reply.summary(), reply.field("decline_code"))).containsExactly("declined", code);
+        assertThat(money()).isEqualTo(NONE);
+    }
+
+    @Test
+    void aTotalOfZeroNeedsNoIntent() {
+        assertThat(authorize("none", 0, "USD").summary()).isEqualTo("authorized");
+        assertThat(adapter.post("capture", "capture", "'of':'hold','amount':0,'currency':'USD'")
+                        .summary())
+                .isEqualTo("captured");
+        assertThat(stripe.count("create")).isZero();
+    }
+
+    @Test
+    void aWrongStripeKeyDeclinesNothingAndIsNotShown() {
+        try (var mistyped = adapterWith("sk_test_wrong")) {
+            Reply reply = mistyped.post(
+                    "authorize", "hold", "'amount':1000,'currency':'USD','payment_token':'" + GOOD_CARD + "'");
+            assertThat(reply.summary()).isEqualTo("503 not_executed");
+            assertThat(reply.field("detail")).contains("401").doesNotContain("sk_test");
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "create, LOST_ANSWER, 503",
+        "create, SAVED_ERROR, 503",
+        "create, RATE_LIMIT, 429",
+        "confirm, RATE_LIMIT, 429"
+    })
+    void aKeyThatCertainlyHeldNothingCanBeSentAgain(String step, Fault fault, int status) {
+        stripe.failNext(step, fault);
+        assertThat(authorize().summary()).isEqualTo(status + " not_executed");
+        assertThat(money()).isEqualTo(NONE);
+        assertThat(authorize().summary()).isEqualTo("authorized");
+        assertThat(money()).isEqualTo(HELD);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "LOST_ANSWER, authorized, 1000",
+        "LATE_REQUEST, closed, 0",
+        "SAVED_ERROR, closed, 0",
+        "CONFLICT, closed, 0"
+    })
+    void aConfirmationInDoubtIsAdoptedOrCanNeverHold(Fault fault, String outcome, long held) {
+        stripe.failNext("confirm", fault);
+        assertThat(authorize().summary()).isEqualTo("500");
+        assertThat(authorize().summary()).isEqualTo("409");
+        assertThat(stripe.count("confirm")).isOne();
+        stripe.forgetKeys();
+        assertThat(adapter.closeKey("hold")).isEqualTo(outcome);
+        assertThat(money()).isEqualTo(new Money(held, 0, 0));
+    }
+
+    @Test
+    void aLostDeclineIsFoundByALookUp() {
+        stripe.failNext("confirm", Fault.LOST_ANSWER);
+        authorize(FakeAccount.EMPTY_CARD, 1000, "USD");
+        assertThat(adapter.closeKey("hold")).isEqualTo("declined");
+    }
+
+    @Test
+    void aKeyStaysOpenWhileItsIntentIsProcessing() {
+        assertThat(authorize("cus_1/pm_processing", 1000, "USD").summary()).isEqualTo("500");
+        assertThat(adapter.closeKey("hold")).isEqualTo("503");
+        assertThat(voidHold().summary()).isEqualTo("503 not_executed");
+        stripe.account.finishProcessing();
+        assertThat(voidHold().summary()).isEqualTo("voided");
+        assertThat(money()).isEqualTo(NONE);
+    }
+
+    @Test
+    void aKeyIsNotReportedClosedUntilItsIntentIsCancelled() {
+        stripe.failNext("confirm", Fault.LATE_REQUEST);
+        authorize();
+        stripe.failNext("cancel", Fault.CONFLICT);
+        assertThat(adapter.closeKey("hold")).isEqualTo("503");
+        assertThat(money()).isEqualTo(HELD);
+        assertThat(adapter.closeKey("hold")).isEqualTo("closed");
+        assertThat(money()).isEqualTo(NONE);
+    }
+
+    @Test
+    void aSlowLookUpDoesNotCancelTheHoldThatAnotherProcessHasReported() {
+        stripe.failNext("confirm", Fault.LATE_REQUEST);
+        authorize();
+        try (var second = adapterWith(FakeStripe.KEY)) {
+            CompletableFuture<String> quick = new CompletableFuture<>();
+            stripe.beforeNextAnswer("read", () -> {
+                stripe.deliverLate();
+                quick.complete(second.closeKey("hold"));
+            });
+            assertThat(adapter.closeKey("hold")).isEqualTo("authorized");
+            assertThat(quick).isCompletedWithValue("authorized");
+        }
+        assertThat(money()).isEqualTo(HELD);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"create", "confirm"})
+    void aCallThatALookUpOvertakesHoldsNothing(String step) {
+        stripe.beforeNextEffect(step, () -> adapter.closeKey("hold"));
+        assertThat(authorize().summary()).isIn("blocked", "500");
+        assertThat(adapter.closeKey("hold")).isEqualTo("closed");
+        assertThat(money()).isEqualTo(NONE);
+    }
+
+    @ParameterizedTest
+    @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "RATE_LIMIT")
+    void aCaptureInDoubtIsFinishedByItsLookUp(Fault fault) {
+        authorize();
+        stripe.failNext("capture", fault);
+        assertThat(capture().summary()).isEqualTo("500");
+        assertThat(adapter.closeKey("capture")).isEqualTo("captured");
+        assertThat(money()).isEqualTo(CHARGED);
+    }
+
+    @ParameterizedTest
+    @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "RATE_LIMIT")
+    void aVoidInDoubtIsFinishedByItsLookUp(Fault fault) {
+        authorize();
+        stripe.failNext("cancel", fault);
+        assertThat(voidHold().summary()).isEqualTo("500");
+        assertThat(adapter.closeKey("void")).isEqualTo("voided");
+        assertThat(stripe.account.of(TestAdapter.ORDER)).isEqualTo(NONE);
+    }
+
+    @Test
+    void anExpiredHoldIsNotCaptured() {
+        authorize();
+        stripe.account.expireHolds();
+        assertThat(capture().summary()).isEqualTo("no_hold");
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"LOST_ANSWER", "LATE_REQUEST", "CONFLICT"})
+    void aRefundInDoubtIsPaidOnce(Fault fault) {
+        refundInDoubt(fault);
+        assertThat(adapter.closeKey("try1")).isEqualTo("refunded");
+        assertThat(money()).isEqualTo(PARTLY_REFUNDED);
+    }
+
+    @Test
+    void aRefundBehindASavedErrorIsUndecidedUntilStripeListsIt() {
+        refundInDoubt(Fault.SAVED_ERROR);
+        assertThat(adapter.closeKey("try1")).isEqualTo("409");
+
+        adapter.database.query("UPDATE keys SET created_at = created_at - interval '24 hours'", _ -> true);
+        stripe.forgetKeys();
+        assertThat(adapter.closeKey("try1")).isEqualTo("409");
+        assertThat(refund("try2", "r1", 300).status()).isEqualTo(409);
+
+        assertThat(money()).isEqualTo(PARTLY_REFUNDED);
+        assertThat(adapter.closeKey("try1")).isEqualTo("refunded");
+    }
+
+    @Test
+    void aThrottledRefundDoesNotDenyWhatALookUpHasPaidMeanwhile() {
+        authorize();
+        capture();
+        stripe.failNext("refund", Fault.RATE_LIMIT);
+        stripe.beforeNextAnswer("refund", () -> {
+            stripe.failNext("refund", Fault.LOST_ANSWER);
+            adapter.closeKey("try1");
+        });
+        assertThat(refund("try1", "r1", 300).summary()).isEqualTo("500");
+        assertThat(adapter.closeKey("try1")).isEqualTo("refunded");
+        assertThat(money()).isEqualTo(PARTLY_REFUNDED);
+    }
+
+    @Test
+    void aRefundUnderANewKeyIsFoundOnAnyPageAfterStripeHasForgottenItsKey() {
+        authorize();
+        capture();
+        IntStream.rangeClosed(1, 101).forEach(i -> refund("first" + i, "r" + i, 1));
+        stripe.forgetKeys();
+        assertThat(refund("second", "r1", 1).summary()).isEqualTo("refunded");
+        assertThat(refund("excess", "r102", 900).summary()).isEqualTo("not_refunded");
+        assertThat(money().refunded()).isEqualTo(101);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"succeeded, refunded", "failed, not_refunded"})
+    void aPendingRefundHasNoVerdictUntilItEnds(String end, String result) {
+        authorize();
+        capture();
+        stripe.account.setRefunds("pending");
+        assertThat(refund("try1", "r1", 300).summary()).isEqualTo("500");
+        assertThat(adapter.closeKey("try1")).isEqualTo("409");
+        stripe.account.setRefunds(end);
+        assertThat(adapter.closeKey("try1")).isEqualTo(result);
+    }
+
+    @Test
+    void aHoldThatWasMadeWhilePostgresCrashedIsAdopted() throws IOException {
+        stripe.beforeNextAnswer("confirm", () -> {
+            try {
+                postgres.crash();
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        });
+        Reply reply = authorize();
+        postgres.start();
+        assertThat(reply.summary()).isEqualTo("503");
+        assertThat(await().atMost(Duration.ofMinutes(2))
+                        .until(() -> adapter.closeKey("hold"), outcome -> !outcome.equals("503")))
+                .isEqualTo("authorized");
+        assertThat(money()).isEqualTo(HELD);
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            quoteCharacter = '"',
+            value = {
+                "'amount':-1,'currency':'USD','payment_token':'t'|amount",
+                "'amount':10.5,'currency':'USD','payment_token':'t'|amount",
+                "'amount':1000,'currency':7,'payment_token':'t'|currency",
+                "'amount':1000,'currency':'USD'|payment_token",
+                "'amount':1000,'currency':'USD','payment_token':'t','customer':'a\\u0000'|customer",
+                "'amount'|JSON"
+            })
+    void aBadCallIsRefusedByNameAndLeavesItsKeyFree(String fields, String cause) {
+        Reply reply = adapter.post("authorize", "hold", fields);
+        assertThat(reply.summary()).isEqualTo("400 not_executed");
+        assertThat(reply.field("detail")).contains(cause);
+        assertThat(authorize().summary()).isEqualTo("authorized");
+        assertThat(authorize(GOOD_CARD, 2000, "USD").summary()).isEqualTo("422");
+    }
+
+    private TestAdapter adapterWith(String stripeKey) {
+        return new TestAdapter(new StripeBackend(stripe.url(), stripeKey), databaseUrl);
+    }
+
+    /** After every late request and effect has arrived. */
+    private Money money() {
+        stripe.deliverLate();
+        return stripe.account.of(TestAdapter.ORDER);
+    }
+
+    private Reply authorize() {
+        return authorize(GOOD_CARD, 1000, "USD");
+    }
+
+    private Reply authorize(String token, long amount, String currency) {
+        return adapter.post(
+                "authorize",
+                "hold",
+                "'payment_token':'%s','amount':%d,'currency':'%s'".formatted(token, amount, currency));
+    }
+
+    private Reply capture() {
+        return adapter.post("capture", "capture", "'of':'hold','amount':1000,'currency':'USD'");
+    }
+
+    private Reply voidHold() {
+        return adapter.post("void", "void", "'of':'hold'");
+    }
+
+    private Reply refund(String key, String id, long amount) {
+        return adapter.post("refund", key, "'refund':'%s','amount':%d,'currency':'USD'".formatted(id, amount));
+    }
+
+    private void refundInDoubt(Fault fault) {
+        authorize();
+        capture();
+        stripe.failNext("refund", fault);
+        assertThat(refund("try1", "r1", 300).summary()).isEqualTo("500");
+    }
+}

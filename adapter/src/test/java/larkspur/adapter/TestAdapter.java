@@ -1,0 +1,95 @@
+package larkspur.adapter;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.util.List;
+import java.util.stream.Stream;
+import larkspur.conformance.CheckProviderCommand;
+import larkspur.transport.Trust;
+import picocli.CommandLine;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/** An adapter in this process, and requests to it about one order. */
+final class TestAdapter implements AutoCloseable {
+    static final String ORDER = "ord_1";
+    private static final String KEY = "the-adapters-key";
+
+    record Reply(int status, JsonNode body) {
+        String field(String name) {
+            return body.path(name).asString("");
+        }
+
+        /** The result, or else the status and whether the call is said not to have executed. */
+        String summary() {
+            return body.has("result") ? field("result") : status + (body.has("not_executed") ? " not_executed" : "");
+        }
+    }
+
+    final Database database;
+    private final AdapterServer server;
+
+    TestAdapter(Backend backend, String databaseUrl) {
+        database = new Database(databaseUrl);
+        server = new AdapterServer(
+                backend, database, new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), null, List.of(KEY));
+    }
+
+    /** The fields are JSON with single quotes. No position is sent, which is allowed until a cluster has a fence. */
+    Reply post(String route, String key, String fields) {
+        String body =
+                "{'order':'%s','customer':'ada',%s}".formatted(ORDER, fields).replace('\'', '"');
+        HttpRequest request = HttpRequest.newBuilder(URI.create(url() + "/v1/" + route))
+                .headers("Authorization", "Bearer " + KEY, "Idempotency-Key", key)
+                .POST(HttpRequest.BodyPublishers.ofString(body))
+                .build();
+        HttpResponse<String> answer = Trust.SYSTEM
+                .blockingClient()
+                .sendAsync(request, HttpResponse.BodyHandlers.ofString())
+                .join();
+        return new Reply(answer.statusCode(), JsonMapper.shared().readTree(answer.body()));
+    }
+
+    /** Returns the key's result, "closed" if it has none, or the status of a failure. */
+    String closeKey(String key) {
+        Reply reply = post("lookup", "none", "'close':'" + key + "'");
+        return reply.status != 200
+                ? reply.summary()
+                : reply.body
+                        .path("verdicts")
+                        .valueStream()
+                        .filter(verdict -> verdict.path("key").asString().equals(key))
+                        .map(verdict -> verdict.path("result").asString())
+                        .findFirst()
+                        .orElse("closed");
+    }
+
+    void requireConformance(String... arguments) {
+        StringWriter report = new StringWriter();
+        PrintWriter out = new PrintWriter(report);
+        String[] all = Stream.concat(Stream.of(arguments), Stream.of("--url=" + url(), "--provider-key=" + KEY))
+                .toArray(String[]::new);
+        int exitCode = new CommandLine(new CheckProviderCommand())
+                .setOut(out)
+                .setErr(out)
+                .execute(all);
+        assertThat(exitCode).as("%s", report).isZero();
+    }
+
+    @Override
+    public void close() {
+        server.close();
+        database.close();
+    }
+
+    private String url() {
+        return "http://127.0.0.1:" + server.address().getPort();
+    }
+}

@@ -1,0 +1,107 @@
+package larkspur.adapter;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import org.junit.jupiter.api.Test;
+
+/** Shows that another provider needs only its own calls. */
+class WarehouseBackendTest {
+    /** A warehouse whose jobs are drafted, started and cancelled. */
+    private static final class Warehouse implements Backend {
+        private final Map<String, String> jobs = new ConcurrentHashMap<>();
+
+        @Override
+        public Map<Operation, Action> actions() {
+            return Map.of(
+                    Operation.CHECK,
+                    new Start("in_stock"),
+                    Operation.RESERVE,
+                    new Start("reserved"),
+                    Operation.BOOK,
+                    new Start("booked"),
+                    Operation.RELEASE,
+                    new Cancel("released"),
+                    Operation.UNBOOK,
+                    new Cancel("unbooked"));
+        }
+
+        @Override
+        public void checkHealth() {}
+
+        private final class Start implements Action {
+            private final Verdict done;
+
+            Start(String result) {
+                done = Verdict.of(result);
+            }
+
+            @Override
+            public Prepared prepare(Call call, List<Attempt> earlier) {
+                jobs.put(call.key(), "draft");
+                return call.operation() == Operation.CHECK ? done : new Plan(Map.of("job", call.key()));
+            }
+
+            @Override
+            public Verdict execute(Plan plan) throws ProviderFailure {
+                if (!jobs.replace(plan.get("job"), "draft", "started")) {
+                    throw new ProviderFailure(ProviderFailure.Kind.UNAVAILABLE, "the job is cancelled");
+                }
+                return done;
+            }
+
+            @Override
+            public Optional<Verdict> settle(Plan plan, Duration age) {
+                return Optional.of(done).filter(_ -> jobs.get(plan.get("job")).equals("started"));
+            }
+
+            @Override
+            public void callOff(Plan plan) {
+                jobs.put(plan.get("job"), "cancelled");
+            }
+        }
+
+        private final class Cancel implements Action {
+            private final Verdict done;
+
+            Cancel(String result) {
+                done = Verdict.of(result);
+            }
+
+            @Override
+            public Prepared prepare(Call call, List<Attempt> earlier) {
+                return earlier.stream()
+                        .filter(made -> made.key().equals(call.text("of")))
+                        .<Prepared>flatMap(made -> made.plan().stream())
+                        .findFirst()
+                        .orElse(Verdict.of("nothing"));
+            }
+
+            @Override
+            public Verdict execute(Plan plan) {
+                jobs.put(plan.get("job"), "cancelled");
+                return done;
+            }
+
+            @Override
+            public Optional<Verdict> settle(Plan plan, Duration age) {
+                return Optional.of(execute(plan));
+            }
+        }
+    }
+
+    @Test
+    void aWarehouseOnTheSameTablesPassesCheckProvider() throws IOException {
+        Warehouse warehouse = new Warehouse();
+        try (var postgres = new Postgres();
+                var adapter = new TestAdapter(warehouse, postgres.createDatabase())) {
+            adapter.requireConformance("warehouse");
+        }
+        assertThat(warehouse.jobs).containsValue("cancelled").doesNotContainValue("started");
+    }
+}
