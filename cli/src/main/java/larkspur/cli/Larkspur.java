@@ -21,6 +21,7 @@ import larkspur.load.LoadCommand;
 import larkspur.node.InitCommand;
 import larkspur.node.NodeCommand;
 import larkspur.node.WrongFolder;
+import larkspur.platform.Releases;
 import larkspur.shop.ShopCommand;
 import larkspur.simulators.SimulateCommand;
 import larkspur.verify.VerifyCommand;
@@ -214,7 +215,7 @@ public final class Larkspur {
     static final class Version implements IVersionProvider {
         @Override
         public String[] getVersion() {
-            return new String[] {"larkspur " + Larkspur.class.getPackage().getImplementationVersion()};
+            return new String[] {"larkspur " + Releases.describe(Releases.CURRENT)};
         }
     }
 }

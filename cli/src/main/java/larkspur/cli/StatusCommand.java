@@ -66,6 +66,7 @@ final class StatusCommand implements Callable<Integer> {
         }
 
         describeBacklog(cluster, out);
+        new VersionStatus(cluster).print(out);
         new FenceStatus(cluster).print(out, "larkspur recover");
         new Moves(cluster.path("moves")).print(out);
         if (nodes.stream().noneMatch(NodeStatus::leadsDirectory)) {

@@ -28,6 +28,7 @@ import picocli.CommandLine.Model.OptionSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Spec;
+import tools.jackson.databind.JsonNode;
 
 @Command(
         name = "up",
@@ -312,7 +313,8 @@ final class UpCommand implements Callable<Integer> {
                         member.process().map(process -> "" + process.pid()).orElse("-"),
                         started.stream().anyMatch(member::isSameAs) ? "started" : "already running"));
         table.print(out);
-        var fences = new FenceStatus(StatusCommand.read(cluster.api()));
+        JsonNode status = StatusCommand.read(cluster.api());
+        var fences = new FenceStatus(status);
         int closed = fences.closedShards().size();
         out.printf(
                 "%s. The keys are in %s%n",
@@ -321,6 +323,10 @@ final class UpCommand implements Callable<Integer> {
                         : "%d of %d shards are closed"
                                 .formatted(closed, cluster.plan().shards()),
                 ClusterFile.in(dir));
+        var versions = new VersionStatus(status);
+        if (!versions.isCurrent()) {
+            versions.print(out);
+        }
         if (fences.needsRecovery()) {
             fences.print(out, "larkspur recover --dir " + dir);
         }

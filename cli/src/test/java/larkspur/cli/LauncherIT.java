@@ -47,7 +47,7 @@ class LauncherIT {
         Callable<Run> caller = () -> version(link);
         try (var threads = Executors.newVirtualThreadPerTaskExecutor()) {
             for (var run : threads.invokeAll(List.of(caller, caller))) {
-                assertThat(run.get().succeeded().out()).matches("larkspur \\d\\S+\n");
+                assertThat(run.get().succeeded().out()).matches("larkspur \\d\\S+ \\(cluster versions? [\\d to]+\\)\n");
             }
         }
         Files.setLastModifiedTime(source, FileTime.fromMillis(0));

@@ -9,6 +9,7 @@ import larkspur.api.v1.NodeReport;
 import larkspur.intake.v1.Backlog;
 import larkspur.intake.v1.Request;
 import larkspur.platform.Loop;
+import larkspur.platform.v1.Release;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
 
@@ -103,7 +104,8 @@ final class Census {
 
     private void write(JsonGenerator json) {
         int next = nodes.getLast().id() + 1;
-        json.writeNumberProperty("answered_by", cluster.self());
+        json.writeNumberProperty("answered_by", cluster.self())
+                .writeNumberProperty("cluster_version", cluster.settingsAccess().clusterVersion());
         Json.objects(json, "nodes", nodes, this::writeNode);
         Json.object(json, "latency", reports.values(), Census::writeLatency);
         Json.text(json, "next_cursor", next < map.nodes().size() ? Integer.toString(next) : "");
@@ -130,11 +132,19 @@ final class Census {
         FenceTrouble.write(json, report);
         Json.text(json, "feed_trouble", report.getFeedTrouble());
         Json.object(json, "backup", report.getBackup(), Census::writeBackup);
+        Json.object(json, "release", report.getRelease(), Census::writeRelease);
+        Json.text(json, "version_mismatch", report.getVersionMismatch());
         json.writeNumberProperty("settings_number", report.getSettingsNumber())
                 .writeArrayPropertyStart("differing_options");
         report.getDifferingOptionsList().forEach(json::writeString);
         json.writeEndArray();
         Json.object(json, "latency", List.of(report), Census::writeLatency);
+    }
+
+    private static void writeRelease(JsonGenerator json, Release release) {
+        Json.text(json, "name", release.getName());
+        json.writeNumberProperty("oldest_version", release.getOldestVersion())
+                .writeNumberProperty("newest_version", release.getNewestVersion());
     }
 
     private static void writeBackup(JsonGenerator json, NodeReport.Backup backup) {

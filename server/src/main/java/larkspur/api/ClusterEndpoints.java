@@ -70,7 +70,22 @@ final class ClusterEndpoints {
             call.fail(Problem.unavailable("The node can't report on its replicas."));
             return;
         }
-        List<String> behind = report.get().getReplicasList().stream()
+        String mismatch = report.get().getVersionMismatch();
+        Optional<String> obstacle = obstacleIn(report.get());
+        if (obstacle.isPresent()) {
+            call.fail(Problem.unavailable((mismatch + " " + obstacle.get()).strip()));
+            return;
+        }
+        hasBeenReady = true;
+        call.ok(json -> {
+            Json.text(json.writeStringProperty("status", "ready"), "version_mismatch", mismatch);
+            // A closed shard's nodes are ready, since a balancer that dropped them would keep `recover` out.
+            FenceTrouble.write(json, report.get());
+        });
+    }
+
+    private Optional<String> obstacleIn(NodeReport report) {
+        List<String> behind = report.getReplicasList().stream()
                 .filter(replica -> !replica.getReady())
                 .map(replica -> nameOf(replica)
                         + (replica.getDamaged()
@@ -81,27 +96,21 @@ final class ClusterEndpoints {
                                 : " (waiting for nodes " + replica.getWaitingForList() + ")"))
                 .toList();
         // Without a leader it can't know how far behind it is. But nothing commits during an election.
-        List<String> leaderless = report.get().getReplicasList().stream()
+        List<String> leaderless = report.getReplicasList().stream()
                 .filter(replica -> !replica.hasLeader() && !replica.getLedLately())
                 .map(ClusterEndpoints::nameOf)
                 .toList();
         List<String> repairs = repairsThatMatter();
-        if (!report.get().getDoubt().isEmpty()
-                && (behind.isEmpty() || report.get().getRebuilding())) {
-            call.fail(Problem.unavailable(report.get().getDoubt()));
-        } else if (!behind.isEmpty()) {
-            call.fail(Problem.unavailable("These replicas have not caught up: " + String.join(", ", behind) + "."));
-        } else if (!leaderless.isEmpty()) {
-            call.fail(Problem.unavailable("These replicas have no leader: " + String.join(", ", leaderless) + "."));
-        } else if (!repairs.isEmpty()) {
-            call.fail(Problem.unavailable(
-                    "These groups lack a copy until their repair ends: " + String.join(", ", repairs) + "."));
-        } else {
-            hasBeenReady = true;
-            // A closed shard's replicas are sound, and a balancer that dropped their nodes would keep `recover` from
-            // them.
-            call.ok(json -> FenceTrouble.write(json.writeStringProperty("status", "ready"), report.get()));
+        if (!report.getDoubt().isEmpty() && (behind.isEmpty() || report.getRebuilding())) {
+            return Optional.of(report.getDoubt());
         }
+        return listing("These replicas have not caught up", behind)
+                .or(() -> listing("These replicas have no leader", leaderless))
+                .or(() -> listing("These groups lack a copy until their repair ends", repairs));
+    }
+
+    private static Optional<String> listing(String heading, List<String> names) {
+        return Optional.of(heading + ": " + String.join(", ", names) + ".").filter(_ -> !names.isEmpty());
     }
 
     /** A node that has just started may have been dropped from any group while it was away, and the map doesn't say from which. */

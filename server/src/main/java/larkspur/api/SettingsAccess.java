@@ -23,6 +23,8 @@ public interface SettingsAccess {
     /** It rises with each change. */
     long number();
 
+    int clusterVersion();
+
     /** As this node goes by them. */
     Map<String, Value> values();
 

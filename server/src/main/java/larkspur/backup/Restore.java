@@ -23,6 +23,7 @@ import larkspur.backup.v1.ClusterShape;
 import larkspur.directory.Founding;
 import larkspur.directory.MapFile;
 import larkspur.platform.Disk;
+import larkspur.platform.Releases;
 import larkspur.platform.Seal;
 import larkspur.replication.GroupId;
 import larkspur.replication.Limits;
@@ -78,6 +79,18 @@ public final class Restore {
         for (GroupId group : groupsOf(shape)) {
             points.put(group, ends.next());
         }
+        Optional<String> refusal = Releases.refusal(Releases.CURRENT, "The backup", clusterVersion());
+        if (refusal.isPresent()) {
+            throw new IOException(refusal.get());
+        }
+    }
+
+    /** A group that has been idle since the version was raised still names the one before. */
+    private int clusterVersion() {
+        return points.values().stream()
+                .mapToInt(point -> point.state().getShape().getClusterVersion())
+                .max()
+                .orElseThrow();
     }
 
     /** The lineages that have a backup in the store. */
@@ -150,7 +163,7 @@ public final class Restore {
             Map<GroupId, Position> held = new LinkedHashMap<>(ends);
             held.keySet().removeIf(group -> !holders.apply(group).contains(folder));
             RestoredStore.beginLog(folder.disk, limits, held);
-            MapFile.foundWithData(folder.disk, clusterId(founding), founding);
+            MapFile.foundWithData(folder.disk, clusterId(founding), founding, clusterVersion());
         }
         return reached;
     }

@@ -99,6 +99,7 @@ public final class DataFolder {
             }
         }
         try (FileDisk disk = new FileDisk(folder)) {
+            ReleaseCheck.requireFor("The data in " + folder, MapFile.load(disk));
             if (LayoutFile.isOfEarlierRelease(folder) && ClusterId.load(disk).equals(ClusterId.NONE)) {
                 // A start would rewrite the layout, which is the only sign that the folder needs no id.
                 if (!hasReplicas(folder)) {

@@ -13,6 +13,7 @@ import larkspur.directory.v1.NodeRecord;
 import larkspur.node.v1.Application;
 import larkspur.node.v1.JoinResponse;
 import larkspur.node.v1.Regions;
+import larkspur.platform.Releases;
 import larkspur.platform.Seal;
 import larkspur.transport.Exchange;
 import larkspur.transport.HttpHandler;
@@ -124,6 +125,7 @@ record JoinEndpoint(
         JoinResponse.Builder welcome = JoinResponse.newBuilder(requireNonNull(handedOn.get()))
                 .setNode(node)
                 .setFirstHand(firstHand)
+                .setRelease(Releases.CURRENT)
                 .setCalls(list.isConfirmed())
                 .setMap(directory.atlas().since(0))
                 .setConfirmed(directory.isConfirmed());

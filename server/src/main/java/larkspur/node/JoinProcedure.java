@@ -182,6 +182,7 @@ record JoinProcedure(List<URI> members, Profile profile, Path dataDir, String se
                 if (welcome.isPresent()) {
                     // A confirmed one gets this node refused if it is of another cluster.
                     if (welcome.get().getConfirmed() || isOfCluster(welcome.get())) {
+                        ReleaseCheck.requireBeside(welcome.get());
                         return welcome.get();
                     }
                     trouble = member + " has no folder of this node's cluster";

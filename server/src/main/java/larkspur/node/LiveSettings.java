@@ -25,6 +25,7 @@ import larkspur.directory.Directory;
 import larkspur.directory.v1.Setting;
 import larkspur.directory.v1.Settings;
 import larkspur.platform.Loop;
+import larkspur.platform.Network;
 import larkspur.replication.Stores;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -54,6 +55,7 @@ public final class LiveSettings {
 
     private final NodeSettings own;
     private final Loop loop;
+    private final Network network;
     private final Directory directory;
     private final Stores stores;
     private final SettingCodec codec;
@@ -68,9 +70,10 @@ public final class LiveSettings {
     private List<String> loggedDiffering = List.of();
 
     /** Make it before the directory starts. */
-    LiveSettings(NodeSettings own, Loop loop, Directory directory, Stores stores) {
+    LiveSettings(NodeSettings own, Loop loop, Network network, Directory directory, Stores stores) {
         this.own = own;
         this.loop = loop;
+        this.network = network;
         this.directory = directory;
         this.stores = stores;
         this.codec = new SettingCodec(own.clusterSecret());
@@ -152,8 +155,11 @@ public final class LiveSettings {
                     .distinct()
                     .sorted()
                     .toList();
-            return Optional.of("Node %d has started, and checks no key until it has its peers' settings.%s"
-                    .formatted(own.id(), awaited.isEmpty() ? "" : " It waits for nodes " + awaited + "."));
+            return Optional.of("Node %d has started, and checks no key until it has its peers' settings.%s%s"
+                    .formatted(
+                            own.id(),
+                            awaited.isEmpty() ? "" : " It waits for nodes " + awaited + ".",
+                            network.versionMismatch().map(" "::concat).orElse("")));
         }
         if (!hasAll()) {
             return Optional.of("The cluster has no keys yet that this node can read, as after an upgrade or a change of"

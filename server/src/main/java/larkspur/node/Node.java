@@ -36,6 +36,7 @@ import larkspur.intake.v1.Request;
 import larkspur.payment.Payment;
 import larkspur.platform.Disk;
 import larkspur.platform.Network.Topic;
+import larkspur.platform.Releases;
 import larkspur.providers.LimiterWatch;
 import larkspur.providers.PaymentClocks;
 import larkspur.providers.RegionGates;
@@ -98,6 +99,7 @@ public record Node(
                 new LocalNode(
                         own.id(),
                         own.profile(),
+                        Releases.CURRENT,
                         world.loop(),
                         world.network(),
                         world.random(),
@@ -109,7 +111,7 @@ public record Node(
                 .anyMatch(seat -> seat.getNode() == own.id() && seat.getState() == NodeRecord.State.GONE)) {
             throw WrongFolder.ofGoneNode(own.id());
         }
-        LiveSettings live = new LiveSettings(own, world.loop(), directory, stores);
+        LiveSettings live = new LiveSettings(own, world.loop(), world.network(), directory, stores);
         Function<Gate.Endpoint, Gate> newGate = endpoint ->
                 new AdaptiveGate(world.loop()::nanoTime, world.random(), directory.atlas()::activeNodes, endpoint);
         BiFunction<String, List<HttpClient>, RegionGates> gatesTo = (name, regions) -> new RegionGates(
@@ -148,7 +150,14 @@ public record Node(
 
         Supplier<Duration> retryBudget = () -> live.tuning().retryBudget();
         ClusterShape shape = Restore.shapeOf(settings.founding());
-        Backup backup = new Backup(world, stores, backupSetup, own.clusterSecret(), () -> shape);
+        Backup backup = new Backup(
+                world,
+                stores,
+                backupSetup,
+                own.clusterSecret(),
+                () -> shape.toBuilder()
+                        .setClusterVersion(directory.clusterVersion())
+                        .build());
         live.follow(() -> backup.follow(live.backup(), live.revisionOf(ClusterOption.BACKUP)));
         Saga saga = new Saga(
                 own.poisonCustomer()
@@ -180,6 +189,8 @@ public record Node(
         reports.add(report ->
                 report.setDoubt(directory.doubt().or(live::doubt).orElse("")).setRebuilding(directory.isRebuilding()));
         reports.add(live::report);
+        reports.add(report -> report.setRelease(Releases.CURRENT)
+                .setVersionMismatch(world.network().versionMismatch().orElse("")));
         reports.add(report -> report.setBackup(backup.status()));
         reports.add(new FenceReport(saga)::addTo);
         Cluster cluster = new ClusterView(

@@ -179,6 +179,7 @@ public final class NodeCommand implements Callable<Integer> {
         }
         Optional<JoinResponse> running = asker.enquire(security.members());
         running.ifPresent(asker::requireSameHistory);
+        running.ifPresent(ReleaseCheck::requireBeside);
         claim(settings, running.isEmpty() && LayoutFile.nodeOf(dataDir).isEmpty());
         if (running.isEmpty()) {
             // Nodes that joined would go on with the old records, if they were left running through a change of the

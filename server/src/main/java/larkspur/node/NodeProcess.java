@@ -20,6 +20,7 @@ import java.util.random.RandomGenerator;
 import larkspur.api.HttpApi;
 import larkspur.archive.Archive;
 import larkspur.backup.Backup;
+import larkspur.directory.ClusterVersion;
 import larkspur.directory.MapFile;
 import larkspur.engine.transactions.FaultHook;
 import larkspur.engine.transactions.NodeContext;
@@ -231,6 +232,8 @@ final class NodeProcess {
                 Backup.Setup.real());
         ProviderSettings.addTo(node.settings().options(), regions);
         network.belongTo(new ClusterTerms(node.directory().atlas()));
+        network.knowClusterVersion(
+                () -> ClusterVersion.in(node.directory().atlas().settings()));
         node.directory().onAbandoned(reason -> halt(reason, WrongFolder.EXIT_CODE));
         admission
                 .flatMap(JoinState::map)

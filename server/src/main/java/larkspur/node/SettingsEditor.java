@@ -23,6 +23,7 @@ import java.time.InstantSource;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.regex.Pattern;
@@ -32,6 +33,7 @@ import larkspur.api.SettingsAccess;
 import larkspur.api.Topology;
 import larkspur.archive.StoreAddress;
 import larkspur.backup.Backup;
+import larkspur.directory.ClusterVersion;
 import larkspur.directory.Directory;
 import larkspur.directory.v1.ChangeSettings;
 import larkspur.directory.v1.Command;
@@ -68,7 +70,13 @@ record SettingsEditor(NodeSettings own, LiveSettings live, Directory directory, 
                             new SettingsAccess.Secret();
                     });
         }
+        values.put(named(ClusterVersion.NAME), new SettingsAccess.Count(clusterVersion()));
         return values;
+    }
+
+    @Override
+    public int clusterVersion() {
+        return directory.clusterVersion();
     }
 
     @Override
@@ -110,10 +118,11 @@ record SettingsEditor(NodeSettings own, LiveSettings live, Directory directory, 
                         option.flag, new SettingCodec(own.clusterSecret()).encode(option, option.textIn(next)));
             }
         }
+        Optional.ofNullable(texts.get(named(ClusterVersion.NAME)))
+                .ifPresent(version ->
+                        command.putByName(ClusterVersion.NAME, ClusterVersion.settingOf(Long.parseLong(version))));
         Runnable submit = () -> directory.submit(
-                Command.newBuilder().setChangeSettings(command),
-                outcome ->
-                        then.accept(outcome instanceof Directory.Done ? new Topology.Done() : new Topology.NoAnswer()));
+                Command.newBuilder().setChangeSettings(command), outcome -> then.accept(resultOf(outcome)));
         if (next.backup().isOn() && !next.backup().store().equals(live.backup().store())) {
             backup.probe(
                     next.backup().store(),
@@ -122,6 +131,16 @@ record SettingsEditor(NodeSettings own, LiveSettings live, Directory directory, 
         } else {
             submit.run();
         }
+    }
+
+    /** Any other refusal means that another change came between, and the request may be repeated. */
+    private static Topology.Result resultOf(Directory.Outcome outcome) {
+        return switch (outcome) {
+            case Directory.Done _ -> new Topology.Done();
+            case Directory.Refused(String reason)
+            when reason.startsWith(ClusterVersion.NAME) -> new Topology.Refused(named(reason));
+            case Directory.Refused _, Directory.NoAnswer _ -> new Topology.NoAnswer();
+        };
     }
 
     private ClusterSettings parse(Function<ClusterOption, String> text) {

@@ -21,6 +21,7 @@ import larkspur.intake.v1.Reply;
 import larkspur.intake.v1.Request;
 import larkspur.platform.Loop;
 import larkspur.platform.MemoryBudget;
+import larkspur.platform.Releases;
 
 /** Nodes and shards, three of each at first, that answer as a test tells them to, and record what they were asked. */
 final class FakeCluster implements Cluster {
@@ -120,6 +121,11 @@ final class FakeCluster implements Cluster {
     @Override
     public SettingsAccess settingsAccess() {
         return new SettingsAccess() {
+            @Override
+            public int clusterVersion() {
+                return Releases.CURRENT.getNewestVersion();
+            }
+
             @Override
             public long number() {
                 return 1;

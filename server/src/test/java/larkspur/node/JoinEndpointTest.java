@@ -18,6 +18,7 @@ import larkspur.directory.MapFile;
 import larkspur.directory.v1.Profile;
 import larkspur.node.v1.Application;
 import larkspur.node.v1.Regions;
+import larkspur.platform.Releases;
 import larkspur.platform.Seal;
 import larkspur.testkit.SimulatedCluster;
 import larkspur.testkit.SimulatedProcess;
@@ -79,6 +80,7 @@ class JoinEndpointTest {
         LocalNode self = new LocalNode(
                 0,
                 settings.profile(),
+                Releases.CURRENT,
                 process.loop(),
                 process.network(),
                 simulation.newRandom(),

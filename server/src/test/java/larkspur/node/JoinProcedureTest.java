@@ -25,6 +25,7 @@ import larkspur.directory.v1.Settings;
 import larkspur.node.v1.Application;
 import larkspur.node.v1.JoinResponse;
 import larkspur.node.v1.Regions;
+import larkspur.platform.Releases;
 import larkspur.platform.Seal;
 import larkspur.storage.FileDisk;
 import larkspur.transport.Trust;
@@ -242,6 +243,6 @@ class JoinProcedureTest {
                 false,
                 BackupSettings.OFF,
                 PrivacySettings.DEFAULT);
-        return JoinResponse.newBuilder().setNode(3).setSettings(settings.toJson());
+        return JoinResponse.newBuilder().setRelease(Releases.CURRENT).setNode(3).setSettings(settings.toJson());
     }
 }

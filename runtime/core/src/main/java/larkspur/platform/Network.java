@@ -3,6 +3,7 @@ package larkspur.platform;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
+import java.util.Optional;
 import java.util.function.IntConsumer;
 
 /**
@@ -49,6 +50,11 @@ public interface Network {
      * shows at once. It is a hint: the node may be alive, and one that is frozen or has lost power shows late or never.
      */
     void onUnreachable(IntConsumer listener);
+
+    /** Which peer has lately been refused for its release, and why, in sentences. */
+    default Optional<String> versionMismatch() {
+        return Optional.empty();
+    }
 
     /** Takes the messages of one topic. */
     interface Receiver {

@@ -19,6 +19,7 @@ import larkspur.directory.v1.NodeRecord;
 import larkspur.directory.v1.Stamp;
 import larkspur.directory.v1.Verdict;
 import larkspur.platform.Network;
+import larkspur.platform.Releases;
 import larkspur.replication.GroupId;
 import larkspur.replication.Memberships;
 import larkspur.replication.Store;
@@ -124,7 +125,7 @@ public final class Directory {
         catchUp.start();
     }
 
-    /** Sets the one listener that hears, in sentences, that this node's folder is not of the cluster in use. It must end the process. */
+    /** Sets the one listener that hears, in sentences, that this node's folder or release does not suit the cluster in use. It must end the process. */
     public void onAbandoned(Consumer<String> listener) {
         abandoned = listener;
     }
@@ -167,6 +168,11 @@ public final class Directory {
         return isConfirmed()
                 ? Optional.empty()
                 : Optional.of("Since it started, this node has heard from nobody whose map is known to be current.");
+    }
+
+    /** The version that all of this node's writers keep to. It may lag behind another node's for a moment, but never falls. */
+    public int clusterVersion() {
+        return Math.max(ClusterVersion.in(atlas.settings()), self.release().getOldestVersion());
     }
 
     /** See {@link RestoreCount}. */
@@ -232,8 +238,10 @@ public final class Directory {
 
     /** The map may show the news only {@linkplain MapSaver#afterSaved later}. */
     private void adopt(News news) {
-        if (news.getVersion() > atlas.version() && coldStarts.contradict(news)) {
-            abandoned.accept(atlas.history().conflictWith(news.getCluster()));
+        Optional<String> refusal =
+                Releases.refusal(self.release(), "The cluster", ClusterVersion.in(news.getSettings()));
+        if (news.getVersion() > atlas.version() && (refusal.isPresent() || coldStarts.contradict(news))) {
+            abandoned.accept(refusal.orElseGet(() -> atlas.history().conflictWith(news.getCluster())));
             return;
         }
         boolean identifies = atlas.isIdentifiedBy(news);
@@ -348,6 +356,7 @@ public final class Directory {
     private Heartbeat heartbeat() {
         Heartbeat.Builder heartbeat = Heartbeat.newBuilder()
                 .setProfile(self.profile())
+                .setRelease(self.release())
                 .addAllSought(addresses.sought())
                 .setShortOfDisk(self.shortOfDisk().getAsBoolean() || stores.refusesNewStores());
         List<Stores.ReplicaStatus> replicas = stores.status();

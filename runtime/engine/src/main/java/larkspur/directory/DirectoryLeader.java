@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -17,6 +18,7 @@ import larkspur.directory.v1.News;
 import larkspur.directory.v1.NodeRecord;
 import larkspur.directory.v1.Setting;
 import larkspur.platform.Loop;
+import larkspur.platform.v1.Release;
 import larkspur.replication.GroupId;
 import larkspur.replication.Memberships;
 import larkspur.replication.Store;
@@ -66,6 +68,7 @@ final class DirectoryLeader implements Store.Leader {
     private final Worker planner;
     private final Supplier<Duration> repairAfter;
     private final Map<Integer, Heard> heard = new HashMap<>();
+    private final Map<Integer, Release> releases = new HashMap<>();
     private final Set<Integer> shortOfDisk = new HashSet<>();
     private final HotGroups hot = new HotGroups();
     private final List<Runnable> verdicts = new ArrayList<>();
@@ -98,6 +101,9 @@ final class DirectoryLeader implements Store.Leader {
         boolean rowsAreBehind = atlas.history().eras().isEmpty() || own.version() > atlas.version();
         if ((store.isColdStart() || rowsAreBehind) && !atlas.history().isApartFrom(own.history())) {
             ledger.beginEra(own, firstEntry, self.random());
+            if (ClusterVersion.in(atlas.settings()) == 0) {
+                ledger.setFirstVersion(self.release().getNewestVersion());
+            }
         }
         // Makes this tick seal.
         store.whenCommitted(() -> {});
@@ -113,6 +119,7 @@ final class DirectoryLeader implements Store.Leader {
             return;
         }
         heard.put(node, new Heard(review, version));
+        releases.put(node, heartbeat.getRelease());
         awaitingSilence.getOrDefault(node, List.of()).forEach(answer -> refuseAsAlive(node, answer));
         awaitingSilence.remove(node);
         planIsOld |= heartbeat.getShortOfDisk() ? shortOfDisk.add(node) : shortOfDisk.remove(node);
@@ -160,11 +167,13 @@ final class DirectoryLeader implements Store.Leader {
                 verdicts.add(() -> answer.accept(""));
             }
             case Commands.Changed(Map<String, Setting> changed, long atMillis) -> {
-                if (!changed.isEmpty()) {
+                Optional<String> refusal = Optional.ofNullable(changed.get(ClusterVersion.NAME))
+                        .flatMap(wanted -> ClusterVersion.objectionTo(wanted, atlas, this::releaseOf));
+                if (!changed.isEmpty() && refusal.isEmpty()) {
                     LOG.info("An operator has set {}", changed.keySet());
                     ledger.changeAndRecord(changed, atMillis);
                 }
-                verdicts.add(() -> answer.accept(""));
+                verdicts.add(() -> answer.accept(refusal.orElse("")));
             }
             case Commands.Declared(NodeRecord seat, Map<String, Setting> changed) -> {
                 if (!seat.equals(atlas.seats().get(seat.getNode()))) {
@@ -338,6 +347,10 @@ final class DirectoryLeader implements Store.Leader {
         return seats.stream()
                 .filter(seat -> seat.getState() == NodeRecord.State.ACTIVE)
                 .count();
+    }
+
+    private Optional<Release> releaseOf(int node) {
+        return Optional.ofNullable(releases.get(node)).filter(_ -> isPresent(node));
     }
 
     private boolean isPresent(int node) {

@@ -8,6 +8,7 @@ import larkspur.directory.v1.Profile;
 import larkspur.platform.Disk;
 import larkspur.platform.Loop;
 import larkspur.platform.Network;
+import larkspur.platform.v1.Release;
 
 /**
  * One node, as its part of the directory needs to know it.
@@ -18,6 +19,7 @@ import larkspur.platform.Network;
 public record LocalNode(
         int node,
         Profile profile,
+        Release release,
         Loop loop,
         Network network,
         RandomGenerator random,

@@ -30,8 +30,9 @@ public final class MapFile {
     }
 
     /** The same for a cluster whose groups have been restored. A group whose nodes all lack their data then stops, and does not begin empty. */
-    public static void foundWithData(Disk disk, String cluster, Founding founding) {
+    public static void foundWithData(Disk disk, String cluster, Founding founding, int clusterVersion) {
         News.Builder map = News.newBuilder().setCluster(cluster).setVersion(1);
+        map.getSettingsBuilder().setVersion(1).putByName(ClusterVersion.NAME, ClusterVersion.settingOf(clusterVersion));
         founding.berths().stream()
                 .filter(berth -> !GroupPlacements.idOf(berth).equals(Directory.GROUP))
                 .forEach(berth -> map.addBerths(berth.toBuilder().setVersion(1).setStarted(true)));

@@ -126,7 +126,16 @@ final class MapRows {
     }
 
     private void change(Map<String, Setting> changed, Settings.Builder next) {
-        next.setVersion(nextVersion()).setNumber(next.getNumber() + 1);
+        put(changed, next.setNumber(next.getNumber() + 1));
+    }
+
+    /** For a new cluster. It takes no number, since 0 means that no node has given its options yet. */
+    void setFirstVersion(int version) {
+        put(Map.of(ClusterVersion.NAME, ClusterVersion.settingOf(version)), atlas.settings().toBuilder());
+    }
+
+    private void put(Map<String, Setting> changed, Settings.Builder next) {
+        next.setVersion(nextVersion());
         changed.forEach((name, setting) -> next.putByName(
                 name,
                 setting.toBuilder()

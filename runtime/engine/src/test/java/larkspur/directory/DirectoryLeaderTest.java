@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import larkspur.directory.v1.Command;
 import larkspur.directory.v1.News;
+import larkspur.platform.Releases;
 import larkspur.replication.Store;
 import larkspur.replication.v1.LogPosition;
 import org.junit.jupiter.api.Test;
@@ -32,6 +33,7 @@ class DirectoryLeaderTest {
         LocalNode self = new LocalNode(
                 0,
                 Town.profile(0),
+                Releases.CURRENT,
                 town.simulation.loop(),
                 town.cluster.process(0).network(),
                 town.simulation.newRandom(),

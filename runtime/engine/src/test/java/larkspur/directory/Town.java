@@ -21,6 +21,8 @@ import larkspur.directory.v1.Command;
 import larkspur.directory.v1.GroupPlacement;
 import larkspur.directory.v1.Profile;
 import larkspur.platform.Network;
+import larkspur.platform.Releases;
+import larkspur.platform.v1.Release;
 import larkspur.replication.GroupId;
 import larkspur.replication.Machine;
 import larkspur.replication.Store;
@@ -55,6 +57,9 @@ final class Town {
 
     /** These founders start at another URL and address than the settings name. */
     final Set<Integer> standIns = new HashSet<>();
+
+    /** These nodes start with another release than the current one. */
+    final Map<Integer, Release> releases = new HashMap<>();
 
     /** These nodes reach only each other. */
     final Set<Integer> apart = new HashSet<>();
@@ -171,6 +176,7 @@ final class Town {
                 new LocalNode(
                         node,
                         ownProfile(node),
+                        releases.getOrDefault(node, Releases.CURRENT),
                         process.loop(),
                         withHandshake(node, process.network()),
                         simulation.newRandom(),

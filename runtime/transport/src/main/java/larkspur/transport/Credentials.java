@@ -9,8 +9,10 @@ import java.security.MessageDigest;
 import java.security.SecureRandom;
 import java.time.Instant;
 import java.util.Optional;
+import java.util.function.IntSupplier;
 import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
+import larkspur.platform.Releases;
 import larkspur.transport.v1.Hello;
 import larkspur.transport.v1.Proof;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +27,7 @@ final class Credentials {
     private final Mac mac;
     private final @Nullable Terms terms;
     private @Nullable Terms cluster;
+    private IntSupplier clusterVersion = () -> 0;
 
     Credentials(int self, Instant started, String fingerprint, @Nullable Terms terms, String secret) {
         this.terms = terms;
@@ -33,6 +36,7 @@ final class Credentials {
                 .setIncarnation(random.nextLong())
                 .setStartedMillis(started.toEpochMilli())
                 .setFingerprint(fingerprint)
+                .setRelease(Releases.CURRENT)
                 .setTerms(terms == null ? "" : terms.text())
                 .build();
         try {
@@ -47,16 +51,28 @@ final class Credentials {
         this.cluster = cluster;
     }
 
+    void knowClusterVersion(IntSupplier version) {
+        clusterVersion = version;
+    }
+
     Hello newHello() {
         byte[] nonce = new byte[NONCE_BYTES];
         random.nextBytes(nonce);
         return identity.toBuilder()
                 .setCluster(cluster == null ? "" : cluster.text())
+                .setClusterVersion(clusterVersion.getAsInt())
                 .setNonce(ByteString.copyFrom(nonce))
                 .build();
     }
 
     void checkCluster(Hello other) throws ProtocolException {
+        Optional<String> mismatch = Releases.mismatch(
+                identity.getRelease(),
+                other.getRelease(),
+                Math.max(clusterVersion.getAsInt(), other.getClusterVersion()));
+        if (mismatch.isPresent()) {
+            throw new VersionMismatch(mismatch.get());
+        }
         if (!other.getFingerprint().equals(identity.getFingerprint())) {
             throw new ProtocolException("its cluster fingerprint is \"%s\", and this node's \"%s\""
                     .formatted(other.getFingerprint().replaceAll("\\p{C}", "?"), identity.getFingerprint()));

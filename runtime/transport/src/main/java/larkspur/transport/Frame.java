@@ -17,11 +17,7 @@ import org.jspecify.annotations.Nullable;
  */
 @SuppressWarnings("ArrayRecordComponent")
 record Frame(int type, byte[] payload) {
-    /**
-     * Raise it whenever a node could not understand a message or a log entry of the release before. Such nodes then refuse each
-     * other at the first frame, before either has been sent anything that would halt it. Releases 0.1.0 to 0.3.0
-     * speak versions 1 to 3.
-     */
+    /** Releases 0.1.0 to 0.3.0 speak versions 1 to 3. Later ones all greet each other in this one, and compare their cluster versions. */
     static final int VERSION = 4;
 
     static final int MAX_PAYLOAD_BYTES = Network.MOST_MESSAGE_BYTES;
@@ -79,7 +75,7 @@ record Frame(int type, byte[] payload) {
         }
         int version = in.readUnsignedByte();
         if (version != VERSION) {
-            throw new ProtocolException(
+            throw new VersionMismatch(
                     "it runs %s release (protocol version %d, and this node version %d). The two can't work together: stop all nodes, and upgrade them together"
                             .formatted(version < VERSION ? "an earlier" : "a later", version, VERSION));
         }

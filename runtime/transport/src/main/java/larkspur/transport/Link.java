@@ -165,6 +165,10 @@ final class Link extends ByteToMessageDecoder {
             owesAnswer |= established && in.isReadable();
         } catch (ProtocolException | InvalidProtocolBufferException e) {
             network.warn("Refused " + name() + ": " + e.getMessage());
+            // Anybody may call, but only a peer answers at its address.
+            if (e instanceof VersionMismatch mismatch && dialled) {
+                network.noteMismatch(name(), mismatch);
+            }
             in.skipBytes(in.readableBytes());
             channel.close();
         }

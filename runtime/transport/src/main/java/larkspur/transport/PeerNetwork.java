@@ -13,12 +13,14 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
+import java.util.function.IntSupplier;
 import larkspur.platform.Network;
 import larkspur.transport.v1.Duplicate;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +34,7 @@ public final class PeerNetwork implements Network, AutoCloseable {
     private static final int MOST_NODES = 10_000;
     private static final int MOST_HANDSHAKES = 1000;
     private static final int BEATS_BETWEEN_EQUAL_WARNINGS = 240;
+    private static final int BEATS_THAT_A_MISMATCH_SHOWS = 20;
     private static final int MAX_DISTINCT_WARNINGS = 100;
 
     /** Several times the longest pause between the routine messages of nodes that work together. */
@@ -58,6 +61,8 @@ public final class PeerNetwork implements Network, AutoCloseable {
     private IntConsumer unreachable = _ -> {};
     private Consumer<String> duplicate = this::warn;
     private long beats;
+    private String mismatch = "";
+    private long mismatchShownUntil;
 
     /** For nodes that have no {@link Terms} to compare. */
     public PeerNetwork(
@@ -147,6 +152,21 @@ public final class PeerNetwork implements Network, AutoCloseable {
     /** From now on it tells each peer which cluster it is of, and refuses those of another. */
     public void belongTo(Terms cluster) {
         credentials.belongTo(cluster);
+    }
+
+    /** Says which version the cluster has, or 0. A peer whose release does not speak it is refused. */
+    public void knowClusterVersion(IntSupplier version) {
+        credentials.knowClusterVersion(version);
+    }
+
+    @Override
+    public Optional<String> versionMismatch() {
+        return Optional.of(mismatch).filter(_ -> beats < mismatchShownUntil);
+    }
+
+    void noteMismatch(String peer, VersionMismatch cause) {
+        mismatch = "Node %d refuses %s: %s.".formatted(self, peer, cause.getMessage());
+        mismatchShownUntil = beats + BEATS_THAT_A_MISMATCH_SHOWS;
     }
 
     /** Sets the one listener that hears, in a sentence, that a later process runs as this node. It must end this process. */

@@ -284,7 +284,8 @@ class PeerNetworkTest {
     void refusesANodeOfTheEarlierReleaseByNameAndShowsItAVersionThatItRefusesToo() throws IOException {
         try (ServerSocket earlier = Rig.listen()) {
             addresses = List.of(addresses.getFirst(), address(earlier));
-            send(start(0), 1, "an entry that it could not apply");
+            PeerNetwork zero = start(0);
+            send(zero, 1, "an entry that it could not apply");
             try (Socket socket = earlier.accept()) {
                 assertThat(socket.getInputStream().readNBytes(2)).containsExactly('L', 4);
                 byte[] hello =
@@ -293,8 +294,26 @@ class PeerNetworkTest {
                 socket.getOutputStream().write(hello);
                 awaitLog("Refused node 1: it runs an earlier release (protocol version 3, and this node version 4)."
                         + " The two can't work together: stop all nodes, and upgrade them together");
+                assertThat(loop.call(zero::versionMismatch).orElseThrow())
+                        .startsWith("Node 0 refuses node 1: it runs an earlier");
             }
         }
+    }
+
+    @Test
+    void refusesAPeerInAClusterVersionThatItDoesNotSpeakAndReportsThat() {
+        PeerNetwork zero = start(0);
+        PeerNetwork one = start(1);
+        farLoop.call(() -> {
+            one.knowClusterVersion(() -> 99);
+            return one;
+        });
+
+        send(zero, 1, "an old message");
+
+        await().atMost(Rig.PATIENCE)
+                .until(() -> loop.call(zero::versionMismatch).orElse("").endsWith("is at version 99."));
+        assertThat(heard).isEmpty();
     }
 
     @ParameterizedTest
