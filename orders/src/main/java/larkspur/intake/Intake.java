@@ -43,6 +43,7 @@ import larkspur.intake.v1.Reply;
 import larkspur.intake.v1.Request;
 import larkspur.intake.v1.Shortage;
 import larkspur.intake.v1.Verb;
+import larkspur.platform.Buckets;
 import larkspur.spi.Layout;
 import larkspur.spi.Message;
 import larkspur.spi.Recoverable;
@@ -60,7 +61,7 @@ public final class Intake implements RequestHandler<Request, Reply> {
     private final Progress progress = new Progress(() -> retryBudget, checks);
     private final Backlogs backlogs;
     private final Loans loans;
-    private final int shards;
+
     private final Consumer<Shortage> onShortage;
     private final Storefront storefront;
 
@@ -81,19 +82,18 @@ public final class Intake implements RequestHandler<Request, Reply> {
      */
     public Intake(
             long backlogLimit,
-            int shards,
             Duration keyWindow,
             IntPredicate shortOfDisk,
             Consumer<Shortage> onShortage,
             IntFunction<FeedMode> feed) {
-        this.backlogs = new Backlogs(backlogLimit, shards);
+        this.backlogs = new Backlogs(backlogLimit);
         this.loans = new Loans(backlogs);
-        this.shards = shards;
+
         this.onShortage = onShortage;
         this.storefront = new Storefront(backlogs, shortOfDisk, feed, new DatedKeys(() -> this.keyWindow), checks);
 
         this.jobs = new BulkJobs(backlogs);
-        this.chores = new ArchiveRequests(shards);
+        this.chores = new ArchiveRequests();
         this.keyWindow = keyWindow;
     }
 
@@ -204,7 +204,7 @@ public final class Intake implements RequestHandler<Request, Reply> {
             case PLACE -> storefront.place(tx, request.getPlace());
             case READ -> Storefront.read(tx, request.getRead());
             case LIST -> Storefront.list(tx, request.getList());
-            case SEARCH -> OrderSearches.step(tx, request.getSearch(), shards);
+            case SEARCH -> OrderSearches.step(tx, request.getSearch());
             case REPLAY -> OrderActions.answer(tx, Verb.REPLAY, request.getReplay(), request);
             case CANCEL -> OrderActions.answer(tx, Verb.CANCEL, request.getCancel(), request);
             case DISMISS -> OrderActions.answer(tx, Verb.DISMISS, request.getDismiss(), request);
@@ -241,6 +241,38 @@ public final class Intake implements RequestHandler<Request, Reply> {
                 throw new IllegalArgumentException("a request of a kind that this version doesn't know");
         };
         return Withholding.check(tx, reply, hasArchive).build();
+    }
+
+    @Override
+    public int bucketOf(Request request) {
+        return switch (request.getKindCase()) {
+            case PLACE -> Buckets.of(request.getPlace().getCustomer());
+            case READ -> Buckets.of(request.getRead().getOrder().getCustomer());
+            case LIST -> Buckets.of(request.getList().getCustomer());
+            case REPLAY -> Buckets.of(request.getReplay().getCustomer());
+            case CANCEL -> Buckets.of(request.getCancel().getCustomer());
+            case DISMISS -> Buckets.of(request.getDismiss().getCustomer());
+            case REFUND -> Buckets.of(request.getRefund().getOrder().getCustomer());
+            case ADD_SHIPMENT -> Buckets.of(request.getAddShipment().getOrder().getCustomer());
+            case SEARCH -> OrderSearches.bucketOf(request.getSearch().getFrom());
+            case READ_DEAD_LETTERS ->
+                request.getReadDeadLetters().hasOrder()
+                        ? Buckets.of(request.getReadDeadLetters().getOrder().getCustomer())
+                        : NO_BUCKET;
+            case COUNT_DEAD_LETTERS,
+                    START_JOB,
+                    STOP_JOB,
+                    READ_JOBS,
+                    READ_ACTIONS,
+                    READ_BACKLOG,
+                    TAKE_COUNTS,
+                    READ_FEED,
+                    RECOVER,
+                    CHORE,
+                    BORROW,
+                    TAKE_LOAN,
+                    KIND_NOT_SET -> NO_BUCKET;
+        };
     }
 
     @Override

@@ -398,7 +398,8 @@ class IntakeTest {
 
     @Test
     void theShardsSharesAddUpToTheLimit() {
-        Intake intake = new Intake(5_000_000, 3, RulesBench.KEY_WINDOW, _ -> false, _ -> {}, _ -> FeedMode.AS_IT_IS);
+        bench.shards = 3;
+        Intake intake = new Intake(5_000_000, RulesBench.KEY_WINDOW, _ -> false, _ -> {}, _ -> FeedMode.AS_IT_IS);
         Request read = Request.newBuilder().setReadBacklog(true).build();
         List<Long> shares = new ArrayList<>();
         for (bench.shard = 0; bench.shard < 3; bench.shard++) {

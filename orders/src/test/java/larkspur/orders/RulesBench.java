@@ -33,6 +33,7 @@ import larkspur.intake.v1.ReadOrder;
 import larkspur.intake.v1.Reply;
 import larkspur.intake.v1.Request;
 import larkspur.payment.Payment;
+import larkspur.platform.ShardRange;
 import larkspur.shipping.Shipping;
 import larkspur.spi.Bytes;
 import larkspur.spi.Call;
@@ -68,12 +69,13 @@ public final class RulesBench {
     public long elapsedMillis;
     public boolean shortOfDisk;
     public int shard;
+    public int shards = 1;
     public int starts = 1;
     public int timeline;
 
     public RulesBench(long seed, long backlogLimit) {
         random = new Random(seed);
-        intakeRules = new Intake(backlogLimit, 1, KEY_WINDOW, _ -> shortOfDisk, _ -> {}, _ -> FeedMode.AS_IT_IS);
+        intakeRules = new Intake(backlogLimit, KEY_WINDOW, _ -> shortOfDisk, _ -> {}, _ -> FeedMode.AS_IT_IS);
         intake = new Place(intakeRules);
         places = List.of(intake, payment, stock, shipping);
     }
@@ -410,6 +412,11 @@ public final class RulesBench {
         @Override
         public int timeline() {
             return timeline;
+        }
+
+        @Override
+        public ShardRange range() {
+            return ShardRange.ofNew(shards, shard);
         }
 
         @Override

@@ -8,13 +8,18 @@ import larkspur.api.v1.NodeReport;
 import larkspur.intake.v1.Reply;
 import larkspur.intake.v1.Request;
 import larkspur.platform.MemoryBudget;
+import larkspur.platform.ShardMap;
 
 /** The cluster as the API sees it from one node. All calls, both ways, are on the loop, and each callback runs once. */
 public interface Cluster {
     /** This node's number. */
     int self();
 
-    int shards();
+    ShardMap shardMap();
+
+    default int shards() {
+        return shardMap().count();
+    }
 
     /** The nodes that hold a shard's intake, with the one believed to lead first. */
     List<Integer> nodesOf(int shard);

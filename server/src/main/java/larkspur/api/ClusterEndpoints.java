@@ -6,6 +6,7 @@ import java.util.stream.IntStream;
 import larkspur.api.v1.NodeReport;
 import larkspur.platform.Buckets;
 import larkspur.platform.Loop;
+import larkspur.platform.ShardRange;
 import larkspur.transport.HttpResponse;
 import tools.jackson.core.JsonGenerator;
 
@@ -33,7 +34,7 @@ final class ClusterEndpoints {
     Runnable topology(Call call) {
         return () -> {
             Topology map = cluster.topology();
-            String tag = '"' + Long.toHexString(map.era()) + "-" + map.version() + '"';
+            String tag = '"' + Long.toHexString(map.era()) + "-" + map.version() + "-" + cluster.shards() + '"';
             HttpResponse response = EntityTags.callerHas(call.headers(), tag)
                     ? HttpResponse.notModified(Json.HEADERS)
                     : Json.response(200, json -> {
@@ -129,14 +130,10 @@ final class ClusterEndpoints {
     }
 
     private void writeShard(JsonGenerator json, int shard) {
+        ShardRange range = cluster.shardMap().rangeOf(shard);
         json.writeNumberProperty("shard", shard)
-                .writeNumberProperty("first_bucket", firstBucket(shard))
-                .writeNumberProperty("last_bucket", firstBucket(shard + 1) - 1);
+                .writeNumberProperty("first_bucket", range.first())
+                .writeNumberProperty("last_bucket", range.end() - 1);
         Json.numbers(json, "nodes", cluster.nodesOf(shard));
-    }
-
-    /** The inverse of {@link Buckets#shardOf}. */
-    private long firstBucket(int shard) {
-        return Math.ceilDiv((long) shard * Buckets.COUNT, cluster.shards());
     }
 }

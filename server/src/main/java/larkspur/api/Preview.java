@@ -46,7 +46,11 @@ record Preview(PreviewToken token) {
         return Base64.getUrlEncoder().withoutPadding().encodeToString(token.toByteArray());
     }
 
+    /** A shard that has split off since the token was checked takes nothing. */
     Previewed part(int shard) {
+        if (shard >= token.getMatchedCount()) {
+            return Previewed.getDefaultInstance();
+        }
         return Previewed.newBuilder()
                 .setMatched(token.getMatched(shard))
                 .setLastNumber(token.getLastNumber(shard))

@@ -10,7 +10,6 @@ import larkspur.intake.v1.OrderPage;
 import larkspur.intake.v1.OrderSearch;
 import larkspur.intake.v1.Reply;
 import larkspur.intake.v1.Request;
-import larkspur.platform.Buckets;
 import larkspur.platform.Loop;
 import larkspur.platform.MemoryBudget;
 import larkspur.spi.Bytes;
@@ -88,7 +87,7 @@ final class SearchEndpoints {
     }
 
     private void ask(OrderSearch.Builder search, Consumer<Problem> failed, Consumer<Reply> replied) {
-        int shard = Buckets.shardOf(search.getEndBucket() - 1, shards.count());
+        int shard = shards.map().shardOf(search.getEndBucket() - 1);
         shards.ask(shard, Request.newBuilder().setSearch(search), Duration.ZERO, failed, replied);
     }
 
@@ -111,7 +110,8 @@ final class SearchEndpoints {
         }
 
         void fillFrom(SearchCursor cursor) {
-            int endOfShard = Buckets.firstOf(Buckets.shardOf(cursor.bucket(), shards.count()) + 1, shards.count());
+            int endOfShard =
+                    shards.map().rangeOf(shards.map().shardOf(cursor.bucket())).end();
             OrderSearch.Builder search = OrderSearch.newBuilder()
                     .setSpan(span)
                     .setFrom(cursor.from())

@@ -13,6 +13,7 @@ import larkspur.intake.v1.Reply;
 import larkspur.intake.v1.Request;
 import larkspur.platform.Buckets;
 import larkspur.platform.Loop;
+import larkspur.platform.ShardMap;
 
 /** Asks one shard, or all of them. */
 final class Shards {
@@ -22,6 +23,10 @@ final class Shards {
     Shards(Loop loop, Cluster cluster) {
         this.loop = loop;
         this.cluster = cluster;
+    }
+
+    ShardMap map() {
+        return cluster.shardMap();
     }
 
     int count() {
@@ -38,7 +43,7 @@ final class Shards {
     }
 
     int of(String customer) {
-        return Buckets.shardOf(Buckets.of(customer), count());
+        return map().shardOf(Buckets.of(customer));
     }
 
     void askShardOf(String customer, Request request, Duration wait, Cluster.Listener listener) {
@@ -80,7 +85,11 @@ final class Shards {
             }
             ended.run();
         });
-        Round.run(loop, count(), question, () -> allAsked.accept(heard), () -> done.accept(heard));
+        Round.run(loop, count(), question, () -> allAsked.accept(heard), () -> {
+            // A shard that has split off meanwhile was not asked, and its parent may have answered without it.
+            heard.shards = count();
+            done.accept(heard);
+        });
     }
 
     /** Which shards have answered one request. */
@@ -88,7 +97,7 @@ final class Shards {
         private static final int MOST_NAMED = 20;
 
         private final BitSet answered = new BitSet();
-        private final int shards;
+        private int shards;
 
         private Heard(int shards) {
             this.shards = shards;

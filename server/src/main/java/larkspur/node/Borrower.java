@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import larkspur.engine.routing.Requests;
 import larkspur.intake.v1.Borrow;
 import larkspur.intake.v1.Reply;
@@ -21,15 +22,13 @@ import org.jspecify.annotations.Nullable;
  */
 final class Borrower {
     private final Loop loop;
-    private final int shards;
-    private final int lendersOfEach;
+    private final IntSupplier shardCount;
     private final Map<Integer, Rounds> rounds = new HashMap<>();
     private @Nullable Requests<Request, Reply> intake;
 
-    Borrower(Loop loop, int shards) {
+    Borrower(Loop loop, IntSupplier shardCount) {
         this.loop = loop;
-        this.shards = shards;
-        this.lendersOfEach = Integer.SIZE - Integer.numberOfLeadingZeros(shards - 1);
+        this.shardCount = shardCount;
     }
 
     void askThrough(Requests<Request, Reply> intake) {
@@ -49,9 +48,12 @@ final class Borrower {
         private int lastDistance;
 
         void askNext(Shortage shortage) {
+            int shards = shardCount.getAsInt();
+            int lendersOfEach = Integer.SIZE - Integer.numberOfLeadingZeros(shards - 1);
             boolean owes = shortage.getOwed() > 0;
             for (int tries = owes ? shards - 1 : lendersOfEach; tries > 0; tries--) {
-                int lender = (shortage.getShard() + (owes ? nextOfAll() : nextPowerOfTwo())) % shards;
+                int lender =
+                        (shortage.getShard() + (owes ? nextOfAll(shards) : nextPowerOfTwo(lendersOfEach))) % shards;
                 if (!asked.get(lender)) {
                     borrow(shortage, lender);
                     return;
@@ -59,12 +61,12 @@ final class Borrower {
             }
         }
 
-        private int nextPowerOfTwo() {
+        private int nextPowerOfTwo(int lendersOfEach) {
             turn = (turn + 1) % lendersOfEach;
             return 1 << turn;
         }
 
-        private int nextOfAll() {
+        private int nextOfAll(int shards) {
             lastDistance = lastDistance % (shards - 1) + 1;
             return lastDistance;
         }

@@ -21,6 +21,7 @@ import larkspur.intake.v1.Reply;
 import larkspur.intake.v1.Request;
 import larkspur.platform.Loop;
 import larkspur.platform.MemoryBudget;
+import larkspur.platform.ShardMap;
 
 /** Connects the API to the runtime. */
 record ClusterView(
@@ -39,8 +40,8 @@ record ClusterView(
         implements Cluster {
 
     @Override
-    public int shards() {
-        return placement.shards();
+    public ShardMap shardMap() {
+        return placement.shardMap();
     }
 
     @Override

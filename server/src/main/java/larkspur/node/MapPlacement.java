@@ -8,6 +8,7 @@ import larkspur.directory.Directory;
 import larkspur.directory.GroupPlacements;
 import larkspur.engine.routing.Placement;
 import larkspur.engine.transactions.StoreId;
+import larkspur.platform.ShardMap;
 import larkspur.replication.GroupId;
 
 /** Where the stores are, by this node's map. A shard's services share one group, except those with nodes of their own. */
@@ -19,15 +20,29 @@ final class MapPlacement implements Placement {
     private final Map<GroupId, List<Integer>> nodes = new HashMap<>();
     private final Map<Integer, List<Integer>> sharing = new HashMap<>();
     private long version;
+    private ShardMap heard;
 
     MapPlacement(ClusterSettings settings, ClusterMap atlas) {
         this.settings = settings;
         this.atlas = atlas;
+        this.heard = atlas.shardMap();
     }
 
     @Override
     public int shards() {
-        return settings.shards();
+        return shardMap().count();
+    }
+
+    @Override
+    public ShardMap shardMap() {
+        return heard.count() > atlas.shardMap().count() ? heard : atlas.shardMap();
+    }
+
+    @Override
+    public void hearOfShards(int count) {
+        if (count > heard.count()) {
+            heard = new ShardMap(heard.founded(), count);
+        }
     }
 
     @Override

@@ -130,10 +130,9 @@ public record Node(
                 placement::nodesOfShard,
                 strain.shortOfDisk());
         FeedAgreement feedAgreement = new FeedAgreement(world, placement, feedSetup, disks);
-        Borrower borrower = new Borrower(world.loop(), settings.shards());
+        Borrower borrower = new Borrower(world.loop(), placement::shards);
         Intake intake = new Intake(
                 settings.backlogLimit(),
-                settings.shards(),
                 settings.keyWindow(),
                 disks::isShort,
                 borrower::relieve,

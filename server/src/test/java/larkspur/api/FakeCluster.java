@@ -22,6 +22,7 @@ import larkspur.intake.v1.Request;
 import larkspur.platform.Loop;
 import larkspur.platform.MemoryBudget;
 import larkspur.platform.Releases;
+import larkspur.platform.ShardMap;
 
 /** Nodes and shards, three of each at first, that answer as a test tells them to, and record what they were asked. */
 final class FakeCluster implements Cluster {
@@ -193,5 +194,10 @@ final class FakeCluster implements Cluster {
             return whole.build();
         });
         loop.schedule(report.isPresent() ? Duration.ZERO : Duration.ofSeconds(1), () -> callback.accept(report));
+    }
+
+    @Override
+    public ShardMap shardMap() {
+        return ShardMap.unsplit(shards());
     }
 }

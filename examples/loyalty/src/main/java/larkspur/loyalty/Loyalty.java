@@ -8,6 +8,7 @@ import larkspur.events.OrderEvent.OrderConfirmed;
 import larkspur.events.OrderRef;
 import larkspur.events.OrderWork;
 import larkspur.events.Reactions;
+import larkspur.platform.Buckets;
 import larkspur.spi.Message;
 import larkspur.spi.RequestHandler;
 import larkspur.spi.Table;
@@ -65,6 +66,11 @@ public final class Loyalty implements RequestHandler<StringValue, UInt64Value> {
     @Override
     public UInt64Value answer(Transaction tx, StringValue customer) {
         return POINTS.getOrEmpty(tx, OrderRef.prefixOf(customer.getValue()));
+    }
+
+    @Override
+    public int bucketOf(StringValue customer) {
+        return Buckets.of(customer.getValue());
     }
 
     @Override

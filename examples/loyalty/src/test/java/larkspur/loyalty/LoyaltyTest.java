@@ -208,7 +208,7 @@ class LoyaltyTest {
                 process.network(),
                 () -> Instant.EPOCH.plusNanos(loop.nanoTime()),
                 simulation.newRandom());
-        var intake = new Intake(1000, 1, Duration.ofDays(1), _ -> false, _ -> {}, _ -> FeedMode.AS_IT_IS);
+        var intake = new Intake(1000, Duration.ofDays(1), _ -> false, _ -> {}, _ -> FeedMode.AS_IT_IS);
         var loyalty = new Loyalty();
         List<Participant> participants = new ArrayList<>(List.of(Participant.of(intake)
                 .consulting(new LedgerSource(

@@ -19,7 +19,6 @@ import larkspur.intake.v1.Gather;
 import larkspur.intake.v1.Gathered;
 import larkspur.intake.v1.OrderRow;
 import larkspur.intake.v1.Reply;
-import larkspur.platform.Buckets;
 import larkspur.spi.Bytes;
 import larkspur.spi.Transaction;
 
@@ -30,12 +29,6 @@ public final class ArchiveRequests {
 
     /** A scan also steps over rows that have been deleted, so it covers no more buckets than have had this many orders. */
     private static final long MOST_EVER_STORED = 16_384;
-
-    private final int shards;
-
-    public ArchiveRequests(int shards) {
-        this.shards = shards;
-    }
 
     public Reply.Builder answer(Transaction tx, ArchiveRequest chore) {
         Reply.Builder reply = Reply.newBuilder();
@@ -69,13 +62,12 @@ public final class ArchiveRequests {
     }
 
     private Gathered.Builder gather(Transaction tx, Gather request) {
-        ByteString from = request.getFrom().isEmpty()
-                ? OrderKeys.startOf(Buckets.firstOf(tx.shard(), shards))
-                : request.getFrom();
+        ByteString from =
+                request.getFrom().isEmpty() ? OrderKeys.startOf(tx.range().first()) : request.getFrom();
         Gathered.Builder gathered =
                 Gathered.newBuilder().setEdition(ArchiveCatalog.edition(tx)).setSlice(ArchiveCatalog.sliceOf(tx, from));
-        long buckets = Math.ceilDiv(MOST_EVER_STORED * Buckets.COUNT / shards, Backlogs.accepted(tx) + 1);
-        ByteString end = OrderKeys.startOf(Buckets.firstOf(tx.shard() + 1, shards));
+        long buckets = Math.ceilDiv(MOST_EVER_STORED * tx.range().size(), Backlogs.accepted(tx) + 1);
+        ByteString end = OrderKeys.startOf(tx.range().end());
         ByteString to = Collections.min(
                 List.of(end, gathered.getSlice().getTo(), OrderKeys.startOf(new OrderRef(from).bucket() + buckets)),
                 Bytes::compare);

@@ -42,11 +42,9 @@ public final class Backlogs {
     private static final int EARLIER_TAKERS = 3;
 
     private long clusterLimit;
-    private final int shards;
 
-    public Backlogs(long clusterLimit, int shards) {
+    public Backlogs(long clusterLimit) {
         this.clusterLimit = clusterLimit;
-        this.shards = shards;
     }
 
     public void setLimit(long clusterLimit) {
@@ -219,9 +217,8 @@ public final class Backlogs {
         return share(tx) + totals(tx).getNetBorrowed();
     }
 
-    /** The first shards take one more each, so that the shares add up to the cluster's limit. */
     private long share(Transaction tx) {
-        return clusterLimit / shards + (tx.shard() < clusterLimit % shards ? 1 : 0);
+        return tx.range().partOf(clusterLimit);
     }
 
     private static Totals.Builder add(Totals.Builder totals, Tally tally, int delta) {

@@ -15,7 +15,6 @@ import larkspur.intake.v1.OrderRow;
 import larkspur.intake.v1.OrderSearch;
 import larkspur.intake.v1.Reply;
 import larkspur.intake.v1.StampLead;
-import larkspur.platform.Buckets;
 import larkspur.spi.Bytes;
 import larkspur.spi.Transaction;
 
@@ -29,11 +28,9 @@ public final class OrderSearches {
 
     private OrderSearches() {}
 
-    public static Reply.Builder step(Transaction tx, OrderSearch search, int shards) {
-        if (Buckets.shardOf(bucketOf(search.getFrom()), shards) != tx.shard()) {
-            throw new IllegalArgumentException("a search came to a shard that doesn't have its bucket");
-        }
-        ByteString end = OrderKeys.startOf(Math.min(search.getEndBucket(), Buckets.firstOf(tx.shard() + 1, shards)));
+    public static Reply.Builder step(Transaction tx, OrderSearch search) {
+        ByteString end =
+                OrderKeys.startOf(Math.min(search.getEndBucket(), tx.range().end()));
         Reply.Builder reply = Reply.newBuilder().setSearchedTo(end);
         List<StoredOrder> found = new ArrayList<>();
         PageRoom room = new PageRoom(search.getLimit());

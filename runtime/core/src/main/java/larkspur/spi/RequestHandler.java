@@ -6,6 +6,8 @@ import java.util.Optional;
 
 /** A service that answers requests from outside. A reply leaves only once all that it read and wrote is committed and current. */
 public interface RequestHandler<Q extends MessageLite, R extends MessageLite> extends Service {
+    int NO_BUCKET = -1;
+
     R answer(Transaction tx, Q request);
 
     /** Whether a request that may have been served can be sent again and get a true answer. */
@@ -18,6 +20,11 @@ public interface RequestHandler<Q extends MessageLite, R extends MessageLite> ex
 
     /** Whether it brings new work, and so is the first to be turned away when a node is overloaded. */
     boolean isSheddable(Q request);
+
+    /** The bucket whose shard alone may answer it, or {@link #NO_BUCKET} if it is meant for whichever shard it is sent to. */
+    default int bucketOf(Q request) {
+        return NO_BUCKET;
+    }
 
     /** The same for each try of a sheddable request. */
     default int keyHashOf(Q request) {

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
+import larkspur.platform.ShardRange;
 import larkspur.spi.v1.Envelope;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +17,9 @@ import org.jspecify.annotations.Nullable;
 public interface Transaction extends Rows {
     /** The shard that the store belongs to. */
     int shard();
+
+    /** The buckets that it owns. They stay the same throughout a leader's term. */
+    ShardRange range();
 
     /** The subject with this key. Those that come with an event or an answer need no such look-up. */
     Subject subject(ByteString key);

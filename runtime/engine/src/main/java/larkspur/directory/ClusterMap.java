@@ -17,6 +17,7 @@ import larkspur.directory.v1.GroupPlacement;
 import larkspur.directory.v1.News;
 import larkspur.directory.v1.NodeRecord;
 import larkspur.directory.v1.Settings;
+import larkspur.platform.ShardMap;
 import larkspur.replication.GroupId;
 
 /** One copy of the map: a seat for each node, a berth for each group, and the cluster's settings. Rows are replaced, and never removed. */
@@ -29,9 +30,11 @@ public final class ClusterMap {
     private List<Era> eras = List.of();
     private Settings settings = Settings.getDefaultInstance();
     private long version;
+    private ShardMap shardMap;
 
     ClusterMap(Founding founding) {
         this.founding = founding;
+        this.shardMap = ShardMap.unsplit(founding.shards());
         for (int node = 0; node < founding.founders().size(); node++) {
             put(NodeRecord.newBuilder()
                     .setNode(node)
@@ -55,6 +58,10 @@ public final class ClusterMap {
 
     public long version() {
         return version;
+    }
+
+    public ShardMap shardMap() {
+        return shardMap;
     }
 
     public History history() {
@@ -218,6 +225,9 @@ public final class ClusterMap {
     void put(GroupPlacement berth) {
         GroupId group = GroupPlacements.idOf(berth);
         GroupPlacement old = berths.put(group, berth);
+        if (group.shard() >= shardMap.count()) {
+            shardMap = new ShardMap(shardMap.founded(), group.shard() + 1);
+        }
         if (old != null) {
             GroupPlacements.nodesNeededBy(old).forEach(node -> groupsOf(node).remove(group));
         }

@@ -48,8 +48,15 @@ final class GroupRuntime implements Store.Leader {
                 .map(ProviderBinding::provider)
                 .distinct()
                 .toList();
-        GroupFence fence =
-                new GroupFence(store, id, world.loop(), world.random(), world.lineage(), regionsOf(providers), hasData);
+        GroupFence fence = new GroupFence(
+                store,
+                id,
+                router.shardMap().founded(),
+                world.loop(),
+                world.random(),
+                world.lineage(),
+                regionsOf(providers),
+                hasData);
         this.group =
                 new GroupStore(store, fence, () -> setups.getFirst().share().stores(), local::drain);
         this.services = setups.stream()

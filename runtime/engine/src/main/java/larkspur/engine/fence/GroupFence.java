@@ -7,6 +7,7 @@ import java.util.Optional;
 import java.util.random.RandomGenerator;
 import larkspur.engine.v1.StoredFence;
 import larkspur.platform.Loop;
+import larkspur.platform.ShardRange;
 import larkspur.replication.GroupId;
 import larkspur.replication.Store;
 import larkspur.replication.v1.LogPosition;
@@ -40,6 +41,7 @@ public final class GroupFence {
 
     private final Store store;
     private final GroupId id;
+    private final ShardRange range;
     private final Loop loop;
     private final RandomGenerator random;
     private final Lineage lineage;
@@ -62,6 +64,7 @@ public final class GroupFence {
     public GroupFence(
             Store store,
             GroupId id,
+            int foundedShards,
             Loop loop,
             RandomGenerator random,
             Lineage lineage,
@@ -69,6 +72,7 @@ public final class GroupFence {
             boolean hasData) {
         this.store = store;
         this.id = id;
+        this.range = ShardRange.ofNew(foundedShards, id.shard());
         this.loop = loop;
         this.random = random;
         this.lineage = lineage;
@@ -101,6 +105,11 @@ public final class GroupFence {
             }
         }
         changed();
+    }
+
+    /** The buckets for which the group answers and calls. */
+    public ShardRange range() {
+        return range;
     }
 
     public State state() {

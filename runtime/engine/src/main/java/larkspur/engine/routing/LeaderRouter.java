@@ -10,6 +10,7 @@ import larkspur.engine.transactions.StoreId;
 import larkspur.engine.v1.Leader;
 import larkspur.engine.v1.SagaMessage;
 import larkspur.platform.Network.Topic;
+import larkspur.platform.ShardMap;
 import larkspur.replication.GroupId;
 import larkspur.replication.Stores;
 import larkspur.replication.Stores.Leadership;
@@ -73,6 +74,15 @@ public final class LeaderRouter {
     long silenceNanos(int node) {
         long now = world.loop().nanoTime();
         return now - silentSinceNanos.getOrDefault(node, now);
+    }
+
+    public ShardMap shardMap() {
+        return placement.shardMap();
+    }
+
+    /** See {@link Placement#hearOfShards}. */
+    public void hearOfShards(int count) {
+        placement.hearOfShards(count);
     }
 
     public List<Integer> replicasOf(StoreId store) {

@@ -2,11 +2,19 @@ package larkspur.engine.routing;
 
 import java.util.List;
 import larkspur.engine.transactions.StoreId;
+import larkspur.platform.ShardMap;
 import larkspur.replication.GroupId;
 
 /** Where the stores are. */
 public interface Placement {
     int shards();
+
+    default ShardMap shardMap() {
+        return ShardMap.unsplit(shards());
+    }
+
+    /** Takes a shard's word that there are at least so many, which the cluster's map may not show yet. */
+    default void hearOfShards(int count) {}
 
     /** The Raft group that holds a service's store. It may hold other services' stores of that shard too, and never changes. */
     GroupId groupOf(StoreId store);

@@ -92,6 +92,11 @@ public final class RequestServer<Q extends MessageLite, R extends MessageLite> {
             requester.trouble(Trouble.NOT_LEADER);
             return;
         }
+        int bucket = service.bucketOf(request);
+        if (bucket != RequestHandler.NO_BUCKET && !store.fence().range().contains(bucket)) {
+            requester.trouble(Trouble.NOT_OWNER);
+            return;
+        }
         Visit earlier = waitNanos > 0 ? waitingById.get(requester.id()) : null;
         if (earlier != null && earlier.store.isCurrent()) {
             return;

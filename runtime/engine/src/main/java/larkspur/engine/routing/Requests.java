@@ -166,6 +166,7 @@ public final class Requests<Q extends MessageLite, R extends MessageLite> {
     }
 
     public void take(int shard, Response response) {
+        router.hearOfShards(response.getShards());
         Route route = routes.get(shard);
         Pending pending = route == null ? null : route.forwarded.get(response.getId());
         if (pending == null || !pending.heeds(response.getTerm())) {
@@ -208,7 +209,10 @@ public final class Requests<Q extends MessageLite, R extends MessageLite> {
         RemoteRequester(int node, StoreId store, long id, int term) {
             this.node = node;
             this.store = store;
-            this.response = Response.newBuilder().setId(id).setTerm(term);
+            this.response = Response.newBuilder()
+                    .setId(id)
+                    .setTerm(term)
+                    .setShards(router.shardMap().count());
         }
 
         @Override
@@ -464,9 +468,24 @@ public final class Requests<Q extends MessageLite, R extends MessageLite> {
                         route.turnedAway.add(this);
                     }
                 }
+                case NOT_OWNER -> askOwner();
                 case OVERLOADED -> fail(Failure.OVERLOADED);
                 case CLOSED -> fail(Failure.CLOSED);
                 case FAILED, UNRECOGNIZED -> fail(Failure.UNAVAILABLE);
+            }
+        }
+
+        /** The answer has told this node of the split. */
+        private void askOwner() {
+            int owner = router.shardMap().shardOf(service.bucketOf(request));
+            if (owner == route.store.shard()) {
+                fail(Failure.UNAVAILABLE);
+            } else if (finish()) {
+                ask(
+                        owner,
+                        request,
+                        Duration.ofNanos(waitUntilNanos == 0 ? 0 : Math.max(0, waitUntilNanos - loop.nanoTime())),
+                        asker);
             }
         }
 

@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
+import larkspur.platform.ShardRange;
 import larkspur.spi.Call;
 import larkspur.spi.Layout;
 import larkspur.spi.Message;
@@ -218,6 +219,11 @@ public final class OpenTransaction implements Transaction {
     @Override
     public void awaitChange(Subject subject) {
         awaited = with(awaited, new Watchers.Interest(new Watchers.Row(Watchers.STATES, subject.key()), _ -> true));
+    }
+
+    @Override
+    public ShardRange range() {
+        return store.fence().range();
     }
 
     @Override

@@ -49,7 +49,7 @@ class OutageTimerTest {
                 0, loop, new Ticker(loop, () -> Duration.ZERO), null, () -> Instant.EPOCH, simulation.newRandom());
         Store empty = answering(Store.class, Map.of("isColdStart", () -> false));
         GroupFence fence = new GroupFence(
-                empty, new GroupId("payment", 0), loop, world.random(), world.lineage(), List.of(), false);
+                empty, new GroupId("payment", 0), 1, loop, world.random(), world.lineage(), List.of(), false);
         Caller caller = answering(Caller.class, Map.of("number", () -> 0, "layout", Optional::empty));
         ServiceStore store = new ServiceStore(
                 world,
