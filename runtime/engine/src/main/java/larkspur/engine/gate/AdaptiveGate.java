@@ -207,21 +207,21 @@ public final class AdaptiveGate implements Gate {
                     : Optional.empty();
         }
 
-        private final class Call implements Permit {
+        private final class Call implements Permit, Traits {
             private final Lane lane;
             private final int throttles;
             private final Traits traits;
             private final boolean probe;
             private final boolean scout;
-            private final int place;
+            private final boolean listed;
             private final RetryShare retries;
             private final @Nullable Rate kindsRate;
 
             private final long slot;
             private int requests = 1;
             private boolean finished;
-            private OutageDetector.Watch watch;
-            private boolean sent;
+            private OutageDetector.@Nullable Watch watch;
+            private boolean sample;
             private long sentAt;
 
             Call(Lane lane, int throttles, Traits traits, boolean probe, boolean scout, long now) {
@@ -230,8 +230,7 @@ public final class AdaptiveGate implements Gate {
                 this.traits = traits;
                 this.probe = probe;
                 this.scout = scout;
-                this.place = room.take(lane, traits);
-                this.watch = silence.watch(lane, now);
+                this.listed = room.take(lane, this);
                 this.slot = rate.spend(now);
                 this.retries = retriesOf(traits, now);
                 this.kindsRate = throttledKind.rateOf(traits, now);
@@ -246,12 +245,23 @@ public final class AdaptiveGate implements Gate {
             }
 
             @Override
+            public int[] hashes() {
+                return traits.hashes();
+            }
+
+            @Override
             public void sent() {
-                if (!sent) {
-                    sent = true;
+                var _ = watch();
+            }
+
+            /** It begins with the first request. */
+            private OutageDetector.Watch watch() {
+                if (watch == null) {
                     sentAt = clock.getAsLong();
-                    watch = silence.sent(watch, lane, sentAt);
+                    sample = silence.takesSample(sentAt);
+                    watch = silence.watch(lane, sentAt);
                 }
+                return watch;
             }
 
             @Override
@@ -269,7 +279,7 @@ public final class AdaptiveGate implements Gate {
                     throw new IllegalStateException("A permit was finished twice");
                 }
                 finished = true;
-                room.free(lane, place);
+                room.free(lane, this, listed);
                 scouts -= scout ? 1 : 0;
                 long now = clock.getAsLong();
                 if (reported == Result.THROTTLED) {
@@ -301,16 +311,16 @@ public final class AdaptiveGate implements Gate {
                         if (probe) {
                             heard(now);
                         } else {
-                            watch.ignore();
+                            watch().ignore();
                         }
                     }
-                    case LOOKED_UP -> silence.unsent(watch);
+                    case LOOKED_UP -> silence.unsent(watch());
                     case UNUSED -> {
                         rate.refund(slot, requests);
                         if (kindsRate != null) {
                             kindsRate.refund(slot, requests);
                         }
-                        silence.unsent(watch);
+                        silence.unsent(watch());
                     }
                     // It stays unanswered, which is all that OutageDetector asks.
                     case FAILED -> {
@@ -342,7 +352,7 @@ public final class AdaptiveGate implements Gate {
                 if (probe) {
                     probes.hurry(now);
                 }
-                reopen(silence.answered(watch, probe, now), now);
+                reopen(silence.answered(watch(), sample, probe, now), now);
             }
         }
     }

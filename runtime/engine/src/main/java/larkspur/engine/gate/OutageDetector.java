@@ -8,7 +8,7 @@ import larkspur.engine.gate.Gate.Lane;
 /**
  * Notices that an operation has stopped answering: a run of calls is overdue, and no later call has been answered.
  *
- * <p>Calls are judged in the order in which they were permitted, and a refusal counts as no answer. So one rule finds
+ * <p>Calls are judged in the order in which they were sent, and a refusal counts as no answer. So one rule finds
  * refusing and hanging alike, quick refusals of some orders can't outrun the slower answers to the others, and whatever
  * becomes of old calls means nothing once a newer one is answered. A run is forgiven while the provider vouches for the operation.
  */
@@ -31,32 +31,32 @@ final class OutageDetector {
 
     private static final long NOT_SILENT = -1;
 
-    /** One call. Once it is judged, it knows its place among all calls and among first attempts. */
+    /** One answer speaks for all the calls of its watch, so they must be too few to hide a run. */
+    private static final int MOST_IN_A_WATCH = RUN / 2;
+
+    /** A few calls that left together. Once it is judged, it knows its place among all calls and among first attempts. */
     static final class Watch {
-        private final long permittedAt;
+        private final long sentAt;
         private final Lane lane;
-        private final boolean sample;
-        private boolean ignored;
-        private boolean sent;
+        private int calls;
         private long call = -1;
         private long first;
 
-        private Watch(long permittedAt, Lane lane, boolean sample) {
-            this.permittedAt = permittedAt;
+        private Watch(long sentAt, Lane lane) {
+            this.sentAt = sentAt;
             this.lane = lane;
-            this.sample = sample;
         }
 
-        /** The call never reached the operation. */
+        /** One of its calls never reached the operation. */
         void ignore() {
-            ignored = true;
+            calls--;
         }
     }
 
     private final LongPredicate vouchedFor;
     private final LongConsumer onSilence;
 
-    /** The calls permitted within the patience, so at most the rate's ceiling times that. */
+    /** The calls sent within the patience, so at most the rate's ceiling times that. */
     private final ArrayDeque<Watch> young = new ArrayDeque<>();
 
     /** When a call is overdue. It follows the lower quartile of the latency: of a run, some should be that quick. */
@@ -85,27 +85,24 @@ final class OutageDetector {
         this.onSilence = onSilence;
     }
 
+    /** A call is leaving. */
     Watch watch(Lane lane, long now) {
-        var watch = new Watch(now, lane, now >= nextSampleAt);
-        if (watch.sample) {
-            nextSampleAt = now + SAMPLE_NANOS;
+        Watch watch = young.peekLast();
+        if (watch == null || watch.sentAt != now || watch.lane != lane || watch.calls == MOST_IN_A_WATCH) {
+            watch = new Watch(now, lane);
+            young.addLast(watch);
         }
-        young.addLast(watch);
+        watch.calls++;
         return watch;
     }
 
-    /**
-     * The call is leaving. Returns the watch to go on with: a new one if its commit took so long that it would be overdue already,
-     * as when this node has lost its peers.
-     */
-    Watch sent(Watch watch, Lane lane, long now) {
-        Watch current = watch;
-        if (watch.call >= 0 || now - watch.permittedAt > patienceNanos) {
-            watch.ignore();
-            current = watch(lane, now);
+    /** Whether the patience is to learn from the call that is leaving. */
+    boolean takesSample(long now) {
+        boolean sample = now >= nextSampleAt;
+        if (sample) {
+            nextSampleAt = now + SAMPLE_NANOS;
         }
-        current.sent = true;
-        return current;
+        return sample;
     }
 
     /** Retries may be failing by themselves, so their silence holds back only other retries. */
@@ -122,7 +119,7 @@ final class OutageDetector {
     /** The call has ended with no news of the provider, as when this node lost its peers after a look-up. */
     void unsent(Watch watch) {
         watch.ignore();
-        if (watch.sent && watch.call > answeredCall) {
+        if (watch.call > answeredCall) {
             unsentCalls++;
             unsentFirsts += watch.lane.isFirstAttempt() && watch.first > answeredFirst ? 1 : 0;
             if (!hasRunOfFirsts()) {
@@ -132,7 +129,7 @@ final class OutageDetector {
     }
 
     /** Returns the length of the silence that this answer ends, or zero. */
-    long answered(Watch watch, boolean probe, long now) {
+    long answered(Watch watch, boolean sample, boolean probe, long now) {
         while (watch.call < 0) {
             judgeOldest();
         }
@@ -142,11 +139,11 @@ final class OutageDetector {
         answeredCall = Math.max(answeredCall, watch.call);
         answeredFirst = Math.max(answeredFirst, watch.first);
 
-        long latency = now - watch.permittedAt;
-        if (watch.sample) {
+        long latency = now - watch.sentAt;
+        if (sample) {
             patienceNanos *= latency > patienceNanos ? 1 + PATIENCE_STEP : 1 - 3 * PATIENCE_STEP;
         }
-        if (probe && silentSince != NOT_SILENT && watch.permittedAt >= silentSince) {
+        if (probe && silentSince != NOT_SILENT && watch.sentAt >= silentSince) {
             // The operation works, perhaps only slowly. Then the probes since this one were judged too soon, and would
             // keep it silent for as long as it stays slow.
             patienceNanos = Math.max(patienceNanos, (double) latency);
@@ -180,7 +177,7 @@ final class OutageDetector {
     }
 
     private void judgeOverdue(long now) {
-        while (!young.isEmpty() && now - young.getFirst().permittedAt > patienceNanos) {
+        while (!young.isEmpty() && now - young.getFirst().sentAt > patienceNanos) {
             judgeOldest();
         }
         if (silentSince == NOT_SILENT && hasRunOfFirsts()) {
@@ -199,11 +196,9 @@ final class OutageDetector {
 
     private void judgeOldest() {
         Watch watch = young.removeFirst();
-        if (watch.sent && !watch.ignored) {
-            judgedCalls++;
-            judgedFirsts += watch.lane.isFirstAttempt() ? 1 : 0;
-            unansweredOrders += watch.lane == Lane.FIRST || watch.lane == Lane.READ ? 1 : 0;
-        }
+        judgedCalls += watch.calls;
+        judgedFirsts += watch.lane.isFirstAttempt() ? watch.calls : 0;
+        unansweredOrders += watch.lane == Lane.FIRST || watch.lane == Lane.READ ? watch.calls : 0;
         watch.call = judgedCalls;
         watch.first = judgedFirsts;
     }

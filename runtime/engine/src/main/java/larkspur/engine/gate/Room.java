@@ -1,12 +1,9 @@
 package larkspur.engine.gate;
 
-import java.util.Arrays;
-import java.util.Comparator;
-import java.util.Objects;
+import java.util.LinkedHashSet;
+import java.util.Set;
 import java.util.function.IntSupplier;
-import java.util.stream.IntStream;
 import larkspur.engine.gate.Gate.Lane;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Limits the calls in flight to what the connections carry. A call that waited for one would spend its time-out there, and its wait
@@ -22,22 +19,20 @@ final class Room {
     /** Beyond either part, for calls that are unlike those that have been in flight longest. */
     private static final double PART_FOR_OTHER_KINDS = 0.05;
 
+    /** Less than any part that can fill up. A healthy provider's calls stay under it, and so cost only a count. */
+    private static final double PART_UNLISTED = 0.2;
+
     private static final double MOST = 0.75;
     private static final long LOOK_AGAIN_NANOS = 100_000_000;
 
     private final IntSupplier concurrency;
     private final Likeness oldest = new Likeness(10 * LOOK_AGAIN_NANOS);
 
-    /** By place, with null for a free one. A call is only an index here, so its end touches no other call's memory. */
-    private @Nullable Traits[] calls = {};
+    /** The calls in flight that found the room over its unlisted part, oldest first. */
+    private final Set<Traits> listed = new LinkedHashSet<>();
 
-    /** By place: how many calls had been let in before that one. */
-    private long[] serials = {};
-
-    /** The places from {@link #inFlight} on are free, and the one that was freed last is used first. */
-    private int[] free = {};
-
-    private long everTaken;
+    private long askedAt = -1;
+    private int most;
     private int inFlight;
     private int troubled;
     private long lookAt;
@@ -51,18 +46,17 @@ final class Room {
     }
 
     boolean admits(Lane lane, Traits traits, long now) {
+        if (now != askedAt) {
+            askedAt = now;
+            most = concurrency.getAsInt();
+        }
         if (fits(lane, 0)) {
             return true;
         }
         if (now >= lookAt) {
             lookAt = now + LOOK_AGAIN_NANOS;
             oldest.clear();
-            IntStream.range(0, calls.length)
-                    .filter(place -> calls[place] != null)
-                    .boxed()
-                    .sorted(Comparator.comparingLong(place -> serials[place]))
-                    .limit(Likeness.MOST_CALLS)
-                    .forEach(place -> oldest.add(Objects.requireNonNull(calls[place]), now));
+            listed.stream().limit(Likeness.MOST_CALLS).forEach(call -> oldest.add(call, now));
         }
         return fits(lane, PART_FOR_OTHER_KINDS) && oldest.explains(MOST, now) && !oldest.includes(traits);
     }
@@ -72,29 +66,21 @@ final class Room {
         return oldest.explains(MOST, now) && oldest.includes(traits);
     }
 
-    /** Returns the call's place. */
-    int take(Lane lane, Traits traits) {
-        if (inFlight == calls.length) {
-            int places = 2 * inFlight + 1;
-            calls = Arrays.copyOf(calls, places);
-            serials = Arrays.copyOf(serials, places);
-            free = IntStream.range(0, places).toArray();
-        }
-        int place = free[inFlight++];
-        calls[place] = traits;
-        serials[place] = everTaken++;
+    /** Each call must be an object of its own. Returns whether it was listed. */
+    boolean take(Lane lane, Traits call) {
         troubled += lane.hasHadTrouble() ? 1 : 0;
-        return place;
+        return ++inFlight > most * PART_UNLISTED && listed.add(call);
     }
 
-    void free(Lane lane, int place) {
-        calls[place] = null;
-        free[--inFlight] = place;
+    void free(Lane lane, Traits call, boolean wasListed) {
+        inFlight--;
         troubled -= lane.hasHadTrouble() ? 1 : 0;
+        if (wasListed) {
+            listed.remove(call);
+        }
     }
 
     private boolean fits(Lane lane, double extra) {
-        int most = concurrency.getAsInt();
         return inFlight < (lane == Lane.URGENT ? most : most * (PART_UNLESS_URGENT + extra))
                 && (!lane.hasHadTrouble() || troubled < most * (PART_FOR_TROUBLED + extra));
     }

@@ -10,6 +10,7 @@ final class Turns {
 
     private final List<Taker> takers = new ArrayList<>();
     private long mostTaken;
+    private long anyWaitsUntil;
 
     Taker newTaker() {
         var taker = new Taker();
@@ -25,8 +26,9 @@ final class Turns {
         /** @param maxLead how many turns one may get ahead of another that waits, and how many an idle one saves up */
         boolean tryTake(boolean available, long maxLead, long now) {
             taken = Math.max(taken, mostTaken - maxLead);
-            if (!available || leadsOneThatWaits(maxLead, now)) {
+            if (!available || (now < anyWaitsUntil && leadsOneThatWaits(maxLead, now))) {
                 waitsUntil = now + WAITS_FOR_NANOS;
+                anyWaitsUntil = waitsUntil;
                 return false;
             }
             waitsUntil = 0;
