@@ -2,53 +2,82 @@ package larkspur.transport;
 
 import static io.netty.handler.codec.http2.Http2CodecUtil.DEFAULT_HEADER_TABLE_SIZE;
 
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
-import io.netty.buffer.Unpooled;
-import io.netty.handler.codec.http2.DefaultHttp2HeadersEncoder;
-import io.netty.handler.codec.http2.Http2Exception;
-import io.netty.handler.codec.http2.ReadOnlyHttp2Headers;
 import io.netty.util.AsciiString;
 import java.util.Arrays;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Builds one head at a time with Netty's HPACK encoder, which is spared the two usual kinds of field. One that it has encoded as a
- * reference to its table is that byte again until the table changes. One whose value varies never enters the table, so it is always
- * the same name followed by the value (RFC 7541, sections 6.1 and 6.2.3).
+ * Builds one head at a time in HPACK (RFC 7541), without Huffman codes. A field that repeats enters the peer's table, and is one byte
+ * from then on. Of one whose value {@linkplain Headers#VARYING varies}, only the name is looked up.
+ *
+ * <p>That table drops its oldest entries first. So two running totals tell whether an entry is still there, and at which index.
  */
 final class HeadEncoder {
-    /** A longer value's length takes more than a byte. */
-    private static final int MAX_SHORT_VALUE_BYTES = 126;
-    /** A reference of one byte reaches 126 fields, of which a connection's heads use about a dozen. */
-    private static final int REFERENCE_SLOTS = 128;
+    // The first bits of each kind of field, and the mask of the number that follows them (section 6).
+    private static final int INDEXED = 0x80;
+    private static final int INDEXED_MASK = 0x7f;
+    private static final int TO_INDEX = 0x40;
+    private static final int TO_INDEX_MASK = 0x3f;
+    private static final int TABLE_SIZE = 0x20;
+    private static final int TABLE_SIZE_MASK = 0x1f;
+    private static final int NEVER_INDEXED = 0x10;
+    private static final int NEVER_INDEXED_MASK = 0x0f;
+    private static final int LENGTH_MASK = 0x7f;
+
+    private static final int NO_INDEX = 0;
+    private static final int FIRST_DYNAMIC_INDEX = 62;
+    private static final int ENTRY_OVERHEAD_BYTES = 32;
+    private static final int CONTENT_LENGTH_INDEX = 28;
+
+    /** Those of appendix A that most heads have. Any other name is spelt out once. */
+    private static final Map<String, Integer> STATIC_NAMES = Map.of(
+            ":authority", 1, ":method", 2, ":path", 4, ":scheme", 6, ":status", 8,
+            "content-length", CONTENT_LENGTH_INDEX, "content-type", 31, "date", 33, "etag", 34, "location", 46);
+
+    private static final int[] STATIC_VARYING_NAMES = Headers.VARYING.stream().mapToInt(HeadEncoder::staticIndex).toArray();
+
+    /** Twice the entries that a table can hold. A field that finds no slot pushes out another, which is then only sent again. */
+    private static final int SLOTS = 256;
+
+    private static final int PROBES = 4;
+
     /** Holds an ordinary head. */
     private static final int USUAL_BYTES = 256;
 
-    private static final long NO_NEW_SIZE = Long.MAX_VALUE;
+    private static final int MOST_NUMBER_BYTES = 6;
+    private static final int NO_NEW_SIZE = Integer.MAX_VALUE;
 
-    private static final byte[][] VARYING_NAMES =
-            Headers.VARYING.stream().map(HeadEncoder::encodeName).toArray(byte[][]::new);
+    /** It entered the table after so many others, of so many bytes. */
+    private record Entry(AsciiString name, AsciiString value, long entriesBefore, long bytesBefore) {}
 
-    private record Reference(AsciiString name, AsciiString value, byte encoded) {}
+    private final @Nullable Entry[] repeating = new Entry[SLOTS];
+    private final @Nullable Entry[] varying = new Entry[Headers.VARYING.size()];
+    private long enteredEntries;
+    private long enteredBytes;
 
-    private final DefaultHttp2HeadersEncoder hpack = newHpack();
-    private final @Nullable Reference[] references = new Reference[REFERENCE_SLOTS];
+    /** Entries that began before this many bytes have been dropped. */
+    private long droppedBytes;
+
+    private int tableBytes = DEFAULT_HEADER_TABLE_SIZE;
+
+    /** Of the table sizes that the peer has asked for since the last head. */
+    private int smallestAskedBytes = NO_NEW_SIZE;
+
+    private int lastAskedBytes;
     private byte[] bytes = new byte[USUAL_BYTES];
     private int size;
-    /** Of the table sizes that the peer has asked for since the last head. */
-    private long smallestTableBytes = NO_NEW_SIZE;
 
-    private long lastTableBytes;
-
-    /** Starts the next head. Its first field doesn't vary, so that HPACK can announce a table's new size before it. */
+    /** Starts the next head, with a field that repeats. */
     HeadEncoder begin(AsciiString name, AsciiString value) {
         size = 0;
-        if (smallestTableBytes != NO_NEW_SIZE) {
-            resizeTable();
+        if (smallestAskedBytes != NO_NEW_SIZE) {
+            // A head announces the smallest size and the last, and no other (section 4.2).
+            resizeTable(smallestAskedBytes);
+            resizeTable(lastAskedBytes);
+            smallestAskedBytes = NO_NEW_SIZE;
         }
-        addRepeating(name, value);
-        return this;
+        return addRepeating(name, value);
     }
 
     HeadEncoder add(Headers fields) {
@@ -60,17 +89,53 @@ final class HeadEncoder {
     }
 
     HeadEncoder add(AsciiString name, AsciiString value) {
-        int varying = Headers.varyingIndex(name);
-        if (varying < 0) {
-            addRepeating(name, value);
-        } else if (value.length() <= MAX_SHORT_VALUE_BYTES) {
-            append(VARYING_NAMES[varying], 0, VARYING_NAMES[varying].length);
-            append((byte) value.length());
-            append(value.array(), value.arrayOffset(), value.length());
-        } else {
-            byte[] field = encode(hpack, name, value);
-            append(field, 0, field.length);
+        int place = Headers.varyingIndex(name);
+        if (place < 0) {
+            return addRepeating(name, value);
         }
+        int nameIndex = STATIC_VARYING_NAMES[place] != NO_INDEX ? STATIC_VARYING_NAMES[place] : indexOf(varying[place]);
+        if (nameIndex == NO_INDEX) {
+            varying[place] = enter(name, value);
+        } else {
+            writeNumber(NEVER_INDEXED, NEVER_INDEXED_MASK, nameIndex);
+            writeText(value);
+        }
+        return this;
+    }
+
+    /** For a field that is known to repeat, whatever its name. */
+    HeadEncoder addRepeating(AsciiString name, AsciiString value) {
+        int hash = name.hashCode() ^ value.hashCode() >> Byte.SIZE;
+        int slot = hash & (SLOTS - 1);
+        long oldest = Long.MAX_VALUE;
+        for (int probe = 0; probe < PROBES; probe++) {
+            Entry entry = repeating[(hash + probe) & (SLOTS - 1)];
+            if (entry != null && entry.value.equals(value) && entry.name.equals(name) && indexOf(entry) != NO_INDEX) {
+                writeNumber(INDEXED, INDEXED_MASK, indexOf(entry));
+                return this;
+            }
+            long age = entry == null ? -1 : entry.entriesBefore;
+            if (age < oldest) {
+                oldest = age;
+                slot = (hash + probe) & (SLOTS - 1);
+            }
+        }
+        repeating[slot] = enter(name, value);
+        return this;
+    }
+
+    HeadEncoder addContentLength(int length) {
+        int digits = 1;
+        for (int rest = length; rest >= 10; rest /= 10) {
+            digits++;
+        }
+        writeNumber(NEVER_INDEXED, NEVER_INDEXED_MASK, CONTENT_LENGTH_INDEX);
+        writeNumber(0, LENGTH_MASK, digits);
+        makeRoom(digits);
+        for (int at = size + digits - 1, rest = length; at >= size; at--, rest /= 10) {
+            bytes[at] = (byte) ('0' + rest % 10);
+        }
+        size += digits;
         return this;
     }
 
@@ -85,74 +150,74 @@ final class HeadEncoder {
 
     /** A peer may ask for a smaller table. A larger one is only an offer, and would let the peer decide our memory. */
     void limitTable(long peersBytes) {
-        lastTableBytes = Math.min(peersBytes, DEFAULT_HEADER_TABLE_SIZE);
-        smallestTableBytes = Math.min(smallestTableBytes, lastTableBytes);
+        lastAskedBytes = (int) Math.min(peersBytes, DEFAULT_HEADER_TABLE_SIZE);
+        smallestAskedBytes = Math.min(smallestAskedBytes, lastAskedBytes);
     }
 
-    /** A head announces the smallest size and the last, and no other (RFC 7541, section 4.2). */
-    private void resizeTable() {
-        try {
-            hpack.maxHeaderTableSize(smallestTableBytes);
-            hpack.maxHeaderTableSize(lastTableBytes);
-        } catch (Http2Exception e) {
-            throw new IllegalStateException("Any size up to the default is valid", e);
+    private void resizeTable(int newBytes) {
+        if (newBytes != tableBytes) {
+            tableBytes = newBytes;
+            dropOldest();
+            writeNumber(TABLE_SIZE, TABLE_SIZE_MASK, newBytes);
         }
-        smallestTableBytes = NO_NEW_SIZE;
-        Arrays.fill(references, null);
     }
 
-    private void addRepeating(AsciiString name, AsciiString value) {
-        int slot = (name.hashCode() ^ value.hashCode() >> Byte.SIZE) & (REFERENCE_SLOTS - 1);
-        for (Reference known; (known = references[slot]) != null; slot = (slot + 1) & (REFERENCE_SLOTS - 1)) {
-            if (known.value.equals(value) && known.name.equals(name)) {
-                append(known.encoded);
-                return;
+    private int indexOf(@Nullable Entry entry) {
+        return entry == null || entry.bytesBefore < droppedBytes
+                ? NO_INDEX
+                : FIRST_DYNAMIC_INDEX + (int) (enteredEntries - 1 - entry.entriesBefore);
+    }
+
+    /** Spells the field out. Returns its new entry, or null if the table is too small for it. */
+    private @Nullable Entry enter(AsciiString name, AsciiString value) {
+        int entryBytes = ENTRY_OVERHEAD_BYTES + name.length() + value.length();
+        boolean fits = entryBytes <= tableBytes;
+        int nameIndex = staticIndex(name);
+        writeNumber(fits ? TO_INDEX : NEVER_INDEXED, fits ? TO_INDEX_MASK : NEVER_INDEXED_MASK, nameIndex);
+        if (nameIndex == NO_INDEX) {
+            writeText(name);
+        }
+        writeText(value);
+        if (!fits) {
+            return null;
+        }
+        Entry entry = new Entry(name, value, enteredEntries++, enteredBytes);
+        enteredBytes += entryBytes;
+        dropOldest();
+        return entry;
+    }
+
+    private void dropOldest() {
+        droppedBytes = Math.max(droppedBytes, enteredBytes - tableBytes);
+    }
+
+    private static int staticIndex(AsciiString name) {
+        return STATIC_NAMES.getOrDefault(name.toString(), NO_INDEX);
+    }
+
+    /** Section 5.1: what doesn't fit under the mask follows in groups of seven bits. */
+    private void writeNumber(int kind, int mask, int number) {
+        makeRoom(MOST_NUMBER_BYTES);
+        bytes[size++] = (byte) (kind | Math.min(number, mask));
+        if (number >= mask) {
+            int rest = number - mask;
+            for (; rest > Byte.MAX_VALUE; rest >>>= Byte.SIZE - 1) {
+                bytes[size++] = (byte) (rest | Byte.MIN_VALUE);
             }
-        }
-        byte[] field = encode(hpack, name, value);
-        append(field, 0, field.length);
-        if (field.length == 1) {
-            references[slot] = new Reference(name, value, field[0]);
-        } else {
-            Arrays.fill(references, null);
+            bytes[size++] = (byte) rest;
         }
     }
 
-    private void append(byte next) {
-        makeRoom(1);
-        bytes[size++] = next;
-    }
-
-    private void append(byte[] source, int from, int length) {
-        makeRoom(length);
-        System.arraycopy(source, from, bytes, size, length);
-        size += length;
+    private void writeText(AsciiString text) {
+        writeNumber(0, LENGTH_MASK, text.length());
+        makeRoom(text.length());
+        System.arraycopy(text.array(), text.arrayOffset(), bytes, size, text.length());
+        size += text.length();
     }
 
     private void makeRoom(int more) {
         if (size + more > bytes.length) {
             bytes = Arrays.copyOf(bytes, size + more + USUAL_BYTES);
         }
-    }
-
-    /** The field with an empty value, less that value's length. */
-    private static byte[] encodeName(AsciiString name) {
-        byte[] field = encode(newHpack(), name, AsciiString.EMPTY_STRING);
-        return Arrays.copyOf(field, field.length - 1);
-    }
-
-    /** A peer's limit on heads is only advice, and its 431 says more than a reset would. */
-    private static DefaultHttp2HeadersEncoder newHpack() {
-        return new DefaultHttp2HeadersEncoder((name, _) -> Headers.varyingIndex(name) >= 0, true);
-    }
-
-    private static byte[] encode(DefaultHttp2HeadersEncoder hpack, AsciiString name, AsciiString value) {
-        ByteBuf field = Unpooled.wrappedBuffer(new byte[name.length() + value.length() + USUAL_BYTES]);
-        try {
-            hpack.encodeHeaders(0, ReadOnlyHttp2Headers.trailers(false, name, value), field.clear());
-        } catch (Http2Exception e) {
-            throw new IllegalStateException("With no limit, any field can be encoded", e);
-        }
-        return ByteBufUtil.getBytes(field);
     }
 }

@@ -30,7 +30,6 @@ public final class Headers {
             AsciiString.cached("idempotency-key"),
             HttpHeaderNames.LOCATION,
             AsciiString.cached("execute-before"),
-            AsciiString.cached("position"),
             AsciiString.cached("traceparent"));
 
     private final AsciiString[] namesAndValues;

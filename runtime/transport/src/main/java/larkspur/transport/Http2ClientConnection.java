@@ -1,6 +1,5 @@
 package larkspur.transport;
 
-import static io.netty.handler.codec.http.HttpHeaderNames.CONTENT_LENGTH;
 import static io.netty.handler.codec.http2.Http2Headers.PseudoHeaderName.AUTHORITY;
 import static io.netty.handler.codec.http2.Http2Headers.PseudoHeaderName.METHOD;
 import static io.netty.handler.codec.http2.Http2Headers.PseudoHeaderName.PATH;
@@ -16,6 +15,8 @@ import io.netty.handler.codec.http2.Http2Error;
 import io.netty.handler.codec.http2.Http2Exception;
 import io.netty.handler.codec.http2.Http2Settings;
 import io.netty.util.AsciiString;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Objects;
 import larkspur.transport.HttpClient.InDoubt;
 import larkspur.transport.HttpClient.Result;
@@ -30,6 +31,9 @@ final class Http2ClientConnection extends Http2Endpoint<Call> implements ClientC
     private static final int MAX_BLOCKED_BYTES = 256 << 10;
     private static final int PING_AFTER_SECONDS = 2;
 
+    /** More than a provider has. Paths that name an order or a customer never repeat, and would only churn HPACK's table. */
+    private static final int MOST_USUAL_PATHS = 16;
+
     /** Well before a server or a firewall would drop the connection, perhaps under a new call. */
     private static final int CLOSE_AFTER_IDLE_SECONDS = 20;
 
@@ -42,6 +46,7 @@ final class Http2ClientConnection extends Http2Endpoint<Call> implements ClientC
     private final Http2Client client;
     private final Outflow outflow;
     private final AsciiString authority;
+    private final Map<String, AsciiString> usualPaths = new HashMap<>();
     /** Fewer than the open streams once calls have timed out without a reset. */
     private int openCalls;
 
@@ -115,15 +120,30 @@ final class Http2ClientConnection extends Http2Endpoint<Call> implements ClientC
 
     /** States a body's length, since a proxy would otherwise pass it on in chunks, which some servers refuse. */
     private void encodeHead(HttpRequest request) {
-        String target = client.basePath.isEmpty() ? request.target() : client.basePath + request.target();
-        heads.begin(METHOD.value(), HttpMethod.valueOf(request.method()).asciiName())
-                .add(PATH.value(), Headers.encode(target))
-                .add(SCHEME.value(), (client.tls == null ? HttpScheme.HTTP : HttpScheme.HTTPS).name())
-                .add(AUTHORITY.value(), authority)
+        boolean post = request.method().equals("POST");
+        heads.begin(METHOD.value(), (post ? HttpMethod.POST : HttpMethod.valueOf(request.method())).asciiName());
+        AsciiString usualPath = post && request.query().isEmpty() ? usualPath(request.path()) : null;
+        if (usualPath != null) {
+            heads.addRepeating(PATH.value(), usualPath);
+        } else {
+            heads.add(PATH.value(), encodeTarget(request.target()));
+        }
+        heads.addRepeating(SCHEME.value(), (client.tls == null ? HttpScheme.HTTP : HttpScheme.HTTPS).name())
+                .addRepeating(AUTHORITY.value(), authority)
                 .add(request.headers());
         if (request.body().length > 0) {
-            heads.add(CONTENT_LENGTH, Headers.encode(Integer.toString(request.body().length)));
+            heads.addContentLength(request.body().length);
         }
+    }
+
+    /** Null unless the path is among the first that were posted to. */
+    private @Nullable AsciiString usualPath(String path) {
+        AsciiString known = usualPaths.get(path);
+        return known == null && usualPaths.size() < MOST_USUAL_PATHS ? usualPaths.computeIfAbsent(path, this::encodeTarget) : known;
+    }
+
+    private AsciiString encodeTarget(String target) {
+        return Headers.encode(client.basePath.isEmpty() ? target : client.basePath + target);
     }
 
     private void queueBody(Http2Stream<Call> stream, Call call, byte[] body) {

@@ -1,5 +1,6 @@
 package larkspur.transport;
 
+import static io.netty.handler.codec.http2.Http2Headers.PseudoHeaderName.METHOD;
 import static io.netty.handler.codec.http2.Http2Headers.PseudoHeaderName.STATUS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -35,5 +36,18 @@ class HeadEncoderTest {
             assertThat(head.statusCode()).isEqualTo(status);
             assertThat(head.fields().encoded()).isEqualTo(sent.encoded());
         }
+    }
+
+    @Test
+    void aCallThatFollowsAnotherSpellsOutOnlyItsKey() {
+        Headers origin = Headers.of("caller", "c".repeat(40), "position", "p".repeat(60));
+        HeadEncoder encoder = new HeadEncoder();
+        for (String key : List.of("first", "later")) {
+            encoder.begin(METHOD.value(), Headers.encode("POST")).add(origin.with("idempotency-key", key));
+        }
+
+        int references = 3;
+        int nameAndLengthBytes = 3;
+        assertThat(encoder.size()).isEqualTo(references + nameAndLengthBytes + "later".length());
     }
 }
