@@ -1,7 +1,6 @@
 package larkspur.transport;
 
 import io.netty.buffer.ByteBuf;
-import java.util.Objects;
 import larkspur.transport.HttpClient.InDoubt;
 import org.jspecify.annotations.Nullable;
 
@@ -23,20 +22,19 @@ final class AnswerBudget {
         release(call);
         InDoubt failure = take(call, headers.weightBytes());
         if (failure == null) {
-            call.answer = new Call.Answer(status, headers, new Body());
+            call.beginAnswer(status, headers);
         }
         return failure;
     }
 
     @Nullable
     InDoubt append(Call call, ByteBuf piece) {
-        Body body = Objects.requireNonNull(call.answer).body();
-        if (body.size() + piece.readableBytes() > limits.answerBytes()) {
+        if (call.bodyBytes + piece.readableBytes() > limits.answerBytes()) {
             return new InDoubt("the answer is larger than " + limits.answerBytes() + " bytes");
         }
         InDoubt failure = take(call, piece.readableBytes());
         if (failure == null) {
-            body.append(piece);
+            call.append(piece);
         }
         return failure;
     }

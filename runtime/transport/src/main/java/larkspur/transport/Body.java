@@ -9,12 +9,16 @@ final class Body {
     private int size;
 
     void append(ByteBuf piece) {
-        int longer = size + piece.readableBytes();
-        if (longer > bytes.length) {
-            bytes = Arrays.copyOf(bytes, Math.max(longer, 2 * size));
-        }
-        piece.getBytes(piece.readerIndex(), bytes, size, longer - size);
-        size = longer;
+        bytes = append(bytes, size, piece);
+        size += piece.readableBytes();
+    }
+
+    /** Copies the piece behind the bytes that are used. Returns the same array, or a longer one. */
+    static byte[] append(byte[] bytes, int used, ByteBuf piece) {
+        int needed = used + piece.readableBytes();
+        byte[] room = needed > bytes.length ? Arrays.copyOf(bytes, Math.max(needed, 2 * used)) : bytes;
+        piece.getBytes(piece.readerIndex(), room, used, needed - used);
+        return room;
     }
 
     int size() {

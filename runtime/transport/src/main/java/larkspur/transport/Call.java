@@ -1,55 +1,60 @@
 package larkspur.transport;
 
-import java.util.Objects;
+import io.netty.buffer.ByteBuf;
+import java.util.Arrays;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One request of a client, from being queued to its result. A provider's answer may take many collections of the heap, so a call
- * that waits for one holds as little as it can.
+ * One request of a client, from being queued to its result. It is its own stream and its own link among the {@link Deadlines}, since a
+ * provider's answer finds it out of the CPU's cache, and may outlast a collection of the heap.
  */
-final class Call {
+final class Call extends Http2Stream<Call> {
+    static final int NO_ANSWER = -1;
+
     final long deadlineNanos;
     final Consumer<HttpClient.Result> callback;
-    final Chain.Link<Call> timed = new Chain.Link<>(this);
+
+    Call earlier = this;
+    Call later = this;
+
+    /** Null once it has stopped waiting for a connection. */
+    @Nullable
+    HttpRequest request;
 
     /** Null for as long as no byte of the request has been written. */
     @Nullable
     ClientConnection connection;
 
-    int streamId;
     /** Where the request ends among the bytes written to its connection. */
     long writtenUpTo;
-
-    /** Null until the answer begins. */
-    @Nullable
-    Answer answer;
 
     /** What it counts for in a budget: its request while it waits, and later its answer. */
     int heldBytes;
 
-    private @Nullable HttpRequest request;
-    private Chain.@Nullable Link<Call> waiting;
-
-    record Answer(int status, Headers headers, Body body) {}
+    int status = NO_ANSWER;
+    int bodyBytes;
+    private Headers headers = Headers.NONE;
+    private byte[] body = HttpRequest.NO_BODY;
 
     Call(long deadlineNanos, Consumer<HttpClient.Result> callback) {
         this.deadlineNanos = deadlineNanos;
         this.callback = callback;
     }
 
-    void waitIn(Chain<Call> queue, HttpRequest toSend) {
-        request = toSend;
-        waiting = new Chain.Link<>(this);
-        queue.add(waiting);
+    /** Replaces an interim answer, if there was one. */
+    void beginAnswer(int answersStatus, Headers answersHeaders) {
+        status = answersStatus;
+        headers = answersHeaders;
+        bodyBytes = 0;
     }
 
-    /** Leaves the queue, and gives up the request. */
-    HttpRequest endWait() {
-        HttpRequest toSend = Objects.requireNonNull(request);
-        Objects.requireNonNull(waiting).remove();
-        waiting = null;
-        request = null;
-        return toSend;
+    void append(ByteBuf piece) {
+        body = Body.append(body, bodyBytes, piece);
+        bodyBytes += piece.readableBytes();
+    }
+
+    HttpResponse answer() {
+        return new HttpResponse(status, headers, bodyBytes == body.length ? body : Arrays.copyOf(body, bodyBytes));
     }
 }

@@ -53,7 +53,7 @@ final class ConnectionPool {
     }
 
     int streamCap() {
-        return cap.at(client.loop.nanoTime());
+        return cap.at(client.loop.recentNanos());
     }
 
     /** The server has closed a connection on which calls were open. */

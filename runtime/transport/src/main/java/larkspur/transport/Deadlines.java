@@ -4,42 +4,57 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import larkspur.platform.Loop;
 
-/** Times calls out. Calls with the same timeout expire in the order in which they came, so they share a queue and a timer. */
+/** Times calls out. Calls with the same timeout expire in the order in which they came, so they share a ring and a timer. */
 final class Deadlines {
     private final Loop loop;
     private final Consumer<Call> expire;
-    private final Map<Duration, Chain<Call>> byTimeout = new HashMap<>();
-    private final Function<Duration, Chain<Call>> newQueue = this::newQueue;
+
+    /** The ends of each ring meet in a call that is never made. */
+    private final Map<Duration, Call> byTimeout = new HashMap<>();
 
     Deadlines(Loop loop, Consumer<Call> expire) {
         this.loop = loop;
         this.expire = expire;
     }
 
-    /** A call that ends in time removes its own link. */
     void add(Call call, Duration timeout) {
-        byTimeout.computeIfAbsent(timeout, newQueue).add(call.timed);
-    }
-
-    private Chain<Call> newQueue(Duration timeout) {
-        Chain<Call> queue = new Chain<>();
-        loop.schedule(timeout, () -> expireDue(timeout, queue));
-        return queue;
-    }
-
-    private void expireDue(Duration timeout, Chain<Call> queue) {
-        long now = loop.nanoTime();
-        while (!queue.isEmpty() && queue.first().deadlineNanos - now <= 0) {
-            expire.accept(queue.removeFirst());
+        Call ends = byTimeout.get(timeout);
+        if (ends == null) {
+            ends = newRing(timeout);
         }
-        if (queue.isEmpty()) {
+        call.earlier = ends.earlier;
+        call.later = ends;
+        ends.earlier.later = call;
+        ends.earlier = call;
+    }
+
+    /** Does nothing if the call has been removed before. */
+    static void remove(Call call) {
+        call.earlier.later = call.later;
+        call.later.earlier = call.earlier;
+        call.earlier = call;
+        call.later = call;
+    }
+
+    private Call newRing(Duration timeout) {
+        Call ends = new Call(0, _ -> {});
+        byTimeout.put(timeout, ends);
+        loop.schedule(timeout, () -> expireDue(timeout, ends));
+        return ends;
+    }
+
+    private void expireDue(Duration timeout, Call ends) {
+        long now = loop.nanoTime();
+        for (Call first; !(first = ends.later).equals(ends) && first.deadlineNanos - now <= 0; ) {
+            remove(first);
+            expire.accept(first);
+        }
+        if (ends.later.equals(ends)) {
             byTimeout.remove(timeout);
         } else {
-            Duration untilNext = Duration.ofNanos(queue.first().deadlineNanos - loop.nanoTime());
-            loop.schedule(untilNext, () -> expireDue(timeout, queue));
+            loop.schedule(Duration.ofNanos(ends.later.deadlineNanos - loop.nanoTime()), () -> expireDue(timeout, ends));
         }
     }
 }

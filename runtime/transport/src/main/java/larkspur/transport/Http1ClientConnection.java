@@ -113,11 +113,10 @@ final class Http1ClientConnection extends SimpleChannelInboundHandler<HttpObject
             everAnswered = true;
             keepAlive = HttpUtil.isKeepAlive(head);
             failIf(client.answers.begin(current, head.status().code(), Headers.copyOf(head.headers())));
-        } else if (part instanceof HttpContent piece && current.answer != null) {
-            Call.Answer answer = current.answer;
+        } else if (part instanceof HttpContent piece && current.status != Call.NO_ANSWER) {
             failIf(client.answers.append(current, piece.content()));
-            if (call != null && piece instanceof LastHttpContent && answer.status() >= 200) {
-                answered(current, answer);
+            if (call != null && piece instanceof LastHttpContent && current.status >= 200) {
+                answered(current);
             }
         }
     }
@@ -151,7 +150,7 @@ final class Http1ClientConnection extends SimpleChannelInboundHandler<HttpObject
         return encoded;
     }
 
-    private void answered(Call current, Call.Answer answer) {
+    private void answered(Call current) {
         call = null;
         idleSinceNanos = client.loop.nanoTime();
         if (outflow.unsentBytes() > 0) {
@@ -159,7 +158,7 @@ final class Http1ClientConnection extends SimpleChannelInboundHandler<HttpObject
         } else if (!keepAlive) {
             pooled.retire();
         }
-        pooled.answered(current, answer);
+        pooled.answered(current);
         pooled.roomChanged();
     }
 

@@ -5,8 +5,10 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -41,7 +43,9 @@ public final class Http2Client implements HttpClient, AutoCloseable {
     final AnswerBudget answers;
 
     private final Deadlines deadlines;
-    private final Chain<Call> waiting = new Chain<>();
+    /** May also hold calls that have timed out behind the first. */
+    private final ArrayDeque<Call> waiting = new ArrayDeque<>();
+
     private final ConnectionPool pool;
     private int waitingCount;
     private long waitingBytes;
@@ -103,8 +107,9 @@ public final class Http2Client implements HttpClient, AutoCloseable {
             loop.execute(() -> callback.accept(refusal));
             return;
         }
-        Call call = new Call(loop.nanoTime() + timeout.toNanos(), callback);
-        call.waitIn(waiting, request);
+        Call call = new Call(loop.recentNanos() + timeout.toNanos(), callback);
+        call.request = request;
+        waiting.add(call);
         openCalls++;
         waitingCount++;
         call.heldBytes = bytes;
@@ -151,13 +156,14 @@ public final class Http2Client implements HttpClient, AutoCloseable {
 
     /** Called just before the connection flushes. */
     void startWaiting(PooledConnection connection) {
+        long now = loop.nanoTime();
         while (!waiting.isEmpty() && connection.room() > 0) {
-            Call call = waiting.first();
+            Call call = waiting.element();
             HttpRequest request = endWait(call);
-            if (call.deadlineNanos - loop.nanoTime() > 0) {
+            if (call.deadlineNanos - now > 0) {
                 connection.start(call, request);
             } else {
-                call.timed.remove();
+                Deadlines.remove(call);
                 loop.execute(() -> finish(call, TIMED_OUT));
             }
         }
@@ -176,7 +182,7 @@ public final class Http2Client implements HttpClient, AutoCloseable {
     }
 
     void finish(Call call, Result result) {
-        call.timed.remove();
+        Deadlines.remove(call);
         answers.release(call);
         if (result instanceof HttpResponse response && response.status() == 401) {
             warnOfSetting(authority + " answers 401: the key that it demands is missing or wrong");
@@ -190,8 +196,8 @@ public final class Http2Client implements HttpClient, AutoCloseable {
     void failWaiting(NotSent failure) {
         List<Call> calls = new ArrayList<>();
         while (!waiting.isEmpty()) {
-            calls.add(waiting.first());
-            endWait(waiting.first());
+            calls.add(waiting.element());
+            endWait(waiting.element());
         }
         calls.forEach(call -> finish(call, failure));
     }
@@ -200,7 +206,12 @@ public final class Http2Client implements HttpClient, AutoCloseable {
         waitingCount--;
         waitingBytes -= call.heldBytes;
         call.heldBytes = 0;
-        return call.endWait();
+        HttpRequest request = Objects.requireNonNull(call.request);
+        call.request = null;
+        while (!waiting.isEmpty() && waiting.element().request == null) {
+            waiting.remove();
+        }
+        return request;
     }
 
     private void expire(Call call) {

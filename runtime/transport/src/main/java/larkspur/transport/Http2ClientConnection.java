@@ -17,7 +17,6 @@ import io.netty.handler.codec.http2.Http2Settings;
 import io.netty.util.AsciiString;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.Objects;
 import larkspur.transport.HttpClient.InDoubt;
 import larkspur.transport.HttpClient.Result;
 import org.jspecify.annotations.Nullable;
@@ -97,12 +96,11 @@ final class Http2ClientConnection extends Http2Endpoint<Call> implements ClientC
 
     @Override
     public void start(Call call, HttpRequest request) {
-        Http2Stream<Call> stream = open(lastStreamId == 0 ? 1 : lastStreamId + 2);
+        Http2Stream<Call> stream = open(call, lastStreamId == 0 ? 1 : lastStreamId + 2);
         unanswered = true;
         idleSeconds = 0;
         openCalls++;
         call.connection = this;
-        call.streamId = stream.id;
         stream.owner = call;
         byte[] body = request.body();
         encodeHead(request);
@@ -113,7 +111,7 @@ final class Http2ClientConnection extends Http2Endpoint<Call> implements ClientC
             queueBody(stream, call, body);
         }
         call.writtenUpTo = outflow.writtenBytes();
-        if (call.streamId >= client.lastStreamId) {
+        if (call.id >= client.lastStreamId) {
             pooled.retire();
         }
     }
@@ -161,7 +159,7 @@ final class Http2ClientConnection extends Http2Endpoint<Call> implements ClientC
         if (call.writtenUpTo > outflow.sentBytes()) {
             pooled.abort("the server is not reading");
         }
-        end(Objects.requireNonNull(streams.get(call.streamId)), TIMED_OUT);
+        end(call, TIMED_OUT);
     }
 
     @Override
@@ -282,7 +280,7 @@ final class Http2ClientConnection extends Http2Endpoint<Call> implements ClientC
             if (stream.sending) {
                 cancel(stream);
             }
-            pooled.answered(call, Objects.requireNonNull(call.answer));
+            pooled.answered(call);
         }
     }
 

@@ -144,7 +144,12 @@ abstract class Http2Endpoint<T> extends ByteToMessageDecoder {
     }
 
     final Http2Stream<T> open(int id) {
-        Http2Stream<T> stream = new Http2Stream<>(id, flow.firstStreamWindow());
+        return open(new Http2Stream<>(), id);
+    }
+
+    final Http2Stream<T> open(Http2Stream<T> stream, int id) {
+        stream.id = id;
+        stream.sendWindow = flow.firstStreamWindow();
         streams.add(stream);
         lastStreamId = id;
         return stream;

@@ -7,8 +7,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param <T> the exchange or call that it carries
  */
-final class Http2Stream<T> {
-    final int id;
+class Http2Stream<T> {
+    /** Zero until it is opened. */
+    int id;
 
     @Nullable
     T owner;
@@ -31,9 +32,4 @@ final class Http2Stream<T> {
     /** The next in its bucket of the {@link StreamTable}. */
     @Nullable
     Http2Stream<T> next;
-
-    Http2Stream(int id, int sendWindow) {
-        this.id = id;
-        this.sendWindow = sendWindow;
-    }
 }

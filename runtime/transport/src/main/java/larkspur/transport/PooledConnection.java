@@ -109,15 +109,14 @@ final class PooledConnection {
         }
     }
 
-    void answered(Call call, Call.Answer answer) {
-        int status = answer.status();
+    void answered(Call call) {
+        int status = call.status;
         if (status == HttpServer.NEEDS_TLS) {
             client.warnOfTls("it speaks only TLS, so its URL must begin with https://");
         } else if (status == 502 || status == 503) {
             pool.unavailable(address);
         }
-        client.finish(
-                call, new HttpResponse(status, answer.headers(), answer.body().toBytes()));
+        client.finish(call, call.answer());
     }
 
     void wentSilent() {
