@@ -85,10 +85,14 @@ public record OrderRef(ByteString key) {
     }
 
     public String id() {
+        return new String(idAscii(), ISO_8859_1);
+    }
+
+    public byte[] idAscii() {
         byte[] id = Arrays.copyOf(ID_PREFIX_BYTES, ID_LENGTH);
         writeHex(id, ID_PREFIX.length(), STAMP_DIGITS, stamp());
         writeHex(id, ID_PREFIX.length() + STAMP_DIGITS, BUCKET_DIGITS, bucket());
-        return new String(id, ISO_8859_1);
+        return id;
     }
 
     private static void writeHex(byte[] text, int at, int digits, long number) {

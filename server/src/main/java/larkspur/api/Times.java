@@ -3,11 +3,12 @@ package larkspur.api;
 import com.ethlo.time.ITU;
 import java.time.Instant;
 import java.time.ZoneOffset;
+import java.util.Arrays;
 import larkspur.events.JsonBuffer;
 import tools.jackson.core.JsonGenerator;
 
 /** Writes times in RFC 3339, to the millisecond. The calendar is consulted only when the day differs from the last. */
-final class Times {
+public final class Times {
     private static final int DAY_MILLIS = 86_400_000;
     private static final int MILLISECOND_DIGITS = 3;
 
@@ -36,6 +37,10 @@ final class Times {
         } else {
             json.raw(quoted(epochMillis));
         }
+    }
+
+    public byte[] ascii(long epochMillis) {
+        return Arrays.copyOfRange(quoted(epochMillis), 1, text.length - 1);
     }
 
     private byte[] quoted(long epochMillis) {

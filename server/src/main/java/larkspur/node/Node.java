@@ -113,10 +113,10 @@ public record Node(
         }
         LiveSettings live = new LiveSettings(own, world.loop(), world.network(), directory, stores);
         Function<Gate.Endpoint, Gate> newGate = endpoint ->
-                new AdaptiveGate(world.loop()::nanoTime, world.random(), directory.atlas()::activeNodes, endpoint);
+                new AdaptiveGate(world.loop()::recentNanos, world.random(), directory.atlas()::activeNodes, endpoint);
         BiFunction<String, List<HttpClient>, RegionGates> gatesTo = (name, regions) -> new RegionGates(
                 name,
-                LimiterWatch.over(regions, world.loop()::nanoTime),
+                LimiterWatch.over(regions, world.loop()::recentNanos),
                 settings.shards(),
                 settings.callTimeout(),
                 newGate);

@@ -2,7 +2,7 @@ package larkspur.providers;
 
 import static larkspur.events.JsonBuffer.fragment;
 
-import java.util.HexFormat;
+import com.google.protobuf.ByteString;
 import larkspur.events.BasketJson;
 import larkspur.events.CallRequest;
 import larkspur.events.Decision;
@@ -16,24 +16,25 @@ import larkspur.spi.Subject;
 
 /** Writes the JSON of calls. Each operation tells its provider only what it needs. For one thread. */
 final class CallBodies {
-    private static final byte[] ORDER = fragment("{'order':");
-    private static final byte[] CUSTOMER = fragment(",'customer':");
+    private static final byte[] ORDER = fragment("{'order':'");
+    private static final byte[] CUSTOMER = fragment("','customer':");
     private static final byte[] OF = fragment(",'of':");
     private static final byte[] CLOSE = fragment(",'close':");
     private static final byte[] AMOUNT = fragment(",'amount':");
     private static final byte[] CURRENCY = fragment(",'currency':");
     private static final byte[] PAYMENT_TOKEN = fragment(",'payment_token':");
-    private static final byte[] KEY_DIGEST = fragment(",'client_key_digest':");
+    private static final byte[] KEY_DIGEST = fragment(",'client_key_digest':'");
     private static final byte[] REASON = fragment(",'reason':");
     private static final byte[] REFUND = fragment(",'refund':");
     private static final byte[] SKUS = fragment(",'skus':");
     private static final byte[] LINES = fragment(",'lines':");
     private static final byte[] SHIP_TO = fragment(",'ship_to':");
+    private static final byte[] HEX_DIGITS = fragment("0123456789abcdef");
 
     private final JsonBuffer json = new JsonBuffer();
     private final BasketJson basket = new BasketJson(json);
 
-    byte[] of(Subject order, String id, Call call) {
+    byte[] of(Subject order, byte[] id, Call call) {
         Operation operation = Operation.of(call);
         CallRequest request = CallRequest.in(call);
         CallKey of = request.of();
@@ -41,14 +42,14 @@ final class CallBodies {
         if (of == null) {
             basket.read(order.body());
         } else {
-            json.raw(OF).string(of.text(id, operation.forward()));
+            byte[] key = KeySpeller.spell(of, id, operation.forward());
+            json.raw(OF).string(key, 0, key.length);
         }
         if (!request.currency().isEmpty()) {
             json.raw(AMOUNT).number(request.amount()).raw(CURRENCY).string(request.currency());
         }
         if (!request.keyDigest().isEmpty()) {
-            json.raw(KEY_DIGEST)
-                    .string(HexFormat.of().formatHex(request.keyDigest().toByteArray()));
+            json.raw(KEY_DIGEST).raw(hex(request.keyDigest())).raw('"');
         }
         Decision reason = request.reason();
         if (reason != null) {
@@ -79,7 +80,7 @@ final class CallBodies {
     }
 
     /** Closes a key too, unless {@code close} is empty. */
-    byte[] lookUp(Subject order, String id, String close) {
+    byte[] lookUp(Subject order, byte[] id, String close) {
         begin(order, id);
         if (!close.isEmpty()) {
             json.raw(CLOSE).string(close);
@@ -87,9 +88,20 @@ final class CallBodies {
         return json.raw('}').toByteArray();
     }
 
-    private void begin(Subject order, String id) {
+    private void begin(Subject order, byte[] id) {
         byte[] customer = new OrderRef(order.key()).customerUtf8();
-        json.clear().raw(ORDER).string(id).raw(CUSTOMER).string(customer, 0, customer.length);
+        json.clear().raw(ORDER).raw(id).raw(CUSTOMER).string(customer, 0, customer.length);
+    }
+
+    private static byte[] hex(ByteString bytes) {
+        byte[] digits = new byte[2 * bytes.size()];
+        bytes.copyTo(digits, bytes.size());
+        for (int at = 0, from = bytes.size(); at < digits.length; at += 2, from++) {
+            byte next = digits[from];
+            digits[at] = HEX_DIGITS[next >> 4 & 0xf];
+            digits[at + 1] = HEX_DIGITS[next & 0xf];
+        }
+        return digits;
     }
 
     private void lines() {

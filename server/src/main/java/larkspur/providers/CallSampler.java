@@ -30,7 +30,7 @@ public final class CallSampler implements HttpClient {
         this.loop = loop;
         this.onFirstCall = onFirstCall;
         this.onSample = onSample;
-        this.dueNanos = loop.nanoTime();
+        this.dueNanos = loop.recentNanos();
     }
 
     @Override
@@ -63,7 +63,7 @@ public final class CallSampler implements HttpClient {
     }
 
     private boolean isDue() {
-        return loop.nanoTime() - dueNanos >= 0;
+        return loop.recentNanos() - dueNanos >= 0;
     }
 
     /** Every body begins with these two fields. */

@@ -1,23 +1,26 @@
 package larkspur.providers;
 
-import com.ethlo.time.ITU;
 import com.google.protobuf.ByteString;
 import java.time.DateTimeException;
 import java.time.Duration;
 import java.time.Instant;
-import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import larkspur.api.Times;
 import larkspur.engine.calls.Provider;
 import larkspur.engine.fence.Origin;
 import larkspur.engine.fence.Region;
 import larkspur.events.CallRequest;
+import larkspur.events.Operation;
 import larkspur.events.OrderRef;
 import larkspur.platform.Buckets;
 import larkspur.spi.Call;
@@ -34,6 +37,8 @@ public final class HttpProvider implements Provider {
     private static final int MOST_DOUBLINGS = 3;
 
     private static final String LOOK_UP = "/v1/lookup";
+    private static final Map<Operation, String> PATHS = new EnumMap<>(
+            Stream.of(Operation.values()).collect(Collectors.toMap(Function.identity(), each -> "/v1/" + each.word())));
 
     /** The last time that RFC 3339 can spell in UTC. */
     private static final long LATEST_MILLIS =
@@ -45,8 +50,8 @@ public final class HttpProvider implements Provider {
     private final Verdicts verdicts = new Verdicts();
     private final AnswerReader refusals = new AnswerReader();
     private final OrderTraits traits = new OrderTraits();
+    private final Times times = new Times();
 
-    private final Map<Call.Operation, String> paths = new HashMap<>();
     private final List<HttpClient> pinged;
     private final List<Region> own;
     private Origin lastOrigin = new Origin("", "");
@@ -82,17 +87,14 @@ public final class HttpProvider implements Provider {
 
     @Override
     public void send(Subject order, Call call, Origin origin, Consumer<Answer> callback) {
-        String id = new OrderRef(order.key()).id();
-        String path = paths.computeIfAbsent(call.operation(), operation -> "/v1/" + operation.word());
-        String key = call.key().text(id, call.operation());
-        Headers headers = traced(order, headersOf(origin).with("idempotency-key", key));
+        byte[] id = new OrderRef(order.key()).idAscii();
+        Operation operation = Operation.of(call);
+        String path = Objects.requireNonNull(PATHS.get(operation));
+        Headers headers = traced(order, headersOf(origin).with("idempotency-key", KeySpeller.spell(call.key(), id, operation)));
         long holdExpiresAt = CallRequest.in(call).holdExpiresAt();
         if (holdExpiresAt != 0) {
             // However slow the call is, the goods must not move once the hold has ended.
-            headers = headers.with(
-                    "execute-before",
-                    ITU.formatUtcMilli(Instant.ofEpochMilli(Math.min(holdExpiresAt, LATEST_MILLIS))
-                            .atOffset(ZoneOffset.UTC)));
+            headers = headers.with("execute-before", times.ascii(Math.min(holdExpiresAt, LATEST_MILLIS)));
         }
         HttpRequest request = new HttpRequest("POST", path, "", headers, bodies.of(order, id, call));
         regions.get(regionOf(order))
@@ -158,7 +160,7 @@ public final class HttpProvider implements Provider {
 
     private void lookUp(
             Subject order, String close, Headers headers, Function<byte[], Answer> reader, Consumer<Answer> callback) {
-        byte[] body = bodies.lookUp(order, new OrderRef(order.key()).id(), close);
+        byte[] body = bodies.lookUp(order, new OrderRef(order.key()).idAscii(), close);
         HttpRequest request = HttpRequest.post(LOOK_UP, traced(order, headers), body);
         regions.get(regionOf(order))
                 .send(
@@ -207,12 +209,12 @@ public final class HttpProvider implements Provider {
     private Answer answerToCall(String path, Subject order, Call call, HttpResponse response) {
         if (response.status() == 200) {
             Answer answer = verdicts.read(response.body());
-            long holdExpiresAt = CallRequest.in(call).holdExpiresAt();
-            return answer instanceof Blocked && holdExpiresAt != 0
+            long holdExpiresAt = answer instanceof Blocked ? CallRequest.in(call).holdExpiresAt() : 0;
+            return holdExpiresAt != 0
                     ? new Blocked(isDatedFrom(holdExpiresAt, response))
                     : answer;
         }
-        boolean inDoubt = !verdicts.saysNotExecuted(response.body(), keyOf(order, call));
+        boolean inDoubt = !verdicts.keyNotExecuted(response.body()).equals(keyOf(order, call));
         String error = describe(path, response);
         return switch (response.status()) {
             case 400 -> new Invalid(error, inDoubt);

@@ -10,7 +10,6 @@ import larkspur.providers.Spacing.Fate;
 import larkspur.transport.HttpClient;
 import larkspur.transport.HttpRequest;
 import larkspur.transport.HttpResponse;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Finds a rate limiter that answers 503 in front of one region, by the {@link Spacing} of what it passes. It then reports those
@@ -80,21 +79,23 @@ public final class LimiterWatch implements HttpClient {
             client.send(request, timeout, callback);
             return;
         }
-        String key = request.headers().get("idempotency-key");
-        Run run = runs.computeIfAbsent(request.path(), _ -> new Run());
+        boolean call = request.headers().has("idempotency-key");
+        String path = request.path();
         long sentAt = clock.getAsLong();
         // A refusal comes back at once, so a request that is still open has passed.
-        long number = spacing.add(key == null ? Fate.LOOKED_UP : Fate.PASSED, sentAt);
+        long number = spacing.add(call ? Fate.PASSED : Fate.LOOKED_UP, sentAt);
         client.send(request, timeout, result -> {
             if (result instanceof HttpResponse response && response.status() == 503) {
                 callback.accept(
-                        isLimiters(response, key, number, run)
+                        isLimiters(response, call, number, runs.computeIfAbsent(path, _ -> new Run()))
                                 ? new HttpResponse(429, response.headers(), response.body())
                                 : result);
                 return;
             }
             if (result instanceof HttpResponse response && response.status() == 200) {
-                run.refusals = 0;
+                if (!runs.isEmpty()) {
+                    runs.remove(path);
+                }
                 served(sentAt);
             } else {
                 spacing.change(number, Fate.UNCLEAR);
@@ -115,11 +116,11 @@ public final class LimiterWatch implements HttpClient {
         lastServedSentAt = sentAt;
     }
 
-    private boolean isLimiters(HttpResponse refusal, @Nullable String key, long number, Run run) {
+    private boolean isLimiters(HttpResponse refusal, boolean call, long number, Run run) {
         long now = clock.getAsLong();
         run.since = run.refusals++ == 0 ? now : run.since;
-        boolean providers = run.isOutage(now) || (key != null && verdicts.saysNotExecuted(refusal.body(), key));
-        spacing.change(number, providers || key == null ? Fate.UNCLEAR : Fate.REFUSED);
+        boolean providers = run.isOutage(now) || (call && !verdicts.keyNotExecuted(refusal.body()).isEmpty());
+        spacing.change(number, providers || !call ? Fate.UNCLEAR : Fate.REFUSED);
         if (!providers && now >= Math.max(foundUntil, judgeAt)) {
             judge(number, now);
         }

@@ -26,6 +26,9 @@ final class ProviderClock implements InstantSource {
     /** A date is cut down to a second, and many servers keep it for another. */
     private static final long DATE_LAG_MILLIS = 2000;
 
+    /** An answer with the same date that follows sooner than this could hardly narrow the bounds. */
+    private static final long BOUND_GAP_MILLIS = 10;
+
     /** Clocks drift by a few milliseconds in this time, so older bounds are dropped when there is a newer one. */
     static final Duration FRESH = Duration.ofSeconds(30);
 
@@ -38,6 +41,7 @@ final class ProviderClock implements InstantSource {
     private long hearsayOffset = Long.MIN_VALUE;
     private String lastDate = "";
     private long lastDateMillis;
+    private long nextBoundMillis = Long.MIN_VALUE;
     private long answers;
 
     ProviderClock(Loop loop, InstantSource own) {
@@ -50,7 +54,7 @@ final class ProviderClock implements InstantSource {
         return new HttpClient() {
             @Override
             public void send(HttpRequest request, Duration timeout, Consumer<Result> callback) {
-                long sent = steadyMillis();
+                long sent = recentMillis();
                 boolean cacheable = request.method().equals("GET");
                 client.send(request, timeout, result -> {
                     if (result instanceof HttpResponse response) {
@@ -97,7 +101,8 @@ final class ProviderClock implements InstantSource {
         boolean firstHand = response.status() == 200 && (age == null || age.equals("0"));
         answers += firstHand ? 1 : 0;
         String date = response.headers().get("date");
-        if (date == null || !parse(date)) {
+        boolean repeats = firstHand && lastDate.equals(date) && recentMillis() < nextBoundMillis;
+        if (date == null || repeats || !parse(date)) {
             return;
         }
         long now = steadyMillis();
@@ -106,6 +111,7 @@ final class ProviderClock implements InstantSource {
             hearsayOffset = least;
             return;
         }
+        nextBoundMillis = now + BOUND_GAP_MILLIS;
         long most = lastDateMillis + DATE_LAG_MILLIS - sent;
         // An answer that lay in a frozen node says little, and must not replace better bounds that it agrees with.
         Bounds was = bounds;
@@ -130,6 +136,10 @@ final class ProviderClock implements InstantSource {
         } catch (DateTimeException _) {
             return false;
         }
+    }
+
+    private long recentMillis() {
+        return Math.floorDiv(loop.recentNanos(), 1_000_000);
     }
 
     private long steadyMillis() {

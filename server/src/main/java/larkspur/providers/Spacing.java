@@ -35,7 +35,10 @@ final class Spacing {
     /** Returns the request's number. */
     long add(Fate fate, long now) {
         sentAt[indexOf(sent)] = now;
-        fates[indexOf(sent)] = fate;
+        // Storing a reference costs the collector's barrier, and nearly always the same one is there.
+        if (fates[indexOf(sent)] != fate) {
+            fates[indexOf(sent)] = fate;
+        }
         return sent++;
     }
 

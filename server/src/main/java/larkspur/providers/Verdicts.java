@@ -123,12 +123,10 @@ final class Verdicts {
                 .orElseGet(Provider.Blocked::new);
     }
 
-    /** Whether a refusal's body has the provider's word that nothing has executed under this key. */
-    boolean saysNotExecuted(byte[] json, String key) {
+    /** The key under which, by a refusal's body, nothing has executed, or "" if it names none. */
+    String keyNotExecuted(byte[] json) {
         return reader.read(
-                json,
-                in -> key.equals(AnswerReader.texts(in, Set.of("not_executed")).get("not_executed")),
-                _ -> false);
+                json, in -> AnswerReader.texts(in, Set.of("not_executed")).getOrDefault("not_executed", ""), _ -> "");
     }
 
     /** Reads the object at the cursor. Empty if it says {@code blocked}. */

@@ -108,6 +108,11 @@ public final class Headers {
         return with(encodeName(name), encode(value));
     }
 
+    /** Takes the array over. */
+    public Headers with(String name, byte[] value) {
+        return with(encodeName(name), new AsciiString(value, false));
+    }
+
     public Headers with(Headers more) {
         AsciiString[] longer = Arrays.copyOf(namesAndValues, namesAndValues.length + more.namesAndValues.length);
         System.arraycopy(more.namesAndValues, 0, longer, namesAndValues.length, more.namesAndValues.length);
@@ -126,11 +131,24 @@ public final class Headers {
     public @Nullable String get(String name) {
         String found = null;
         for (int i = 0; i < size(); i++) {
-            if (namesAndValues[2 * i].length() == name.length() && name(i).equals(name)) {
+            if (isNamed(i, name)) {
                 found = found == null ? value(i) : found + (name.equals("cookie") ? "; " : ", ") + value(i);
             }
         }
         return found;
+    }
+
+    public boolean has(String name) {
+        for (int i = size() - 1; i >= 0; i--) {
+            if (isNamed(i, name)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private boolean isNamed(int index, String name) {
+        return namesAndValues[2 * index].length() == name.length() && name(index).equals(name);
     }
 
     public int size() {
