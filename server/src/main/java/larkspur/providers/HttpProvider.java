@@ -90,7 +90,8 @@ public final class HttpProvider implements Provider {
         byte[] id = new OrderRef(order.key()).idAscii();
         Operation operation = Operation.of(call);
         String path = Objects.requireNonNull(PATHS.get(operation));
-        Headers headers = traced(order, headersOf(origin).with("idempotency-key", KeySpeller.spell(call.key(), id, operation)));
+        Headers headers =
+                traced(order, headersOf(origin).with("idempotency-key", KeySpeller.spell(call.key(), id, operation)));
         long holdExpiresAt = CallRequest.in(call).holdExpiresAt();
         if (holdExpiresAt != 0) {
             // However slow the call is, the goods must not move once the hold has ended.
@@ -209,10 +210,9 @@ public final class HttpProvider implements Provider {
     private Answer answerToCall(String path, Subject order, Call call, HttpResponse response) {
         if (response.status() == 200) {
             Answer answer = verdicts.read(response.body());
-            long holdExpiresAt = answer instanceof Blocked ? CallRequest.in(call).holdExpiresAt() : 0;
-            return holdExpiresAt != 0
-                    ? new Blocked(isDatedFrom(holdExpiresAt, response))
-                    : answer;
+            long holdExpiresAt =
+                    answer instanceof Blocked ? CallRequest.in(call).holdExpiresAt() : 0;
+            return holdExpiresAt != 0 ? new Blocked(isDatedFrom(holdExpiresAt, response)) : answer;
         }
         boolean inDoubt = !verdicts.keyNotExecuted(response.body()).equals(keyOf(order, call));
         String error = describe(path, response);

@@ -119,7 +119,8 @@ public final class LimiterWatch implements HttpClient {
     private boolean isLimiters(HttpResponse refusal, boolean call, long number, Run run) {
         long now = clock.getAsLong();
         run.since = run.refusals++ == 0 ? now : run.since;
-        boolean providers = run.isOutage(now) || (call && !verdicts.keyNotExecuted(refusal.body()).isEmpty());
+        boolean providers = run.isOutage(now)
+                || (call && !verdicts.keyNotExecuted(refusal.body()).isEmpty());
         spacing.change(number, providers || !call ? Fate.UNCLEAR : Fate.REFUSED);
         if (!providers && now >= Math.max(foundUntil, judgeAt)) {
             judge(number, now);

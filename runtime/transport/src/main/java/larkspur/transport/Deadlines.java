@@ -47,7 +47,7 @@ final class Deadlines {
 
     private void expireDue(Duration timeout, Call ends) {
         long now = loop.nanoTime();
-        for (Call first; !(first = ends.later).equals(ends) && first.deadlineNanos - now <= 0; ) {
+        for (Call first = ends.later; !first.equals(ends) && first.deadlineNanos - now <= 0; first = ends.later) {
             remove(first);
             expire.accept(first);
         }

@@ -4,6 +4,7 @@ import static io.netty.handler.codec.http2.Http2CodecUtil.DEFAULT_HEADER_TABLE_S
 
 import io.netty.util.AsciiString;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -32,10 +33,43 @@ final class HeadEncoder {
 
     /** Those of appendix A that most heads have. Any other name is spelt out once. */
     private static final Map<String, Integer> STATIC_NAMES = Map.of(
-            ":authority", 1, ":method", 2, ":path", 4, ":scheme", 6, ":status", 8,
-            "content-length", CONTENT_LENGTH_INDEX, "content-type", 31, "date", 33, "etag", 34, "location", 46);
+            ":authority",
+            1,
+            ":method",
+            2,
+            ":path",
+            4,
+            ":scheme",
+            6,
+            ":status",
+            8,
+            "content-length",
+            CONTENT_LENGTH_INDEX,
+            "content-type",
+            31,
+            "date",
+            33,
+            "etag",
+            34,
+            "location",
+            46);
 
-    private static final int[] STATIC_VARYING_NAMES = Headers.VARYING.stream().mapToInt(HeadEncoder::staticIndex).toArray();
+    private static final Map<List<String>, Integer> STATIC_FIELDS = Map.of(
+            List.of(":method", "GET"),
+            2,
+            List.of(":method", "POST"),
+            3,
+            List.of(":scheme", "http"),
+            6,
+            List.of(":scheme", "https"),
+            7,
+            List.of(":status", "200"),
+            8,
+            List.of(":status", "304"),
+            11);
+
+    private static final int[] STATIC_VARYING_NAMES =
+            Headers.VARYING.stream().mapToInt(HeadEncoder::staticIndex).toArray();
 
     /** Twice the entries that a table can hold. A field that finds no slot pushes out another, which is then only sent again. */
     private static final int SLOTS = 256;
@@ -48,8 +82,8 @@ final class HeadEncoder {
     private static final int MOST_NUMBER_BYTES = 6;
     private static final int NO_NEW_SIZE = Integer.MAX_VALUE;
 
-    /** It entered the table after so many others, of so many bytes. */
-    private record Entry(AsciiString name, AsciiString value, long entriesBefore, long bytesBefore) {}
+    /** Unless it is in the static table, it entered the peer's after so many others, of so many bytes. */
+    private record Entry(AsciiString name, AsciiString value, int staticIndex, long entriesBefore, long bytesBefore) {}
 
     private final @Nullable Entry[] repeating = new Entry[SLOTS];
     private final @Nullable Entry[] varying = new Entry[Headers.VARYING.size()];
@@ -120,7 +154,13 @@ final class HeadEncoder {
                 slot = (hash + probe) & (SLOTS - 1);
             }
         }
-        repeating[slot] = enter(name, value);
+        int staticIndex = STATIC_FIELDS.getOrDefault(List.of(name.toString(), value.toString()), NO_INDEX);
+        if (staticIndex == NO_INDEX) {
+            repeating[slot] = enter(name, value);
+        } else {
+            repeating[slot] = new Entry(name, value, staticIndex, enteredEntries, 0);
+            writeNumber(INDEXED, INDEXED_MASK, staticIndex);
+        }
         return this;
     }
 
@@ -163,6 +203,9 @@ final class HeadEncoder {
     }
 
     private int indexOf(@Nullable Entry entry) {
+        if (entry != null && entry.staticIndex != NO_INDEX) {
+            return entry.staticIndex;
+        }
         return entry == null || entry.bytesBefore < droppedBytes
                 ? NO_INDEX
                 : FIRST_DYNAMIC_INDEX + (int) (enteredEntries - 1 - entry.entriesBefore);
@@ -181,7 +224,7 @@ final class HeadEncoder {
         if (!fits) {
             return null;
         }
-        Entry entry = new Entry(name, value, enteredEntries++, enteredBytes);
+        Entry entry = new Entry(name, value, NO_INDEX, enteredEntries++, enteredBytes);
         enteredBytes += entryBytes;
         dropOldest();
         return entry;

@@ -148,7 +148,8 @@ public final class Headers {
     }
 
     private boolean isNamed(int index, String name) {
-        return namesAndValues[2 * index].length() == name.length() && name(index).equals(name);
+        return namesAndValues[2 * index].length() == name.length()
+                && name(index).equals(name);
     }
 
     public int size() {

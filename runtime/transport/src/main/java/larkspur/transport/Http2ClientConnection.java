@@ -137,7 +137,9 @@ final class Http2ClientConnection extends Http2Endpoint<Call> implements ClientC
     /** Null unless the path is among the first that were posted to. */
     private @Nullable AsciiString usualPath(String path) {
         AsciiString known = usualPaths.get(path);
-        return known == null && usualPaths.size() < MOST_USUAL_PATHS ? usualPaths.computeIfAbsent(path, this::encodeTarget) : known;
+        return known == null && usualPaths.size() < MOST_USUAL_PATHS
+                ? usualPaths.computeIfAbsent(path, this::encodeTarget)
+                : known;
     }
 
     private AsciiString encodeTarget(String target) {
