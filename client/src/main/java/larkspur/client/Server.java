@@ -15,9 +15,10 @@ import larkspur.transport.Urls;
 /**
  * The connection to one node, and whether the node is up. A failed request alone doesn't move traffic, which would spread an
  * overload. One that could not be sent does, and so does a probe, if the node answers nothing at all while it lasts.
+ * A node that answers late is left only if it fails its own health check.
  */
 final class Server {
-    private static final HttpRequest HEALTH = HttpRequest.get("/healthz", Headers.NONE);
+    private static final Duration LATE = Duration.ofMillis(150);
     private static final Duration PROBE_AFTER_SILENCE = Duration.ofMillis(250);
 
     private static final Duration IDLE_LIFE = Duration.ofMinutes(1);
@@ -26,6 +27,7 @@ final class Server {
     private final URI url;
     private final Trust trust;
     private final Patience patience = new Patience();
+    private final HealthCheck health;
     private Http2Client connection;
     private int open;
     private long probedAtNanos;
@@ -34,12 +36,18 @@ final class Server {
     private boolean doubted;
     private boolean probing;
     private boolean down;
+    private boolean answersLate;
 
     Server(NettyLoop loop, String url, Trust trust) {
         this.trust = trust;
         this.loop = loop;
         this.url = URI.create(url);
         this.connection = new Http2Client(loop, this.url, trust);
+        this.health = new HealthCheck(loop, new Http2Client(loop, this.url, trust), () -> {
+            if (answersLate) {
+                abandonRequests();
+            }
+        });
         this.silentSinceNanos = loop.nanoTime();
     }
 
@@ -54,12 +62,13 @@ final class Server {
     /** Asking has a node that is down probed again, so one that nobody wants any more is left in peace. */
     boolean usable() {
         doubted |= down;
-        return !down;
+        return !down && health.passes();
     }
 
     void send(HttpRequest request, Duration timeout, Consumer<HttpClient.Result> callback) {
+        long sentNanos = loop.nanoTime();
         if (open++ == 0) {
-            silentSinceNanos = loop.nanoTime();
+            silentSinceNanos = sentNanos;
         }
         connection.send(request, timeout, result -> {
             open--;
@@ -67,12 +76,21 @@ final class Server {
                 endSilence();
                 silentSinceNanos = loop.nanoTime();
                 down = false;
+                noteAnswer(silentSinceNanos - sentNanos, timeout);
             } else {
                 doubted = true;
                 down |= result instanceof HttpClient.NotSent && !probing;
             }
             callback.accept(result);
         });
+    }
+
+    /** A timeout above the usual one allows for the time that the request asks the node to wait. */
+    private void noteAnswer(long tookNanos, Duration timeout) {
+        answersLate = tookNanos > LATE.toNanos() && timeout.compareTo(Router.TIMEOUT) <= 0;
+        if (answersLate) {
+            health.ask();
+        }
     }
 
     /** Probes the node if there is cause. Returns false once it has been out of use for long, and is closed. */
@@ -89,6 +107,7 @@ final class Server {
 
     void close() {
         connection.close();
+        health.close();
     }
 
     private void probe() {
@@ -96,7 +115,7 @@ final class Server {
         unanswered = true;
         probedAtNanos = loop.nanoTime();
         Duration timeout = patience.at(probedAtNanos);
-        send(HEALTH, timeout, _ -> {
+        send(HealthCheck.REQUEST, timeout, _ -> {
             probing = false;
             doubted = false;
             if (unanswered && !down) {

@@ -189,6 +189,22 @@ class OrderClientTest {
     }
 
     @Test
+    void goesAroundALateNodeOnlyWhileItFailsItsHealthCheck() {
+        cluster.delay = Duration.ofMillis(200);
+        for (int order = 0; order < 3; order++) {
+            place(FIRST);
+        }
+        assertThat(cluster.nodesSeen()).containsOnly(0);
+
+        cluster.delay = Duration.ZERO;
+        cluster.remote = 0;
+        await().atMost(LONG).until(() -> place(FIRST) instanceof Placement.Accepted && cluster.nodesSeen().getLast() == 1);
+
+        cluster.remote = -1;
+        await().atMost(LONG).until(() -> place(FIRST) instanceof Placement.Accepted && cluster.nodesSeen().getLast() == 0);
+    }
+
+    @Test
     void aNodeThatStopsInMidStreamCostsNoRequestASecondTry() {
         ApiRequests requests = new ApiRequests("shop");
         List<Try> tries = new CopyOnWriteArrayList<>();

@@ -40,6 +40,8 @@ final class StubCluster implements AutoCloseable {
     volatile List<List<Integer>> shards = List.of(List.of(0, 1, 2), List.of(1, 2, 0));
     /** This node answers nothing, as if it had lost power. */
     volatile int silent = -1;
+    /** This node answers late, and fails its health check. */
+    volatile int remote = -1;
     /** Null leaves the request unanswered. */
     volatile Function<Seen, HttpResponse> answer = _ -> order(202, 1, "pending");
 
@@ -90,7 +92,11 @@ final class StubCluster implements AutoCloseable {
             seen.add(one);
         }
         HttpResponse response = node == silent ? null : aboutOrders ? answer.apply(one) : describe(request);
-        if (response != null) {
+        if (node == remote && request.path().equals("/healthz")) {
+            exchange.respond(problem(503, "unavailable"));
+        } else if (node == remote && response != null) {
+            loop.schedule(Duration.ofMillis(200), () -> exchange.respond(response));
+        } else if (response != null) {
             loop.schedule(aboutOrders ? delay : Duration.ZERO, () -> exchange.respond(response));
         }
     }

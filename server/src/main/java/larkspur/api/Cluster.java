@@ -49,7 +49,7 @@ public interface Cluster {
     /** Adds to what this node tells of itself in its reports. */
     void addToReports(Consumer<NodeReport.Builder> part);
 
-    /** Why no request that this node takes can succeed now, if none can. */
+    /** Why no request that this node takes can succeed in time, if none can. */
     Optional<String> whyUseless();
 
     Topology topology();

@@ -89,6 +89,9 @@ record ClusterView(
 
     @Override
     public Optional<String> whyUseless() {
+        if (probe.isRemote()) {
+            return Optional.of("This node's links to its peers are slow, and theirs are not.");
+        }
         return probe.reachesAny()
                 ? settings.doubt().filter(_ -> !settings.acceptsStorefronts())
                 : Optional.of(directory.doubt().orElse("This node knows of no shard that has a leader."));

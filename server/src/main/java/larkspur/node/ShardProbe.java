@@ -50,6 +50,11 @@ final class ShardProbe {
                 || (found != null && world.loop().nanoTime() - found.atNanos < REMEMBERED.toNanos());
     }
 
+    /** See {@link Stores#isRemote}. */
+    boolean isRemote() {
+        return stores.isRemote();
+    }
+
     private boolean knowsLeader() {
         return stores.status().stream()
                 .anyMatch(replica -> replica.id().name().equals(groupName) && replica.leadership() != null);

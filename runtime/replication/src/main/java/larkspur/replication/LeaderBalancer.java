@@ -1,5 +1,6 @@
 package larkspur.replication;
 
+import static larkspur.replication.NodeLoads.GRAVE_MILLIS;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.Comparator;
@@ -27,8 +28,6 @@ final class LeaderBalancer {
     /** How busy a peer may become. Beyond this its own requests would miss their limit. */
     private static final double MOST_BUSY_HEIR = 0.8;
 
-    /** With such a delay here, requests are better off on a peer that is all but full. */
-    private static final int GRAVE_MILLIS = 75;
 
     private static final double MOST_BUSY_HEIR_IF_GRAVE = 0.95;
 

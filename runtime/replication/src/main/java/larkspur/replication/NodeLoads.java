@@ -1,5 +1,6 @@
 package larkspur.replication;
 
+import java.util.List;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import java.time.Duration;
@@ -21,7 +22,9 @@ final class NodeLoads {
     /** With a tick and a commit on top, a longer delay breaks the limit of 50 ms. */
     static final int SLOW_MILLIS = 30;
 
-    /** Well under that, so that the lead does not go to and fro. */
+    /** With such a delay, requests are better off on a peer that is all but full. */
+    static final int GRAVE_MILLIS = 75;
+    /** Well under the first, so that the lead does not go to and fro. */
     private static final int FIT_MILLIS = 20;
 
     private static final Duration MEMORY = Duration.ofSeconds(3);
@@ -31,11 +34,34 @@ final class NodeLoads {
 
     private static final int REPORTS_A_SECOND = 4;
 
-    private record Peer(LoadReport report, long heardAt, Samples roundTrips) {
+    /** A link that is this far behind is too full for a hand-over, which must get through it within half a second. */
+    private static final int CLOGGED_MILLIS = 430;
+
+    /** A full link delivers a burst in each round trip. A longer gap is silence. */
+    private static final int LONGEST_GAP_PULSES = 2;
+
+    private static final class Peer {
+        final Samples roundTrips = new Samples(REPORTS_A_SECOND);
+        LoadReport report = LoadReport.getDefaultInstance();
+        long heardAt;
+        boolean readLate;
+        long lastRoundTripNanos;
+        /** For how long other messages have kept coming since its last report. */
+        int activePulses;
+
+        long lastActivePulse;
+
         /** The shortest of a second's round trips counts, since each includes a wait for both loops. */
         int linkMillis() {
             long millis = NANOSECONDS.toMillis(roundTrips.reachedBy(1)) - report.getDelayMillis();
-            return Math.clamp(millis, 0, (int) MEMORY.toMillis());
+            return Math.clamp(millis, isClogged() ? CLOGGED_MILLIS : 0, (int) MEMORY.toMillis());
+        }
+
+        /** A report that is overdue while other messages keep coming is queued behind those. A node that stands still sends neither. */
+        boolean isClogged() {
+            long overdueMillis = Math.max(0, 1000L * activePulses / RaftClock.PER_SECOND - 1000 / REPORTS_A_SECOND);
+            return report.getWork() > 0
+                    && NANOSECONDS.toMillis(lastRoundTripNanos) + overdueMillis - report.getDelayMillis() >= CLOGGED_MILLIS;
         }
     }
 
@@ -90,7 +116,7 @@ final class NodeLoads {
         for (int node : nodes) {
             LoadReport.Builder report = own.toBuilder();
             Peer peer = peers.get(node);
-            if (peer != null) {
+            if (peer != null && !peer.readLate) {
                 report.setEchoNanos(peer.report.getSentNanos() + now - peer.heardAt);
             }
             network.send(node, Network.Topic.LOAD, report.build());
@@ -104,7 +130,7 @@ final class NodeLoads {
 
     /** Empty if the node has been silent lately. */
     Optional<LoadReport> of(int node) {
-        return Optional.ofNullable(peers.get(node)).filter(this::isHeard).map(Peer::report);
+        return Optional.ofNullable(peers.get(node)).filter(this::isHeard).map(peer -> peer.report);
     }
 
     /** Whether a node should give way to a peer. If all have lately been slow, none does. */
@@ -115,7 +141,38 @@ final class NodeLoads {
     /** Whether that node should not be given a group that this one leads. */
     boolean isSlower(int node) {
         Peer peer = peers.get(node);
-        return peer != null && peer.report.getWorstMillis() > Math.max(FIT_MILLIS, 1.5 * own.getWorstMillis());
+        return peer != null
+                && (peer.isClogged() || peer.report.getWorstMillis() > Math.max(FIT_MILLIS, 1.5 * own.getWorstMillis()));
+    }
+
+    /** Whether a leader's messages come ever later, while this node and another of the voters could go on well without it. */
+    boolean isBetterLeft(int leader, List<Integer> voters) {
+        Peer peer = peers.get(leader);
+        return peer != null
+                && peer.isClogged()
+                && delayMillis(own) < GRAVE_MILLIS
+                && voters.stream().anyMatch(this::isNear);
+    }
+
+    private boolean isNear(int node) {
+        Peer peer = peers.get(node);
+        return peer != null && isHeard(peer) && peer.linkMillis() + peer.report.getDelayMillis() < GRAVE_MILLIS;
+    }
+
+    /** Whether all of this node's peers are far away, though they are near each other. */
+    boolean isRemote() {
+        List<Peer> heard = peers.values().stream().filter(this::isHeard).toList();
+        return heard.size() > 1
+                && heard.stream().allMatch(peer -> peer.linkMillis() >= GRAVE_MILLIS && peer.report.getLinkMillis() < FIT_MILLIS);
+    }
+
+    /** A message other than a report has come in this pulse. */
+    void noteMessage(int node, long pulse) {
+        Peer peer = peers.get(node);
+        if (peer != null) {
+            peer.activePulses += (int) Math.min(pulse - peer.lastActivePulse, LONGEST_GAP_PULSES);
+            peer.lastActivePulse = pulse;
+        }
     }
 
     private boolean isHeard(Peer peer) {
@@ -123,11 +180,15 @@ final class NodeLoads {
     }
 
     private void hear(int node, LoadReport report) {
-        Peer known = peers.get(node);
-        Samples roundTrips = known == null ? new Samples(REPORTS_A_SECOND) : known.roundTrips;
-        if (report.hasEchoNanos()) {
-            roundTrips.add(loop.nanoTime() - report.getEchoNanos());
+        Peer peer = peers.computeIfAbsent(node, _ -> new Peer());
+        peer.report = report;
+        peer.heardAt = loop.nanoTime();
+        peer.activePulses = 0;
+        // A report that has waited out a pause of this node times the pause, both here and as an echo.
+        peer.readLate = !monitor.recentPause().isZero();
+        if (report.hasEchoNanos() && !peer.readLate) {
+            peer.lastRoundTripNanos = peer.heardAt - report.getEchoNanos();
+            peer.roundTrips.add(peer.lastRoundTripNanos);
         }
-        peers.put(node, new Peer(report, loop.nanoTime(), roundTrips));
     }
 }

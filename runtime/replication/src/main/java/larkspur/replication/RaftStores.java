@@ -283,6 +283,11 @@ public final class RaftStores implements Stores {
     }
 
     @Override
+    public boolean isRemote() {
+        return host.loads.isRemote();
+    }
+
+    @Override
     public boolean refusesNewStores() {
         return fetcher.refusesNewStores();
     }
@@ -316,6 +321,7 @@ public final class RaftStores implements Stores {
         if (from == host.machine.node() || host.gone.contains(from)) {
             return;
         }
+        host.loads.noteMessage(from, host.pulse.now());
         if ((message.hasAsk() || message.hasAnswer()) && !screen.admits(from, message.getStamp())) {
             return;
         }

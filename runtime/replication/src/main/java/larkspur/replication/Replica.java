@@ -270,6 +270,9 @@ final class Replica {
             return;
         }
         Consensus consensus = running.consensus();
+        if (message.hasVoteRequest()) {
+            giveUpCloggedLeader();
+        }
         if (message.getVoteRequest().getPreVote() && consensus.seeksPreVotes() && outranks(from, message)) {
             // The rival may have refused this node a moment ago, when it still believed in the leader.
             consensus.askForPreVote(from);
@@ -363,6 +366,14 @@ final class Replica {
         }
     }
 
+    /** Such a leader can't hand over, since its word would wait behind its entries. It stays unless a majority gives it up. */
+    private void giveUpCloggedLeader() {
+        Leadership leader = leadership();
+        if (leader != null && host.loads.isBetterLeft(leader.node(), group.members().getVotersList())) {
+            doubt(leader.node());
+        }
+    }
+
     /** Two followers that time out together would grant each other's pre-vote and split the real one, so one gives way. */
     private boolean outranks(int rival, Raft request) {
         // By maps of two ages each could outrank the other, and they would ask each other for ever.
@@ -392,6 +403,7 @@ final class Replica {
         }
         takesNoEntries = rows.areLost() && log.pinnedBytes() > host.limits.segmentBytes() / 2;
         checkpointer.onPulse();
+        giveUpCloggedLeader();
         if (state instanceof Leading leading) {
             leading.term.onPulse();
             leading.term.noteRoom(host.pressure);

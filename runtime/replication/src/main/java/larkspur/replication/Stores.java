@@ -67,6 +67,8 @@ public interface Stores {
 
     /** Makes a thread of that name, for work that would hold the loop up. */
     Worker newWorker(String name);
+    /** Whether this node's links to all its peers are gravely slow, while theirs to each other are fast. */
+    boolean isRemote();
 
     /** Hands on every leadership that it can within a few seconds, takes no more, and then runs the task. */
     void handOver(Runnable done);

@@ -77,6 +77,11 @@ public abstract class TappedStores implements Stores {
     }
 
     @Override
+    public boolean isRemote() {
+        return real.isRemote();
+    }
+
+    @Override
     public boolean refusesNewStores() {
         return real.refusesNewStores();
     }

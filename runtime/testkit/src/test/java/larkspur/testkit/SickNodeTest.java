@@ -125,6 +125,29 @@ class SickNodeTest {
         assertThat(terms).isZero();
     }
 
+    /** A link that carries a fifth of what is sent falls behind by four seconds in each. */
+    @Test
+    void followersLeaveALeaderWhoseLinksFallEverFurtherBehind() {
+        for (int step = 1; step <= 300; step++) {
+            Duration delay = Duration.ofMillis(40L * step);
+            simulation.loop().schedule(Duration.ofMillis(10L * step), () -> simulation.network().delay(0, delay));
+        }
+        run(1);
+        assertThat(led().getFirst()).isZero();
+        assertThat(remote()).containsExactly(true, false, false);
+    }
+
+    @Test
+    void onlyANodeThatIsFarFromPeersWhoAreNearEachOtherIsRemote() {
+        set(Sickness.SLOW_LINK, true);
+        run(2);
+        assertThat(remote()).containsExactly(true, false, false);
+
+        simulation.network().delay(1, Duration.ofMillis(50));
+        run(3);
+        assertThat(remote()).containsOnly(false);
+    }
+
     @Test
     void aStallMovesNothing() {
         cluster.process(0).spend(Duration.ofMillis(500));
@@ -182,6 +205,10 @@ class SickNodeTest {
             simulation.runFor(Duration.ofMillis(10));
         }
         return Duration.ofNanos(slowestNanos);
+    }
+
+    private List<Boolean> remote() {
+        return IntStream.range(0, 3).mapToObj(node -> cluster.stores(node).isRemote()).toList();
     }
 
     private List<Integer> led() {
