@@ -3,7 +3,6 @@ package larkspur.client;
 import java.net.URI;
 import java.time.Duration;
 import java.util.function.Consumer;
-import larkspur.transport.Headers;
 import larkspur.transport.Http2Client;
 import larkspur.transport.HttpClient;
 import larkspur.transport.HttpRequest;

@@ -198,10 +198,14 @@ class OrderClientTest {
 
         cluster.delay = Duration.ZERO;
         cluster.remote = 0;
-        await().atMost(LONG).until(() -> place(FIRST) instanceof Placement.Accepted && cluster.nodesSeen().getLast() == 1);
+        await().atMost(LONG)
+                .until(() -> place(FIRST) instanceof Placement.Accepted
+                        && cluster.nodesSeen().getLast() == 1);
 
         cluster.remote = -1;
-        await().atMost(LONG).until(() -> place(FIRST) instanceof Placement.Accepted && cluster.nodesSeen().getLast() == 0);
+        await().atMost(LONG)
+                .until(() -> place(FIRST) instanceof Placement.Accepted
+                        && cluster.nodesSeen().getLast() == 0);
     }
 
     @Test

@@ -104,6 +104,7 @@ public final class Ticker {
             timer.cancel();
             tick();
         } else {
+            run(Phase.SEAL, false);
             run(Phase.COMMIT, all);
             run(Phase.FLUSH, all);
         }
@@ -180,7 +181,7 @@ public final class Ticker {
             }
         }
 
-        /** If it is a requested job of COMMIT or FLUSH, runs it as soon as the input at hand has been read. Others wait on. */
+        /** If it is a requested job of SEAL, COMMIT or FLUSH, runs it as soon as the input at hand has been read. Others wait on. */
         public void hurry() {
             if (waiting) {
                 hurried = true;

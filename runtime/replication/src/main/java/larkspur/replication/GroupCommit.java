@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Queue;
@@ -25,9 +26,6 @@ import larkspur.storage.Worker;
 final class GroupCommit {
     static final int WIRE_VERSION = 2;
 
-    /** After a tick its sync waits for this part of a period. The batches of peers that tick in step then share it. */
-    private static final int GATHERINGS_IN_A_PERIOD = 6;
-
     /** On the other thread a sync costs a further turn of the loop. That is not worth it once turns take this much longer than several syncs. */
     private static final Duration LONG_TURN = Duration.ofMillis(40);
 
@@ -41,15 +39,10 @@ final class GroupCommit {
     /** Further messages of a node that is stuck are dropped, as the network may drop any. */
     private static final int MOST_HELD_WHILE_STUCK = 4096;
 
+    /** A round costs packets and syncs on three nodes, which a loop that is this busy had better spend on orders. */
+    private static final double MOST_BUSY_FOR_EARLY_ROUNDS = 0.7;
+
     private record Held(int node, Envelope message, long frame) {}
-
-    private sealed interface Sync {}
-
-    private record Idle() implements Sync {}
-
-    private record Gathering() implements Sync {}
-
-    private record Writing(long sinceNanos) implements Sync {}
 
     private final Loop loop;
     private final Network network;
@@ -59,13 +52,19 @@ final class GroupCommit {
     private final RaftClock pulse;
     private final Ticker ticker;
     private final Ticker.Job sealing;
+    private final Ticker.Job sealingEarly;
     private final Ticker.Job committing;
     private final Ticker.Job applying;
     private final List<Held> held = new ArrayList<>();
     private final Set<Replica> touched = new LinkedHashSet<>();
+    private final Set<Replica> hurried = new LinkedHashSet<>();
+    /** Those that have sent a round since the last tick. */
+    private final Set<Replica> hadEarlyRound = new HashSet<>();
+
     private final Queue<Replica> synced = new ArrayDeque<>();
     private List<Replica> sealed = List.of();
-    private Sync sync = new Idle();
+    private boolean syncing;
+    private long syncBeganNanos;
     private Duration lastSync = Duration.ZERO;
     private Supplier<ByteString> stamp = ByteString::empty;
 
@@ -78,6 +77,7 @@ final class GroupCommit {
         this.syncer = Host.worker(machine, Machine.SYNC_THREAD);
         this.ticker = machine.ticker();
         this.sealing = ticker.job(Ticker.Phase.SEAL, this::seal);
+        this.sealingEarly = ticker.job(Ticker.Phase.SEAL, this::sealHurried);
         this.committing = ticker.job(Ticker.Phase.COMMIT, this::commit);
         this.applying = ticker.job(Ticker.Phase.APPLY, this::apply);
     }
@@ -88,7 +88,7 @@ final class GroupCommit {
 
     /** @param frame the log's frame that must be durable first, as must every barrier so far */
     void send(int node, String store, Envelope.Builder message, long frame) {
-        boolean stuck = sync instanceof Writing(long since) && loop.nanoTime() - since > STUCK.toNanos();
+        boolean stuck = syncing && loop.recentNanos() - syncBeganNanos > STUCK.toNanos();
         if (stuck && held.size() >= MOST_HELD_WHILE_STUCK) {
             return;
         }
@@ -120,6 +120,13 @@ final class GroupCommit {
         sealing.request();
     }
 
+    /** See {@link Store#hurry}. */
+    void sealEarly(Replica replica) {
+        hurried.add(replica);
+        sealingEarly.request();
+        sealingEarly.hurry();
+    }
+
     /** Lets the held messages, such as an acknowledgement, leave without waiting for a tick. No other socket is flushed. */
     void hurryMessages() {
         committing.hurry();
@@ -138,15 +145,24 @@ final class GroupCommit {
     private void seal() {
         sealed = List.copyOf(touched);
         touched.clear();
+        hurried.clear();
+        hadEarlyRound.clear();
         sealed.forEach(Replica::seal);
-        Duration gathering = Duration.ofNanos(ticker.periodNanos() / GATHERINGS_IN_A_PERIOD);
-        // A timer can't be set for less than a millisecond.
-        if (sync instanceof Idle && log.hasUnwritten() && gathering.toMillis() > 0) {
-            sync = new Gathering();
-            loop.schedule(gathering, this::resume);
-        }
         committing.request();
         applying.request();
+    }
+
+    private void sealHurried() {
+        List<Replica> due = List.copyOf(hurried);
+        hurried.clear();
+        for (Replica replica : due) {
+            if (!replica.needsRound()
+                    || (loop.load().busyShare() < MOST_BUSY_FOR_EARLY_ROUNDS && hadEarlyRound.add(replica))) {
+                replica.seal();
+                replica.advance();
+            }
+        }
+        committing.hurry();
     }
 
     private void commit() {
@@ -159,7 +175,7 @@ final class GroupCommit {
             synced.remove().onSynced();
         }
         held.removeIf(this::trySend);
-        if (sync instanceof Idle && log.hasUnwritten()) {
+        if (!syncing && log.hasUnwritten()) {
             beginSync();
         }
     }
@@ -188,7 +204,8 @@ final class GroupCommit {
     private void beginSync() {
         long startNanos = loop.nanoTime();
         FrameWrite write = log.beginSync();
-        sync = new Writing(startNanos);
+        syncing = true;
+        syncBeganNanos = startNanos;
         syncer.call(
                 () -> {
                     write.complete();
@@ -197,13 +214,9 @@ final class GroupCommit {
                 time -> {
                     log.finishSync(write);
                     noteTime(time);
-                    resume();
+                    syncing = false;
+                    commit();
                 });
-    }
-
-    private void resume() {
-        sync = new Idle();
-        commit();
     }
 
     private void apply() {

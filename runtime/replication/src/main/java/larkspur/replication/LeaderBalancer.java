@@ -1,6 +1,7 @@
 package larkspur.replication;
 
 import static larkspur.replication.NodeLoads.GRAVE_MILLIS;
+
 import java.time.Duration;
 import java.util.Collection;
 import java.util.Comparator;
@@ -27,7 +28,6 @@ final class LeaderBalancer {
 
     /** How busy a peer may become. Beyond this its own requests would miss their limit. */
     private static final double MOST_BUSY_HEIR = 0.8;
-
 
     private static final double MOST_BUSY_HEIR_IF_GRAVE = 0.95;
 
@@ -80,7 +80,7 @@ final class LeaderBalancer {
             giveNothingFor(SETTLING);
         } else if (peers.stream().noneMatch(node -> asHeir(node).isPresent())) {
             giveNothingFor(DOUBT);
-        } else if (loop.nanoTime() - mayGiveAt >= 0) {
+        } else if (loop.nanoTime() - mayGiveAt >= 0 || loads.isRemote()) {
             giveAway(replicas);
         }
     }

@@ -35,6 +35,7 @@ final class LeaderStore implements Store {
     private final Supplier<Worker> readers;
     private final Draft draft;
     private final Runnable requestSeal;
+    private final Runnable requestEarlySeal;
     private final boolean coldStart;
     private final Queue<Waiting> waiting = new ArrayDeque<>();
 
@@ -55,7 +56,13 @@ final class LeaderStore implements Store {
     private Room room = Room.ROOM_ENOUGH;
     private boolean deposed;
 
-    LeaderStore(Consensus consensus, Rows rows, Supplier<Worker> readers, StartGate gate, Runnable requestSeal) {
+    LeaderStore(
+            Consensus consensus,
+            Rows rows,
+            Supplier<Worker> readers,
+            StartGate gate,
+            Runnable requestSeal,
+            Runnable requestEarlySeal) {
         this.readers = readers;
         this.consensus = consensus;
         this.rows = rows;
@@ -63,6 +70,7 @@ final class LeaderStore implements Store {
         this.coldStart = !ColdStartRow.settles(draft, gate.doubts());
         this.unwritten = coldStart ? gate.coldStart() : null;
         this.requestSeal = requestSeal;
+        this.requestEarlySeal = requestEarlySeal;
         this.lastIndex = rows.applied().index();
         this.lastWrite = LastWriteRow.read(draft);
     }
@@ -137,6 +145,16 @@ final class LeaderStore implements Store {
     public void whenConfirmed(Runnable task) {
         whenCommitted(task);
         wantsConfirmation = true;
+    }
+
+    @Override
+    public void hurry() {
+        requestEarlySeal.run();
+    }
+
+    /** Whether a seal would surely send to the followers. */
+    boolean needsRound() {
+        return writing || wantsConfirmation;
     }
 
     @Override

@@ -1,11 +1,11 @@
 package larkspur.replication;
 
-import java.util.List;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import larkspur.platform.LoadMonitor;
@@ -61,7 +61,8 @@ final class NodeLoads {
         boolean isClogged() {
             long overdueMillis = Math.max(0, 1000L * activePulses / RaftClock.PER_SECOND - 1000 / REPORTS_A_SECOND);
             return report.getWork() > 0
-                    && NANOSECONDS.toMillis(lastRoundTripNanos) + overdueMillis - report.getDelayMillis() >= CLOGGED_MILLIS;
+                    && NANOSECONDS.toMillis(lastRoundTripNanos) + overdueMillis - report.getDelayMillis()
+                            >= CLOGGED_MILLIS;
         }
     }
 
@@ -142,7 +143,8 @@ final class NodeLoads {
     boolean isSlower(int node) {
         Peer peer = peers.get(node);
         return peer != null
-                && (peer.isClogged() || peer.report.getWorstMillis() > Math.max(FIT_MILLIS, 1.5 * own.getWorstMillis()));
+                && (peer.isClogged()
+                        || peer.report.getWorstMillis() > Math.max(FIT_MILLIS, 1.5 * own.getWorstMillis()));
     }
 
     /** Whether a leader's messages come ever later, while this node and another of the voters could go on well without it. */
@@ -163,7 +165,9 @@ final class NodeLoads {
     boolean isRemote() {
         List<Peer> heard = peers.values().stream().filter(this::isHeard).toList();
         return heard.size() > 1
-                && heard.stream().allMatch(peer -> peer.linkMillis() >= GRAVE_MILLIS && peer.report.getLinkMillis() < FIT_MILLIS);
+                && heard.stream()
+                        .allMatch(
+                                peer -> peer.linkMillis() >= GRAVE_MILLIS && peer.report.getLinkMillis() < FIT_MILLIS);
     }
 
     /** A message other than a report has come in this pulse. */

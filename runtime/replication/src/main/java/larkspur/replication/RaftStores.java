@@ -20,6 +20,7 @@ import java.util.function.Supplier;
 import larkspur.platform.Network;
 import larkspur.replication.Stores.Leadership;
 import larkspur.replication.Stores.ReplicaStatus;
+import larkspur.replication.v1.Endorsement;
 import larkspur.replication.v1.Envelope;
 import larkspur.replication.v1.LogPosition;
 import larkspur.replication.v1.Membership;
@@ -280,6 +281,18 @@ public final class RaftStores implements Stores {
     public long loggedBytesPerSecond(GroupId id) {
         Replica replica = replicas.get(id);
         return replica == null ? 0 : replica.rate().lastingBytesPerSecond();
+    }
+
+    @Override
+    public @Nullable Endorsement endorse(GroupId id, int leader) {
+        Replica replica = replicas.get(id);
+        return replica == null ? null : replica.endorse(leader);
+    }
+
+    @Override
+    public boolean isConfirmedBy(GroupId id, int follower, Endorsement endorsement) {
+        Replica replica = replicas.get(id);
+        return replica != null && replica.isConfirmedBy(follower, endorsement);
     }
 
     @Override

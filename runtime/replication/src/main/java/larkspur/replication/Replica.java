@@ -9,6 +9,7 @@ import larkspur.replication.Stores.Leadership;
 import larkspur.replication.Stores.ReplicaStatus;
 import larkspur.replication.v1.Answer;
 import larkspur.replication.v1.Ask;
+import larkspur.replication.v1.Endorsement;
 import larkspur.replication.v1.Envelope;
 import larkspur.replication.v1.Raft;
 import larkspur.replication.v1.Superseded;
@@ -36,6 +37,7 @@ final class Replica {
     /** The slower follower is usually an entry or two behind, and is served from the heap. */
     private static final int ENTRIES_KEPT_IN_HEAP = 8;
 
+    private static final int MOST_VOTERS_FOR_A_MAJORITY_OF_TWO = 3;
     private static final int BUSY_ENTRIES_A_SECOND = 10;
     private static final int BUSY_BYTES_A_SECOND = 16 << 10;
 
@@ -369,7 +371,8 @@ final class Replica {
     /** Such a leader can't hand over, since its word would wait behind its entries. It stays unless a majority gives it up. */
     private void giveUpCloggedLeader() {
         Leadership leader = leadership();
-        if (leader != null && host.loads.isBetterLeft(leader.node(), group.members().getVotersList())) {
+        if (leader != null
+                && host.loads.isBetterLeft(leader.node(), group.members().getVotersList())) {
             doubt(leader.node());
         }
     }
@@ -457,6 +460,33 @@ final class Replica {
         }
     }
 
+    /** See {@link LeaderStore#needsRound}. */
+    boolean needsRound() {
+        LeaderStore store = leaderStore();
+        return store != null && store.needsRound();
+    }
+
+    /** See {@link Stores#endorse}. */
+    @Nullable
+    Endorsement endorse(int node) {
+        Leadership leader = leadership();
+        return state instanceof Following && leader != null && leader.node() == node
+                ? gate.endorse(node, leader.term())
+                : null;
+    }
+
+    /** See {@link Stores#isConfirmedBy}. */
+    boolean isConfirmedBy(int follower, Endorsement endorsement) {
+        List<Integer> voters = group.members().getVotersList();
+        return state instanceof Leading leading
+                && endorsement.getTerm() == leading.consensus.term()
+                && voters.size() <= MOST_VOTERS_FOR_A_MAJORITY_OF_TWO
+                && voters.contains(follower)
+                && voters.contains(group.self())
+                && !host.gone.contains(follower)
+                && gate.admits(follower, endorsement);
+    }
+
     /** A leader's own copy may complete a majority. */
     void onSynced() {
         if (state instanceof Leading leading) {
@@ -487,7 +517,13 @@ final class Replica {
         }
         if (term.awaitsStore() && !rows.areLost() && rows.applied().term() == consensus.term()) {
             term.serve(
-                    new LeaderStore(consensus, rows, host::nextReader, gate, () -> host.commit.include(this)),
+                    new LeaderStore(
+                            consensus,
+                            rows,
+                            host::nextReader,
+                            gate,
+                            () -> host.commit.include(this),
+                            () -> host.commit.sealEarly(this)),
                     host.pressure,
                     onLeading);
         }

@@ -14,6 +14,7 @@ import java.util.stream.Stream;
 import larkspur.replication.v1.Answer;
 import larkspur.replication.v1.Ask;
 import larkspur.replication.v1.ColdStart;
+import larkspur.replication.v1.Endorsement;
 import larkspur.replication.v1.Envelope;
 import larkspur.replication.v1.Membership;
 import larkspur.replication.v1.NodeEpoch;
@@ -385,6 +386,24 @@ final class StartGate {
             message.addAllEpochs(epochsOfMembers());
         }
         send.accept(to, Envelope.newBuilder().setRaft(message.setTicket(peer.ticketHeld)));
+    }
+
+    Endorsement endorse(int leader, int term) {
+        Peer peer = peer(leader);
+        return Endorsement.newBuilder()
+                .setTerm(term)
+                .setTicketHeld(peer.ticketHeld)
+                .setTicketGiven(peer.ticketGiven)
+                .build();
+    }
+
+    /** It stands for an append and its acknowledgement, so it needs the tickets of both. */
+    boolean admits(int from, Endorsement endorsement) {
+        Peer peer = peer(from);
+        return peer.ticketGiven != NO_TICKET
+                && peer.ticketHeld != NO_TICKET
+                && endorsement.getTicketHeld() == peer.ticketGiven
+                && endorsement.getTicketGiven() == peer.ticketHeld;
     }
 
     boolean canBeHeardBy(int node) {

@@ -56,6 +56,12 @@ public interface Store {
     void whenConfirmed(Runnable task);
 
     /**
+     * Seals without waiting for the tick, for work that has waited for one on another node. If that takes a round of messages, it is
+     * done at most once between two ticks, and only while the loop has time to spare.
+     */
+    void hurry();
+
+    /**
      * Whether a majority of the replicas has started anew together since the group last committed a write. Their disks may then be
      * old copies, which nothing on them can show. The next leader is told the same, unless this one's first write commits.
      */

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
+import larkspur.replication.v1.Endorsement;
 import larkspur.replication.v1.LogPosition;
 import larkspur.replication.v1.Membership;
 import larkspur.storage.Worker;
@@ -67,6 +68,16 @@ public interface Stores {
 
     /** Makes a thread of that name, for work that would hold the loop up. */
     Worker newWorker(String name);
+    /** This replica's word that it follows that node now. Null if it doesn't. */
+    @Nullable
+    Endorsement endorse(GroupId id, int leader);
+
+    /**
+     * Whether this node leads, and it and that follower are a majority. No other node had then been elected when the follower gave its
+     * word, so for a request that began before that, {@link Store#whenCommitted} does what {@link Store#whenConfirmed} would.
+     */
+    boolean isConfirmedBy(GroupId id, int follower, Endorsement endorsement);
+
     /** Whether this node's links to all its peers are gravely slow, while theirs to each other are fast. */
     boolean isRemote();
 

@@ -9,6 +9,7 @@ import larkspur.replication.LogTail;
 import larkspur.replication.Stores;
 import larkspur.replication.Stores.Leadership;
 import larkspur.replication.Stores.ReplicaStatus;
+import larkspur.replication.v1.Endorsement;
 import larkspur.replication.v1.LogPosition;
 import larkspur.storage.Worker;
 import org.jspecify.annotations.Nullable;
@@ -74,6 +75,16 @@ public abstract class TappedStores implements Stores {
     @Override
     public long loggedBytesPerSecond(GroupId id) {
         return real.loggedBytesPerSecond(id);
+    }
+
+    @Override
+    public @Nullable Endorsement endorse(GroupId id, int leader) {
+        return real.endorse(id, leader);
+    }
+
+    @Override
+    public boolean isConfirmedBy(GroupId id, int follower, Endorsement endorsement) {
+        return real.isConfirmedBy(id, follower, endorsement);
     }
 
     @Override

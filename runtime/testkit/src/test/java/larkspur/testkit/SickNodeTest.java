@@ -130,7 +130,11 @@ class SickNodeTest {
     void followersLeaveALeaderWhoseLinksFallEverFurtherBehind() {
         for (int step = 1; step <= 300; step++) {
             Duration delay = Duration.ofMillis(40L * step);
-            simulation.loop().schedule(Duration.ofMillis(10L * step), () -> simulation.network().delay(0, delay));
+            simulation
+                    .loop()
+                    .schedule(
+                            Duration.ofMillis(10L * step),
+                            () -> simulation.network().delay(0, delay));
         }
         run(1);
         assertThat(led().getFirst()).isZero();
@@ -208,7 +212,9 @@ class SickNodeTest {
     }
 
     private List<Boolean> remote() {
-        return IntStream.range(0, 3).mapToObj(node -> cluster.stores(node).isRemote()).toList();
+        return IntStream.range(0, 3)
+                .mapToObj(node -> cluster.stores(node).isRemote())
+                .toList();
     }
 
     private List<Integer> led() {

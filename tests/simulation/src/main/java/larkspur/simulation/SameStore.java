@@ -60,6 +60,11 @@ class SameStore implements Store {
     }
 
     @Override
+    public void hurry() {
+        inner.hurry();
+    }
+
+    @Override
     public long uncommittedBytes() {
         return inner.uncommittedBytes();
     }

@@ -8,12 +8,14 @@ import java.util.Set;
 import larkspur.engine.transactions.NodeContext;
 import larkspur.engine.transactions.StoreId;
 import larkspur.engine.v1.Leader;
+import larkspur.engine.v1.Question;
 import larkspur.engine.v1.SagaMessage;
 import larkspur.platform.Network.Topic;
 import larkspur.platform.ShardMap;
 import larkspur.replication.GroupId;
 import larkspur.replication.Stores;
 import larkspur.replication.Stores.Leadership;
+import larkspur.replication.v1.Endorsement;
 
 /** Carries the runtime's messages to stores, and keeps a guess at who leads each. A wrong guess only costs time. */
 public final class LeaderRouter {
@@ -96,6 +98,21 @@ public final class LeaderRouter {
 
     public void sendToReplicas(StoreId store, SagaMessage.Builder content) {
         placement.nodesOf(placement.groupOf(store)).forEach(node -> send(node, store, content));
+    }
+
+    /** Call it after the request has come, since an endorsement speaks only of the past. */
+    void ask(int node, StoreId store, Question.Builder question) {
+        Endorsement endorsement = stores.endorse(placement.groupOf(store), node);
+        if (endorsement != null) {
+            question.setEndorsement(endorsement);
+        }
+        send(node, store, SagaMessage.newBuilder().setQuestion(question));
+    }
+
+    /** See {@link Stores#isConfirmedBy}. */
+    boolean isConfirmed(int from, StoreId store, Question question) {
+        return question.hasEndorsement()
+                && stores.isConfirmedBy(placement.groupOf(store), from, question.getEndorsement());
     }
 
     /** Never delivers within this call. */

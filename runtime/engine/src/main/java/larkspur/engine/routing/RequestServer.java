@@ -36,6 +36,11 @@ public final class RequestServer<Q extends MessageLite, R extends MessageLite> {
         /** Whether it is known that nobody waits for the reply. */
         boolean isGone();
 
+        /** Runs the reply once it is linearizable. */
+        default void whenConfirmed(ServiceStore leader, Runnable reply) {
+            leader.whenConfirmed(reply);
+        }
+
         void reply(int term, R reply);
 
         void trouble(Trouble trouble);
@@ -226,7 +231,7 @@ public final class RequestServer<Q extends MessageLite, R extends MessageLite> {
                         store.watchers().watch(tx.awaited(), this)::fire);
             } else {
                 // This waits for the whole of the tick's entry, which the transaction's effects are about to join.
-                store.whenConfirmed(() -> {
+                requester.whenConfirmed(store, () -> {
                     release();
                     if (service.awaitsBackup(request)) {
                         store.world().backupWait().then(store.id(), () -> requester.reply(term, reply));

@@ -11,6 +11,7 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 import larkspur.engine.flow.Admission;
 import larkspur.engine.transactions.NodeContext;
+import larkspur.engine.transactions.ServiceStore;
 import larkspur.engine.transactions.StoreId;
 import larkspur.engine.v1.Question;
 import larkspur.engine.v1.Response;
@@ -144,7 +145,7 @@ public final class Requests<Q extends MessageLite, R extends MessageLite> {
     }
 
     public void serve(int fromNode, StoreId store, Question question) {
-        RemoteRequester requester = new RemoteRequester(fromNode, store, question.getId(), question.getTerm());
+        RemoteRequester requester = new RemoteRequester(fromNode, store, question);
         if (question.hasTerm() && !leads(store, question.getTerm())) {
             requester.trouble(Trouble.NOT_LEADER);
             return;
@@ -205,14 +206,26 @@ public final class Requests<Q extends MessageLite, R extends MessageLite> {
         private final int node;
         private final StoreId store;
         private final Response.Builder response;
+        private final boolean confirmed;
 
-        RemoteRequester(int node, StoreId store, long id, int term) {
+        RemoteRequester(int node, StoreId store, Question question) {
             this.node = node;
             this.store = store;
             this.response = Response.newBuilder()
-                    .setId(id)
-                    .setTerm(term)
+                    .setId(question.getId())
+                    .setTerm(question.getTerm())
                     .setShards(router.shardMap().count());
+            this.confirmed = router.isConfirmed(node, store, question);
+        }
+
+        @Override
+        public void whenConfirmed(ServiceStore leader, Runnable reply) {
+            if (confirmed) {
+                leader.whenCommitted(reply);
+            } else {
+                leader.whenConfirmed(reply);
+            }
+            leader.hurry();
         }
 
         @Override
@@ -427,10 +440,7 @@ public final class Requests<Q extends MessageLite, R extends MessageLite> {
                 if (writes) {
                     question.setTerm(term).setAsker(life);
                 }
-                router.send(
-                        route.leader.node(),
-                        route.store,
-                        SagaMessage.newBuilder().setQuestion(question));
+                router.ask(route.leader.node(), route.store, question);
             }
         }
 

@@ -125,6 +125,11 @@ public final class ServiceStore {
         group.store().whenConfirmed(task);
     }
 
+    /** See {@link larkspur.replication.Store#hurry}. */
+    public void hurry() {
+        group.store().hurry();
+    }
+
     /** Whether this node has stood still, as a frozen one does, at some time after this reading of the store's clock. */
     public boolean hasStalledSince(long millis) {
         return world.loop().load().hasFrozenWithin(Duration.ofMillis(elapsedMillis() - millis));
