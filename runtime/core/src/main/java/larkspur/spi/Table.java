@@ -12,7 +12,7 @@ public final class Table<M extends MessageLite> {
     private static final ByteString END = Bytes.of(-1, -1);
 
     private final char name;
-    private final ByteString section;
+    private final @Nullable ByteString section;
     private final boolean single;
     private final boolean lenient;
     private final M empty;
@@ -25,10 +25,10 @@ public final class Table<M extends MessageLite> {
 
     @SuppressWarnings("unchecked") // A generated message's parser is of its own type.
     Table(char name, boolean single, M empty) {
-        this(name, ByteString.EMPTY, single, false, empty, (Parser<M>) empty.getParserForType());
+        this(name, null, single, false, empty, (Parser<M>) empty.getParserForType());
     }
 
-    private Table(char name, ByteString section, boolean single, boolean lenient, M empty, Parser<M> parser) {
+    private Table(char name, @Nullable ByteString section, boolean single, boolean lenient, M empty, Parser<M> parser) {
         this.lenient = lenient;
         this.name = name;
         this.section = section;
@@ -68,7 +68,12 @@ public final class Table<M extends MessageLite> {
     }
 
     public @Nullable M get(Rows rows, ByteString key) {
-        return rows.get(this, section.concat(key));
+        return rows.get(this, locate(key));
+    }
+
+    /** See {@link Rows#getEncoded}. */
+    public @Nullable ByteString getEncoded(Rows rows, ByteString key) {
+        return rows.getEncoded(this, locate(key));
     }
 
     public M getOrEmpty(Rows rows, ByteString key) {
@@ -78,19 +83,23 @@ public final class Table<M extends MessageLite> {
 
     /** See {@link Rows#insert}. */
     public void insert(Rows rows, ByteString key, M row) {
-        rows.insert(this, section.concat(key), row);
+        rows.insert(this, locate(key), row);
     }
 
     public void put(Rows rows, ByteString key, M row) {
-        rows.put(this, section.concat(key), row);
+        rows.put(this, locate(key), row);
+    }
+
+    public void putEncoded(Rows rows, ByteString key, ByteString row) {
+        rows.putEncoded(this, locate(key), row);
     }
 
     public void delete(Rows rows, ByteString key) {
-        rows.delete(this, section.concat(key));
+        rows.delete(this, locate(key));
     }
 
     public void deleteAll(Rows rows, ByteString prefix) {
-        rows.deleteRange(this, section.concat(prefix), section.concat(endOf(prefix)));
+        rows.deleteRange(this, locate(prefix), locate(endOf(prefix)));
     }
 
     /** Visits the rows whose keys have the prefix and are not below {@code from}, until the visitor returns false. */
@@ -100,10 +109,14 @@ public final class Table<M extends MessageLite> {
         if (Bytes.compare(start, stop) < 0) {
             rows.scan(
                     this,
-                    section.concat(start),
-                    section.concat(stop),
-                    section.isEmpty() ? visitor : (key, row) -> visitor.test(key.substring(1), row));
+                    locate(start),
+                    locate(stop),
+                    section == null ? visitor : (key, row) -> visitor.test(key.substring(1), row));
         }
+    }
+
+    private ByteString locate(ByteString key) {
+        return section == null ? key : section.concat(key);
     }
 
     private static ByteString endOf(ByteString prefix) {

@@ -94,14 +94,6 @@ public final class Inbox {
         return sequence;
     }
 
-    /** The same for a batch of one. */
-    void take(int sender, long sequence, Message event) {
-        if (sequence > markOf(sender)) {
-            handle(event, 0);
-            store.header().mark(sender, sequence);
-        }
-    }
-
     long markOf(int sender) {
         return store.header().markOf(sender);
     }
@@ -115,7 +107,7 @@ public final class Inbox {
         router.send(fromNode, origin, SagaMessage.newBuilder().setReceipt(receiptOf(subscriber, delivery)));
     }
 
-    private void handle(Message given, int earlierFailures) {
+    void handle(Message given, int earlierFailures) {
         Message event = given.about(store.slots().current((Slot) given.subject()));
         if (recovery != null && event.isSuperseded()) {
             return;

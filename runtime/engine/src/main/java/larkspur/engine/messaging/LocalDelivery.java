@@ -1,7 +1,6 @@
 package larkspur.engine.messaging;
 
 import java.util.ArrayDeque;
-import java.util.List;
 import java.util.Queue;
 import larkspur.spi.Message;
 
@@ -13,7 +12,8 @@ public final class LocalDelivery {
     /** Events that make events go no deeper in one entry. The rest are stored and relayed later. */
     public static final int MOST_ROUNDS = 8;
 
-    private record Handed(int sender, long batch, Message event, List<Inbox> subscribers) {}
+    @SuppressWarnings("ArrayRecordComponent") // It is only carried, and never compared.
+    private record Handed(Message event, Inbox[] subscribers) {}
 
     private final Queue<Handed> queue = new ArrayDeque<>();
     private int round;
@@ -22,8 +22,8 @@ public final class LocalDelivery {
         return round < MOST_ROUNDS;
     }
 
-    void add(int sender, long batch, Message event, List<Inbox> subscribers) {
-        queue.add(new Handed(sender, batch, event, subscribers));
+    void add(Message event, Inbox[] subscribers) {
+        queue.add(new Handed(event, subscribers));
     }
 
     /** Delivers what has been added, and what that adds in turn. */
@@ -31,8 +31,8 @@ public final class LocalDelivery {
         for (; !queue.isEmpty(); round++) {
             for (int left = queue.size(); left > 0; left--) {
                 Handed next = queue.remove();
-                for (int index = 0; index < next.subscribers.size(); index++) {
-                    next.subscribers.get(index).take(next.sender, next.batch, next.event);
+                for (Inbox subscriber : next.subscribers) {
+                    subscriber.handle(next.event, 0);
                 }
             }
         }

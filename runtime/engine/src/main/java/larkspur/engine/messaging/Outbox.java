@@ -35,7 +35,7 @@ public final class Outbox {
     private final List<Message> unpacked = new ArrayList<>();
 
     /** The inboxes that take each type of event, if all subscribers share this log. Otherwise empty. */
-    private final List<List<Inbox>> localRoutes = new ArrayList<>();
+    private final List<Inbox[]> localRoutes = new ArrayList<>();
 
     private long committed;
 
@@ -66,20 +66,18 @@ public final class Outbox {
                     .forEach(type -> localRoutes.add(subscribers.stream()
                             .filter(subscriber -> subscriber.reactsTo().contains(type))
                             .map(subscriber -> neighbours.get(subscriber.name()))
-                            .toList()));
+                            .toArray(Inbox[]::new)));
         }
     }
 
-    /** An event that every subscriber takes in this very entry is a batch by itself, and is never encoded or stored. */
+    /** An event that every subscriber takes in this very entry commits with their work or not at all. So it needs no batch, no encoding and no marks. */
     public void add(Message event) {
         if (event.type() < localRoutes.size()
                 && local.isOpen()
                 && unpacked.isEmpty()
                 && trimmed() == last()
                 && !keepsForAnother()) {
-            long sequence = header.nextBatch();
-            header.trimTo(sequence);
-            local.add(store.number(), sequence, event, localRoutes.get(event.type()));
+            local.add(event, localRoutes.get(event.type()));
         } else {
             unpacked.add(event);
             store.requestSeal();

@@ -73,13 +73,11 @@ public final class Relay {
 
     /** The subscriber needs no batch up to this one. */
     long settled() {
-        skipTrimmed();
         return unacknowledged.isEmpty() ? cursor : unacknowledged.getFirst().sequence() - 1;
     }
 
     /** Takes a batch that has just been made or has just committed, which saves reading it back. */
     void offer(long sequence, List<Message> events) {
-        skipTrimmed();
         if (sequence == cursor + 1 && mayAdvance()) {
             send(events);
         }
@@ -157,13 +155,7 @@ public final class Relay {
                 || !router.leadership(subscriber).equals(target);
     }
 
-    /** Passes the batches that {@link LocalDelivery} has handed on. */
-    private void skipTrimmed() {
-        cursor = Math.max(cursor, outbox.trimmed());
-    }
-
     private void catchUp() {
-        skipTrimmed();
         for (int reads = 0;
                 reads < READS_AT_A_TIME
                         && mayAdvance()

@@ -28,6 +28,8 @@ public final class Header {
 
     private static final int FORMAT = 6;
 
+    private static final int TASKS_RESERVED_AT_A_TIME = 1024;
+
     private final Loop loop;
     private final Rows rows;
     private final Runnable requestSeal;
@@ -42,6 +44,9 @@ public final class Header {
     private long lastBatch;
     private long trimmed;
     private long lastTask;
+    /** It is stored in place of the last task's number, so that a new task seldom changes the row. The next leader goes on from it. */
+    private long reservedTask;
+
     private long superseded;
     private int recoveredIn;
     private int services;
@@ -65,6 +70,7 @@ public final class Header {
         this.trimmed = row.getOutbox().getTrimmed();
 
         this.lastTask = row.getLastTask();
+        this.reservedTask = lastTask;
         this.superseded = row.getOutbox().getSuperseded();
         this.recoveredIn = row.getRecoveredIn();
         this.services = row.getServices();
@@ -92,7 +98,7 @@ public final class Header {
     }
 
     public long elapsedMillis() {
-        return startMillis + (loop.nanoTime() - startNanos) / 1_000_000;
+        return startMillis + (loop.recentNanos() - startNanos) / 1_000_000;
     }
 
     /** The outbox holds the batches after {@link #trimmed}, up to this one. */
@@ -203,8 +209,11 @@ public final class Header {
     }
 
     public long nextTask() {
-        change();
-        return ++lastTask;
+        if (++lastTask > reservedTask) {
+            reservedTask += TASKS_RESERVED_AT_A_TIME;
+            change();
+        }
+        return lastTask;
     }
 
     public void saveClockAfter(Duration age) {
@@ -227,7 +236,7 @@ public final class Header {
                         .setLast(lastBatch)
                         .setSuperseded(superseded))
                 .setRecoveredIn(recoveredIn)
-                .setLastTask(lastTask)
+                .setLastTask(reservedTask)
                 .setServices(services)
                 .addAllUpgradedNodes(upgradedNodes)
                 .setLostEvents(lostEvents)

@@ -38,7 +38,7 @@ public final class OldSlotRows {
             slot.learn(body.bytes(), body.text());
             slot.held = in.count();
             slot.loaded = in.count();
-            slot.states = new Object[TableByte.MOST_SERVICES];
+            slot.states = Slot.newStates();
             for (int service = in.count() - 1; service >= 0; service = in.count() - 1) {
                 slot.states[service] = layouts.apply(service).read(in);
             }

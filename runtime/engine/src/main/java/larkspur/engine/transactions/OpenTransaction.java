@@ -62,6 +62,14 @@ public final class OpenTransaction implements Transaction {
     private record StateWrite(
             Slot slot, @Nullable Object state, @Nullable StateWrite earlier) {}
 
+    /** What the runtime is to do once the rows and states are written. These are a chain too, oldest first. */
+    private abstract static class Output {
+        @Nullable
+        Output next;
+
+        abstract void apply();
+    }
+
     /** Writes past this many, such as the deletes of a page of rows, are found by hashing. */
     private static final int FEW = 16;
 
@@ -71,7 +79,8 @@ public final class OpenTransaction implements Transaction {
     private int writes;
     private @Nullable StateWrite states;
     private @Nullable Map<Watchers.Row, Write<?>> hashed;
-    private List<Runnable> afterWrites = List.of();
+    private @Nullable Output firstOutput;
+    private @Nullable Output lastOutput;
     private List<Watchers.Interest> awaited = List.of();
     private long wallMillis = -1;
 
@@ -86,7 +95,8 @@ public final class OpenTransaction implements Transaction {
         writes = 0;
         hashed = null;
         states = null;
-        afterWrites = List.of();
+        firstOutput = null;
+        lastOutput = null;
     }
 
     /** Drops it if it would write a subject again while the disks have no room for that. Returns whether it did. */
@@ -104,8 +114,8 @@ public final class OpenTransaction implements Transaction {
             store.watchers().changed(write.table.name(), write.key, write.row);
         }
         apply(states);
-        for (int index = 0; index < afterWrites.size(); index++) {
-            afterWrites.get(index).run();
+        for (Output output = firstOutput; output != null; output = output.next) {
+            output.apply();
         }
     }
 
@@ -113,8 +123,7 @@ public final class OpenTransaction implements Transaction {
         if (write != null) {
             apply(write.earlier);
             Slot slot = store.slots().change(write.slot);
-            slot.states[store.number()] = write.state;
-            slot.held |= 1 << store.number();
+            slot.replace(store.number(), write.state);
             slot.loaded |= write.slot.loaded;
             store.watchers().changed(Watchers.STATES, slot.key(), null);
         }
@@ -154,7 +163,7 @@ public final class OpenTransaction implements Transaction {
 
     @Override
     public void deleteRange(Table<?> table, ByteString from, ByteString to) {
-        afterWrites = with(afterWrites, () -> store.rows().deleteRange(table, from, to));
+        afterWrites(() -> store.rows().deleteRange(table, from, to));
     }
 
     @Override
@@ -170,7 +179,7 @@ public final class OpenTransaction implements Transaction {
     @Override
     public Subject newSubject(ByteString key) {
         Slot slot = new Slot(key);
-        slot.held = (1 << TableByte.MOST_SERVICES) - 1;
+        slot.held = Slot.ALL_SERVICES;
         return slot;
     }
 
@@ -202,18 +211,28 @@ public final class OpenTransaction implements Transaction {
 
     @Override
     public void publish(Message event) {
-        afterWrites = with(afterWrites, () -> store.outputs().publish(event));
+        add(new Output() {
+            @Override
+            void apply() {
+                store.outputs().publish(event);
+            }
+        });
     }
 
     @Override
     public void call(Subject subject, Call call) {
         store.outputs().check(call);
-        afterWrites = with(afterWrites, () -> store.outputs().call((Slot) subject, call));
+        add(new Output() {
+            @Override
+            void apply() {
+                store.outputs().call((Slot) subject, call);
+            }
+        });
     }
 
     @Override
     public void withdrawCall(Subject subject) {
-        afterWrites = with(afterWrites, () -> store.outputs().withdrawCall((Slot) subject));
+        afterWrites(() -> store.outputs().withdrawCall((Slot) subject));
     }
 
     @Override
@@ -253,12 +272,12 @@ public final class OpenTransaction implements Transaction {
 
     @Override
     public void redeliver(Envelope event) {
-        afterWrites = with(afterWrites, () -> store.outputs().redeliver(event));
+        afterWrites(() -> store.outputs().redeliver(event));
     }
 
     @Override
     public void defer(Message event) {
-        afterWrites = with(afterWrites, () -> store.outputs().defer(event));
+        afterWrites(() -> store.outputs().defer(event));
     }
 
     @Override
@@ -276,7 +295,7 @@ public final class OpenTransaction implements Transaction {
     @Override
     public long wallMillis() {
         if (wallMillis < 0) {
-            wallMillis = store.world().wallClock().millis();
+            wallMillis = store.wallMillis();
         }
         return wallMillis;
     }
@@ -303,7 +322,7 @@ public final class OpenTransaction implements Transaction {
 
     @Override
     public void restartStopwatch(int number) {
-        afterWrites = with(afterWrites, () -> store.stopwatches().restart(number));
+        afterWrites(() -> store.stopwatches().restart(number));
     }
 
     @Override
@@ -314,6 +333,24 @@ public final class OpenTransaction implements Transaction {
     @Override
     public RandomGenerator random() {
         return store.world().random();
+    }
+
+    private void afterWrites(Runnable action) {
+        add(new Output() {
+            @Override
+            void apply() {
+                action.run();
+            }
+        });
+    }
+
+    private void add(Output output) {
+        if (lastOutput == null) {
+            firstOutput = output;
+        } else {
+            lastOutput.next = output;
+        }
+        lastOutput = output;
     }
 
     private @Nullable StateWrite writeTo(Slot slot) {

@@ -54,6 +54,8 @@ public final class ServiceStore {
     private final RoomWait roomWait;
     private final Stopwatches stopwatches;
     private final Failures failures;
+    private long wallReadAtNanos = Long.MIN_VALUE;
+    private long wallMillis;
 
     public ServiceStore(
             NodeContext world, StoreId id, GroupStore group, Service service, Share share, Outputs outputs) {
@@ -146,6 +148,16 @@ public final class ServiceStore {
 
     public long elapsedMillis() {
         return header.elapsedMillis();
+    }
+
+    /** The time of day, read once for each reading of the loop's clock. */
+    long wallMillis() {
+        long nanos = world.loop().recentNanos();
+        if (nanos != wallReadAtNanos) {
+            wallReadAtNanos = nanos;
+            wallMillis = world.wallClock().millis();
+        }
+        return wallMillis;
     }
 
     Stopwatches stopwatches() {

@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Slot extends Subject {
     static final int UNLOGGED = -1;
-    static final @Nullable Object[] NO_STATES = new Object[TableByte.MOST_SERVICES];
+    static final int ALL_SERVICES = (1 << TableByte.MOST_SERVICES) - 1;
+    static final @Nullable Object[] NO_STATES = newStates();
 
     /** A call in flight. It is logged with its slot, and keeps the slot in memory. */
     public abstract static class Pin {
@@ -33,13 +34,12 @@ public final class Slot extends Subject {
         Pin read(int service, Slot slot, RecordReader record);
     }
 
-    /** By service. The first change in each entry replaces the array. */
+    /** By service, and behind those the {@linkplain #sealedState sealed states}. A slot gets an array of its own when it is listed. */
     @Nullable
     Object[] states = NO_STATES;
 
-    /** While it has changes that are not sealed: its states before them. */
-    @Nullable
-    Object[] sealedStates = NO_STATES;
+    /** A bit for each service whose state has been replaced since the last seal. */
+    int replaced;
 
     /** A bit for each service whose state is here, or is known to be absent. Its row, if any, is then out of date. */
     int held;
@@ -52,6 +52,9 @@ public final class Slot extends Subject {
 
     /** Whether it is the one that {@link Slots} has for its key. */
     boolean listed;
+
+    /** That of its key, while it is listed. */
+    int hash;
 
     /** What the open entry is expected to gain by it, or 0 if it has not changed since the last seal. */
     int unsealedBytes;
@@ -79,6 +82,34 @@ public final class Slot extends Subject {
             sum += state instanceof Record ? 1 : 0;
         }
         return sum;
+    }
+
+    static @Nullable Object[] newStates() {
+        return new Object[2 * TableByte.MOST_SERVICES];
+    }
+
+    /** The slot must have been given to {@link Slots#change}. */
+    void replace(int service, @Nullable Object state) {
+        int bit = 1 << service;
+        if ((replaced & bit) == 0) {
+            states[TableByte.MOST_SERVICES + service] = states[service];
+        }
+        states[service] = state;
+        replaced |= bit;
+        held |= bit;
+    }
+
+    /** What a state that has been {@link #replaced} was at the last seal. */
+    @Nullable
+    Object sealedState(int service) {
+        return states[TableByte.MOST_SERVICES + service];
+    }
+
+    void noteSealed() {
+        for (; replaced != 0; replaced &= replaced - 1) {
+            states[TableByte.MOST_SERVICES + Integer.numberOfTrailingZeros(replaced)] = null;
+        }
+        unsealedBytes = 0;
     }
 
     void add(Pin pin) {

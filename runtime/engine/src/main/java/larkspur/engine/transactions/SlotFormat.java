@@ -30,11 +30,15 @@ final class SlotFormat {
     void writeImage(Slot slot, RecordWriter out) {
         out.number(IMAGE).bytes(slot.key()).flag(slot.hasBodyRow);
         out.bytes(slot.hasBodyRow ? ByteString.EMPTY : slot.body()).text(slot.traceparent());
-        writeContents(slot, Slot.NO_STATES, out);
+        int present = 0;
+        for (int service = 0; service < TableByte.MOST_SERVICES; service++) {
+            present |= slot.states[service] == null ? 0 : 1 << service;
+        }
+        writeContents(slot, present, false, out);
     }
 
     void writeChange(Slot slot, long imagesAgo, RecordWriter out) {
-        writeContents(slot, slot.sealedStates, out.number(2 * imagesAgo));
+        writeContents(slot, slot.replaced, true, out.number(2 * imagesAgo));
     }
 
     void writeEnd(long imagesAgo, RecordWriter out) {
@@ -62,19 +66,14 @@ final class SlotFormat {
         }
     }
 
-    @SuppressWarnings("ReferenceEquality") // A state is replaced, and never changed.
-    private void writeContents(Slot slot, @Nullable Object[] before, RecordWriter out) {
-        int replaced = 0;
-        for (int service = 0; service < before.length; service++) {
-            replaced |= slot.states[service] != before[service] ? 1 << service : 0;
-        }
+    private void writeContents(Slot slot, int replaced, boolean asChanges, RecordWriter out) {
         out.number(slot.held).number(slot.loaded).number(replaced);
         for (int rest = replaced; rest != 0; rest &= rest - 1) {
             int service = Integer.numberOfTrailingZeros(rest);
             Object state = slot.states[service];
             out.flag(state != null);
             if (state != null) {
-                layouts.apply(service).writeChange(before[service], state, out);
+                layouts.apply(service).writeChange(asChanges ? slot.sealedState(service) : null, state, out);
             }
         }
         for (Slot.Pin pin = slot.pins; pin != null; pin = pin.next) {

@@ -2,9 +2,7 @@ package larkspur.engine.transactions;
 
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import larkspur.replication.Store;
 import larkspur.spi.Layout;
@@ -29,7 +27,7 @@ public final class Slots {
 
     private final Runnable requestSeal;
     private final @Nullable Tenant[] tenants = new Tenant[TableByte.MOST_SERVICES];
-    private final Map<ByteString, Slot> byKey = new HashMap<>();
+    private final SlotIndex byKey = new SlotIndex();
     private final List<Slot> changed = new ArrayList<>();
     private final SlotLog log;
     private final OldSlotRows oldRows;
@@ -74,7 +72,10 @@ public final class Slots {
         if (slot.listed) {
             return slot;
         }
-        Slot listed = byKey.getOrDefault(slot.key(), slot);
+        Slot listed = byKey.get(slot.key());
+        if (listed == null) {
+            return slot;
+        }
         listed.learn(slot.body(), slot.traceparent());
         return listed;
     }
@@ -83,11 +84,10 @@ public final class Slots {
     public Slot change(Slot given) {
         Slot slot = current(given);
         if (!slot.listed) {
+            slot.states = Slot.newStates();
             list(slot);
         }
         if (slot.unsealedBytes == 0) {
-            slot.sealedStates = slot.states;
-            slot.states = slot.states.clone();
             changed.add(slot);
             requestSeal.run();
         }
@@ -122,7 +122,7 @@ public final class Slots {
     /** One service's calls in flight. */
     public List<Slot.Pin> pinsOf(int service) {
         List<Slot.Pin> pins = new ArrayList<>();
-        for (Slot slot : byKey.values()) {
+        for (Slot slot : byKey.all()) {
             for (Slot.Pin pin = slot.pins; pin != null; pin = pin.next) {
                 if (pin.service == service) {
                     pins.add(pin);
@@ -146,8 +146,7 @@ public final class Slots {
             if (slot.pins != null) {
                 log.write(slot);
             }
-            slot.unsealedBytes = 0;
-            slot.sealedStates = Slot.NO_STATES;
+            slot.noteSealed();
         }
         for (Slot slot : changed) {
             if (slot.pins == null) {
@@ -167,7 +166,7 @@ public final class Slots {
 
     private void list(Slot slot) {
         slot.listed = true;
-        byKey.put(slot.key(), slot);
+        byKey.add(slot);
     }
 
     private void spill(Slot slot) {
@@ -178,7 +177,7 @@ public final class Slots {
             }
         }
         log.end(slot);
-        byKey.remove(slot.key());
+        byKey.remove(slot);
         slot.states = Slot.NO_STATES;
         slot.listed = false;
         slot.held = 0;

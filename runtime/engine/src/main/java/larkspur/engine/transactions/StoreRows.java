@@ -2,8 +2,8 @@ package larkspur.engine.transactions;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.BitSet;
+import java.util.Objects;
 import java.util.function.BiPredicate;
 import larkspur.replication.Store;
 import larkspur.spi.Bytes;
@@ -13,25 +13,16 @@ import org.jspecify.annotations.Nullable;
 
 /** One service's tables in a Raft group, during one term. It can name no other service's. */
 final class StoreRows implements Rows {
-    /** The row of a {@link larkspur.spi.Cell}. */
-    private static final class Kept {
-        final Table<?> table;
-
-        @Nullable
-        MessageLite row;
-
-        boolean changed;
-
-        Kept(Table<?> table, @Nullable MessageLite row) {
-            this.table = table;
-            this.row = row;
-        }
-    }
+    /** Tables are named by ASCII letters. */
+    private static final int NAMES = 128;
 
     private final Store store;
     private final int service;
     private final Runnable requestSeal;
-    private final List<Kept> kept = new ArrayList<>();
+    /** The rows of the {@linkplain larkspur.spi.Cell cells} that have been read or set, by name. */
+    private final @Nullable MessageLite[] cells = new MessageLite[NAMES];
+
+    private final BitSet changedCells = new BitSet(NAMES);
     private final Scratch scratch;
 
     StoreRows(Store store, int service, Runnable requestSeal, Scratch scratch) {
@@ -42,23 +33,37 @@ final class StoreRows implements Rows {
     }
 
     boolean hasChangedCells() {
-        return kept.stream().anyMatch(cell -> cell.changed);
+        return !changedCells.isEmpty();
     }
 
     /** Writes the cells that have changed, into the entry that holds the rest of their transactions. */
     void seal() {
-        for (Kept cell : kept) {
-            if (cell.changed && cell.row != null) {
-                cell.changed = false;
-                store.put(locate(cell.table, ByteString.EMPTY), scratch.value(cell.row));
-            }
+        for (int name = changedCells.nextSetBit(0); name >= 0; name = changedCells.nextSetBit(name + 1)) {
+            store.put(
+                    scratch.key(TableByte.of(service, (char) name), ByteString.EMPTY),
+                    scratch.value(Objects.requireNonNull(cells[name])));
         }
+        changedCells.clear();
     }
 
     @Override
     @SuppressWarnings("unchecked") // Only a table's own type is kept for it.
     public <M extends MessageLite> @Nullable M get(Table<M> table, ByteString key) {
-        return table.isSingle() ? (M) keep(table).row : read(table, key);
+        if (!table.isSingle()) {
+            return read(table, key);
+        }
+        MessageLite kept = cells[table.name()];
+        return kept != null ? (M) kept : keep(table);
+    }
+
+    @Override
+    public @Nullable ByteString getEncoded(Table<?> table, ByteString key) {
+        return store.get(locate(table, key));
+    }
+
+    @Override
+    public <M extends MessageLite> void putEncoded(Table<M> table, ByteString key, ByteString row) {
+        store.put(locate(table, key), row);
     }
 
     @Override
@@ -78,9 +83,8 @@ final class StoreRows implements Rows {
     @Override
     public <M extends MessageLite> void put(Table<M> table, ByteString key, M row) {
         if (table.isSingle()) {
-            Kept cell = keep(table);
-            cell.row = row;
-            cell.changed = true;
+            cells[table.name()] = row;
+            changedCells.set(table.name());
             requestSeal.run();
         } else {
             store.put(locate(table, key), scratch.value(row));
@@ -97,18 +101,14 @@ final class StoreRows implements Rows {
         store.deleteRange(locate(table, from), locateEnd(table, to));
     }
 
-    private Kept keep(Table<?> table) {
-        for (Kept cell : kept) {
-            if (cell.table.name() == table.name()) {
-                return cell;
-            }
-        }
-        kept.add(new Kept(table, read(table, ByteString.EMPTY)));
-        return kept.getLast();
+    private <M extends MessageLite> M keep(Table<M> cell) {
+        M row = cell.decode(Objects.requireNonNullElse(getEncoded(cell, ByteString.EMPTY), ByteString.EMPTY));
+        cells[cell.name()] = row;
+        return row;
     }
 
     private <M extends MessageLite> @Nullable M read(Table<M> table, ByteString key) {
-        ByteString value = store.get(locate(table, key));
+        ByteString value = getEncoded(table, key);
         return value == null ? null : table.decode(value);
     }
 

@@ -64,10 +64,10 @@ class SlotLogTest {
     @Test
     void aChangeLogsOnlyTheStatesThatWereReplaced() {
         String text = "x".repeat(1000);
-        slots.pin(slotOf(0), new Call(slotOf(0), 0)).states[0] = new State(text, List.of(1L));
+        slots.pin(slotOf(0), new Call(slotOf(0), 0)).replace(0, new State(text, List.of(1L)));
         slots.seal();
         int before = storedBytes();
-        slotOf(0).states[1] = new State("", List.of(2L));
+        slotOf(0).replace(1, new State("", List.of(2L)));
         slots.seal();
 
         assertThat(storedBytes() - before).isLessThan(20);
@@ -80,7 +80,7 @@ class SlotLogTest {
     private void changeAtRandom(Slot slot) {
         switch (random.nextInt(7)) {
             case 0 -> slot.learn(ByteString.copyFrom(new byte[random.nextInt(9000)]), "trace");
-            case 1 -> slot.states[random.nextInt(SERVICES)] = null;
+            case 1 -> slot.replace(random.nextInt(SERVICES), null);
             case 2 -> {
                 while (slot.pins != null) {
                     slots.unpin(slot, slot.pins);
@@ -89,10 +89,11 @@ class SlotLogTest {
             case 3, 4 -> slots.pin(slot, new Call(slot, random.nextInt(3)));
             default -> {
                 int service = random.nextInt(SERVICES);
-                slot.held |= 1 << service;
-                slot.states[service] = new State(
-                        List.of("", "plain", "größer").get(random.nextInt(3)),
-                        random.longs(random.nextInt(20), -1, 2).boxed().toList());
+                slot.replace(
+                        service,
+                        new State(
+                                List.of("", "plain", "größer").get(random.nextInt(3)),
+                                random.longs(random.nextInt(20), -1, 2).boxed().toList()));
             }
         }
     }
