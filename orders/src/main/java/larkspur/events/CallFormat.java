@@ -19,19 +19,30 @@ public enum CallFormat implements Call.Format {
 
     private static final List<Operation> OPERATIONS = List.of(Operation.values());
 
+    /** A bit beside the operation's number. The record then has no key, replay or doubt. */
+    private static final int FIRST_TRY = 1 << 6;
+
     @Override
     @SuppressWarnings("EnumOrdinal")
     public void write(Call call, RecordWriter record) {
-        record.number(Operation.of(call).ordinal());
-        CallRequest.in(call).write(record);
-        call.key().write(record);
-        record.number(call.replay()).flag(call.inDoubt()).number(call.deadline());
+        boolean firstTry = call.key().isFirst() && call.replay() == 0 && !call.inDoubt();
+        record.number(Operation.of(call).ordinal() | (firstTry ? FIRST_TRY : 0));
+        RequestRecord.write(CallRequest.in(call), record);
+        if (!firstTry) {
+            call.key().write(record);
+            record.number(call.replay()).flag(call.inDoubt());
+        }
+        record.number(call.deadline());
     }
 
     @Override
     public Call read(RecordReader record) {
-        Operation operation = OPERATIONS.get(record.count());
-        CallRequest request = CallRequest.read(record);
+        int head = record.count();
+        Operation operation = OPERATIONS.get(head & ~FIRST_TRY);
+        CallRequest request = RequestRecord.read(record);
+        if ((head & FIRST_TRY) != 0) {
+            return new Call(operation, request, CallKey.after(0), 0, false, record.number());
+        }
         CallKey key = CallKey.read(record);
         int replay = record.count();
         boolean inDoubt = record.flag();

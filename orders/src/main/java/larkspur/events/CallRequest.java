@@ -3,8 +3,6 @@ package larkspur.events;
 import com.google.protobuf.ByteString;
 import larkspur.spi.Call;
 import larkspur.spi.CallKey;
-import larkspur.spi.RecordReader;
-import larkspur.spi.RecordWriter;
 import larkspur.spi.Subject;
 import org.jspecify.annotations.Nullable;
 
@@ -91,20 +89,6 @@ public record CallRequest(
                 || (operation == Operation.UNBOOK && reason == null);
     }
 
-    public static CallRequest read(RecordReader record) {
-        boolean old = record.format() < 3;
-        return new CallRequest(
-                record.number(),
-                record.text(),
-                record.text(),
-                record.flag() ? CallKey.read(record) : null,
-                old ? ByteString.EMPTY : record.bytes(),
-                old ? null : Decision.of(record.text()).orElse(null),
-                record.number(),
-                record.flag(),
-                !old && record.flag());
-    }
-
     public CallRequest aimedAt(CallKey key) {
         return new CallRequest(
                 amount, currency, paymentToken, key, keyDigest, reason, holdExpiresAt, renews, mayBeBooked);
@@ -123,14 +107,5 @@ public record CallRequest(
     /** Only an order that has got as far as the warehouse has its hold renewed. */
     public CallRequest renewing() {
         return new CallRequest(amount, currency, paymentToken, of, keyDigest, reason, holdExpiresAt, true, true);
-    }
-
-    public void write(RecordWriter record) {
-        record.number(amount).text(currency).text(paymentToken).flag(of != null);
-        if (of != null) {
-            of.write(record);
-        }
-        record.bytes(keyDigest).text(reason == null ? "" : reason.word());
-        record.number(holdExpiresAt).flag(renews).flag(mayBeBooked);
     }
 }

@@ -146,8 +146,8 @@ final class OpenStep {
     }
 
     void save(StepState next) {
-        state = next;
-        tx.set(layout, subject, next);
+        state = next.shared();
+        tx.set(layout, subject, state);
     }
 
     void remove() {

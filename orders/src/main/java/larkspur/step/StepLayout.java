@@ -5,6 +5,7 @@ import larkspur.events.CallFormat;
 import larkspur.events.CallRequest;
 import larkspur.events.Operation;
 import larkspur.events.OrderRef;
+import larkspur.events.RequestRecord;
 import larkspur.spi.Call;
 import larkspur.spi.CallKey;
 import larkspur.spi.Layout;
@@ -23,6 +24,15 @@ record StepLayout(Operation forward) implements Layout<StepState> {
     private static final Table<StepRow> ROWS = new Table<>('s', StepRow.getDefaultInstance());
     private static final CallFormat CALLS = CallFormat.ORDERS;
 
+    /** A record's first number is the phase and these bits. Formats before 4 have none of them. */
+    private static final int PHASE = (1 << 3) - 1;
+
+    /** Nothing but the request follows. */
+    private static final int HEALTHY = 1 << 3;
+
+    /** The request is that of the earlier state, and is left out. */
+    private static final int SAME_REQUEST = 1 << 4;
+
     @Override
     public StepState copy(StepState state) {
         return state;
@@ -30,9 +40,27 @@ record StepLayout(Operation forward) implements Layout<StepState> {
 
     @Override
     public void write(StepState state, RecordWriter record) {
-        record.number(state.phase().getNumber());
-        writeIfAny(state.made(), CallKey::write, record);
-        writeIfAny(state.request(), CallRequest::write, record);
+        writeChange(null, state, record);
+    }
+
+    @Override
+    @SuppressWarnings("ReferenceEquality") // An equal request would only be written again.
+    public void writeChange(@Nullable StepState earlier, StepState state, RecordWriter record) {
+        boolean healthy = state.isHealthy();
+        boolean sameRequest = state.request() == requestOf(earlier);
+        record.number(state.phase().getNumber() | (healthy ? HEALTHY : 0) | (sameRequest ? SAME_REQUEST : 0));
+        if (!healthy) {
+            writeIfAny(state.made(), CallKey::write, record);
+        }
+        if (!sameRequest) {
+            writeIfAny(state.request(), RequestRecord::write, record);
+        }
+        if (!healthy) {
+            writeTrouble(state, record);
+        }
+    }
+
+    private static void writeTrouble(StepState state, RecordWriter record) {
         writeIfAny(state.parked(), CALLS::write, record);
         writeIfAny(state.refused(), CALLS::write, record);
         record.number(state.endedInReplay());
@@ -47,16 +75,36 @@ record StepLayout(Operation forward) implements Layout<StepState> {
 
     @Override
     public StepState read(RecordReader record) {
+        return readChange(null, record);
+    }
+
+    @Override
+    public StepState readChange(@Nullable StepState earlier, RecordReader record) {
+        int head = record.count();
+        Phase phase = current(Phase.forNumber(head & PHASE));
+        boolean healthy = (head & HEALTHY) != 0;
+        CallKey made = !healthy && record.flag() ? CallKey.read(record) : null;
+        CallRequest request = requestOf(earlier);
+        if ((head & SAME_REQUEST) == 0) {
+            request = record.flag() ? RequestRecord.read(record) : null;
+        }
+        if (healthy) {
+            return StepState.healthyIn(phase, request);
+        }
         return new StepState(
-                current(Phase.forNumber(record.count())),
-                record.flag() ? CallKey.read(record) : null,
-                record.flag() ? CallRequest.read(record) : null,
+                phase,
+                made,
+                request,
                 record.flag() ? CALLS.read(record) : null,
                 record.flag() ? CALLS.read(record) : null,
                 record.count(),
                 new StepState.Tries(record.count(), record.count(), record.count()),
                 record.format() < 3 ? readOldHold(record) : readHold(record),
                 record.format() < 3 ? Cancellation.NOT_CANCELLED : Cancellation.forNumber(record.count()));
+    }
+
+    private static @Nullable CallRequest requestOf(@Nullable StepState state) {
+        return state == null ? null : state.request();
     }
 
     private static StepState.Hold readHold(RecordReader record) {

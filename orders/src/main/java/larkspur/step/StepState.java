@@ -28,6 +28,13 @@ record StepState(
         Tries tries,
         Hold hold,
         Cancellation cancellation) {
+    /** An order that meets no trouble has these states in turn, but for payment's request. All orders share them, so they stay in the CPU's cache. */
+    private static final StepState CALLING = healthy(Phase.CALLING, null, Tries.NONE, Hold.NONE);
+
+    private static final StepState DONE = healthy(Phase.DONE, CallKey.after(0), Tries.FIRST, Hold.NONE);
+    private static final StepState CAPTURING =
+            healthy(Phase.FOLLOWING_UP, CallKey.after(0), Tries.FIRST, Hold.CONFIRMED);
+
     /**
      * What decides whether a hold is made again, and what follows then.
      *
@@ -37,13 +44,14 @@ record StepState(
      */
     record Hold(int heldInReplay, boolean confirmed, long reversalFailingSince) {
         static final Hold NONE = new Hold(0, false, 0);
+        static final Hold CONFIRMED = new Hold(0, true, 0);
 
         Hold heldIn(int replay) {
             return replay == heldInReplay ? this : new Hold(replay, confirmed, reversalFailingSince);
         }
 
         Hold ofConfirmedOrder() {
-            return new Hold(heldInReplay, true, reversalFailingSince);
+            return equals(NONE) ? CONFIRMED : new Hold(heldInReplay, true, reversalFailingSince);
         }
 
         Hold failingSince(long millis) {
@@ -54,6 +62,7 @@ record StepState(
     /** How many keys each of a step's operations has had. No replay resets them. */
     record Tries(int forward, int undo, int capture) {
         static final Tries NONE = new Tries(0, 0, 0);
+        static final Tries FIRST = new Tries(1, 0, 0);
 
         int of(Operation operation) {
             return switch (operation) {
@@ -68,13 +77,54 @@ record StepState(
         Tries atLeast(Operation operation, int used) {
             int count = Math.max(of(operation), used);
             return switch (operation) {
-                case AUTHORIZE, RESERVE, BOOK -> new Tries(count, undo, capture);
+                case AUTHORIZE, RESERVE, BOOK ->
+                    count == 1 && undo == 0 && capture == 0 ? FIRST : new Tries(count, undo, capture);
                 case VOID, RELEASE, UNBOOK -> new Tries(forward, count, capture);
                 case CAPTURE -> new Tries(forward, undo, count);
                 case CHECK -> this;
                 case REFUND -> this;
             };
         }
+    }
+
+    private static StepState healthy(Phase phase, @Nullable CallKey made, Tries tries, Hold hold) {
+        return new StepState(phase, made, null, null, null, 0, tries, hold, Cancellation.NOT_CANCELLED);
+    }
+
+    /** The state in this phase of an order that meets no trouble. For a phase that no such order has, it is the first state. */
+    static StepState healthyIn(Phase phase, @Nullable CallRequest request) {
+        StepState shared = phase == Phase.DONE ? DONE : phase == Phase.FOLLOWING_UP ? CAPTURING : CALLING;
+        return request == null
+                ? shared
+                : new StepState(
+                        shared.phase,
+                        shared.made,
+                        request,
+                        null,
+                        null,
+                        0,
+                        shared.tries,
+                        shared.hold,
+                        shared.cancellation);
+    }
+
+    /** Whether its phase and request say all there is. It may miss a state that was read from a row, which only costs some bytes. */
+    @SuppressWarnings("ReferenceEquality")
+    boolean isHealthy() {
+        StepState shared = healthyIn(phase, null);
+        return phase == shared.phase
+                && made == shared.made
+                && parked == null
+                && refused == null
+                && endedInReplay == 0
+                && tries == shared.tries
+                && hold == shared.hold
+                && cancellation == shared.cancellation;
+    }
+
+    /** The shared state that equals it, if there is one. */
+    StepState shared() {
+        return request == null && isHealthy() ? healthyIn(phase, null) : this;
     }
 
     Call parkedCall() {

@@ -53,7 +53,8 @@ enum OrderLayout implements Layout<OrderState> {
 
     @Override
     public OrderState readChange(@Nullable OrderState earlier, RecordReader record) {
-        return OrderRecord.read(earlier == null ? BLANK : earlier, record);
+        OrderState before = earlier == null ? BLANK : earlier;
+        return record.format() < 4 ? OldOrders.readChange(before, record) : OrderRecord.read(before, record);
     }
 
     @Override

@@ -2,6 +2,7 @@ package larkspur.intake.orders;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Parser;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -19,10 +20,21 @@ import larkspur.spi.RecordReader;
 import larkspur.spi.RecordWriter;
 
 /**
- * An order's state as it is logged while the order is in a slot. It leaves out the long fields that the earlier state has too. Its
- * first number says which of the rare parts follow at its end.
+ * An order's state as it is logged while the order is in a slot. The first number says which groups of fields differ from the earlier
+ * state, and only those follow. Among them may be a second number, which says which of the rare parts the order has.
  */
 final class OrderRecord {
+    // Groups of fields.
+    private static final int ACCEPTANCE = 1;
+    private static final int PAYMENT = 1 << 1;
+    private static final int TRACKING = 1 << 2;
+    private static final int FEED = 1 << 3;
+    private static final int RARE_PARTS = 1 << 4;
+
+    /** Each of the five enums has this many bits of one number. */
+    private static final int ENUM_BITS = 4;
+
+    // Rare parts.
     private static final int FREE = 1;
     private static final int HOLD_UNTIMED = 1 << 1;
     /** Every open order has a reading once its shard has seen an outage. */
@@ -40,72 +52,101 @@ final class OrderRecord {
 
     static void write(OrderState earlier, OrderState order, RecordWriter record) {
         int parts = partsOf(order);
-        record.number(parts)
-                .number(order.status.getNumber())
-                .number(order.step.getNumber())
-                .number(order.reason.getNumber())
-                .number(order.hold.getNumber())
-                .number(order.charge.getNumber())
-                .number(order.version)
-                .number(order.total, earlier.total)
-                .number(order.stampAheadMillis)
-                .number(order.holdExpiresAt, earlier.holdExpiresAt);
+        int groups = changedGroups(earlier, order) | (parts == 0 ? 0 : RARE_PARTS);
         // Two times that are near each other differ only in their low bits.
-        record.number(order.countedAt ^ earlier.countedAt).number(order.feedEvents);
-        record.text(order.paymentReference, earlier.paymentReference).text(order.declineCode);
-        record.text(order.trackingNumber)
-                .bytes(order.keyDigest, earlier.keyDigest)
-                .number(order.history.length);
-        for (int index = 0; index < order.history.length; index++) {
-            record.number(order.history[index], entryOf(earlier, index));
+        record.number(groups).number(enumsOf(order)).number(order.version).number(order.countedAt ^ earlier.countedAt);
+        if ((groups & ACCEPTANCE) != 0) {
+            record.number(order.total).number(order.stampAheadMillis).bytes(order.keyDigest);
         }
-        if (parts >= OUTAGE) {
-            writeRareParts(order, parts, record);
+        if ((groups & PAYMENT) != 0) {
+            record.number(order.holdExpiresAt).text(order.paymentReference).text(order.declineCode);
+        }
+        if ((groups & TRACKING) != 0) {
+            record.text(order.trackingNumber);
+        }
+        if ((groups & FEED) != 0) {
+            record.number(order.feedEvents);
+        }
+        writeHistory(earlier.history, order.history, record);
+        if (parts != 0) {
+            writeRareParts(order, parts, record.number(parts));
         }
     }
 
     static OrderState read(OrderState earlier, RecordReader record) {
-        int parts = record.count();
-        OrderState order = readStart(earlier, record);
-        order.free = (parts & FREE) != 0;
-        order.erased = (parts & ERASED) != 0;
-        order.holdUntimed = (parts & HOLD_UNTIMED) != 0;
-        order.countedAt = record.number() ^ earlier.countedAt;
-        order.feedEvents = record.count();
-        order.paymentReference = record.text(earlier.paymentReference);
-        order.declineCode = record.text();
-        readTextsAndHistory(earlier, order, record);
-        readRareParts(order, parts, record);
-        return order;
-    }
-
-    /** Every format has these fields alike. */
-    static OrderState readStart(OrderState earlier, RecordReader record) {
         OrderState order = new OrderState();
-        order.status = Status.forNumber(record.count());
-        order.step = Step.forNumber(record.count());
-        order.reason = Reason.forNumber(record.count());
-        order.hold = Hold.forNumber(record.count());
-        order.charge = Charge.forNumber(record.count());
+        int groups = record.count();
+        int enums = record.count();
+        order.status = Status.forNumber(enumAt(enums, 0));
+        order.step = Step.forNumber(enumAt(enums, 1));
+        order.hold = Hold.forNumber(enumAt(enums, 2));
+        order.charge = Charge.forNumber(enumAt(enums, 3));
+        order.reason = Reason.forNumber(enums >>> (4 * ENUM_BITS));
         order.version = record.number();
-        order.total = record.number(earlier.total);
-        order.stampAheadMillis = record.number();
-        order.holdExpiresAt = record.number(earlier.holdExpiresAt);
+        order.countedAt = record.number() ^ earlier.countedAt;
+        boolean acceptance = (groups & ACCEPTANCE) != 0;
+        order.total = acceptance ? record.number() : earlier.total;
+        order.stampAheadMillis = acceptance ? record.number() : earlier.stampAheadMillis;
+        order.keyDigest = acceptance ? record.bytes() : earlier.keyDigest;
+        boolean payment = (groups & PAYMENT) != 0;
+        order.holdExpiresAt = payment ? record.number() : earlier.holdExpiresAt;
+        order.paymentReference = payment ? record.text() : earlier.paymentReference;
+        order.declineCode = payment ? record.text() : earlier.declineCode;
+        order.trackingNumber = (groups & TRACKING) != 0 ? record.text() : earlier.trackingNumber;
+        order.feedEvents = (groups & FEED) != 0 ? record.count() : earlier.feedEvents;
+        order.history = readHistory(earlier.history, record);
+        if ((groups & RARE_PARTS) != 0) {
+            readRareParts(order, record.count(), record);
+        }
         return order;
     }
 
-    /** Every format has these fields alike. */
-    static void readTextsAndHistory(OrderState earlier, OrderState order, RecordReader record) {
-        order.trackingNumber = record.text();
-        order.keyDigest = record.bytes(earlier.keyDigest);
-        order.history = new long[record.count()];
-        for (int index = 0; index < order.history.length; index++) {
-            order.history[index] = record.number(entryOf(earlier, index));
+    @SuppressWarnings("ReferenceEquality") // It fetches no text from memory. An equal one is only written again.
+    private static int changedGroups(OrderState earlier, OrderState order) {
+        boolean sameAcceptance = order.total == earlier.total
+                && order.stampAheadMillis == earlier.stampAheadMillis
+                && order.keyDigest == earlier.keyDigest;
+        boolean samePayment = order.holdExpiresAt == earlier.holdExpiresAt
+                && order.paymentReference == earlier.paymentReference
+                && order.declineCode == earlier.declineCode;
+        return (sameAcceptance ? 0 : ACCEPTANCE)
+                | (samePayment ? 0 : PAYMENT)
+                | (order.trackingNumber == earlier.trackingNumber ? 0 : TRACKING)
+                | (order.feedEvents == earlier.feedEvents ? 0 : FEED);
+    }
+
+    /** The reason comes last, where it has room for more values. */
+    private static int enumsOf(OrderState order) {
+        return order.status.getNumber()
+                | order.step.getNumber() << ENUM_BITS
+                | order.hold.getNumber() << (2 * ENUM_BITS)
+                | order.charge.getNumber() << (3 * ENUM_BITS)
+                | order.reason.getNumber() << (4 * ENUM_BITS);
+    }
+
+    private static int enumAt(int enums, int place) {
+        return (enums >>> (place * ENUM_BITS)) & ((1 << ENUM_BITS) - 1);
+    }
+
+    /** How many entries it keeps of the earlier one, and then the others. */
+    private static void writeHistory(long[] earlier, long[] history, RecordWriter record) {
+        int kept = 0;
+        while (kept < Math.min(earlier.length, history.length) && earlier[kept] == history[kept]) {
+            kept++;
+        }
+        record.number(kept).number(history.length);
+        for (int index = kept; index < history.length; index++) {
+            record.number(history[index]);
         }
     }
 
-    private static long entryOf(OrderState order, int index) {
-        return index < order.history.length ? order.history[index] : 0;
+    private static long[] readHistory(long[] earlier, RecordReader record) {
+        int kept = record.count();
+        long[] history = Arrays.copyOf(earlier, record.count());
+        for (int index = kept; index < history.length; index++) {
+            history[index] = record.number();
+        }
+        return history;
     }
 
     static List<ByteString> readList(RecordReader record) {
@@ -169,7 +210,10 @@ final class OrderRecord {
         }
     }
 
-    private static void readRareParts(OrderState order, int parts, RecordReader record) {
+    static void readRareParts(OrderState order, int parts, RecordReader record) {
+        order.free = (parts & FREE) != 0;
+        order.holdUntimed = (parts & HOLD_UNTIMED) != 0;
+        order.erased = (parts & ERASED) != 0;
         if ((parts & OUTAGE) != 0) {
             order.outage = new OutageReading(record.number(), record.number(), record.number());
         }

@@ -60,7 +60,9 @@ public record CallKey(String series, int tries, String given) {
     }
 
     public static CallKey read(RecordReader record) {
-        return new CallKey(record.format() < 3 ? "" : record.text(), record.count(), record.text());
+        return record.format() >= 4 && record.flag()
+                ? FIRST
+                : new CallKey(record.format() < 3 ? "" : record.text(), record.count(), record.text());
     }
 
     public CallKey next() {
@@ -73,6 +75,14 @@ public record CallKey(String series, int tries, String given) {
     }
 
     public void write(RecordWriter record) {
-        record.text(series).number(tries).text(given);
+        record.flag(isFirst());
+        if (!isFirst()) {
+            record.text(series).number(tries).text(given);
+        }
+    }
+
+    /** Whether it is the key that nearly every call has. */
+    public boolean isFirst() {
+        return tries == 1 && series.isEmpty() && given.isEmpty();
     }
 }

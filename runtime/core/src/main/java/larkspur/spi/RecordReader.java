@@ -6,11 +6,11 @@ import java.io.IOException;
 
 /** Reads what a {@link RecordWriter} wrote. Every method throws {@link UnreadableException} if the record has ended. */
 public final class RecordReader {
-    /** The format in which this version writes records. Format 1 was release 0.2.0's, and 2 was 0.3.0's. */
-    public static final int FORMAT = 3;
+    /** The format in which this version writes records. Format 1 was release 0.2.0's, 2 was 0.3.0's, and 3 that of builds after it. */
+    public static final int FORMAT = 4;
 
-    /** Earlier formats have each field's value, and a number for each flag. */
-    private static final int FIRST_WITH_BITS = 3;
+    /** In this format each field has a bit, which says whether its value follows or is the usual one. Eight bits share a byte. */
+    private static final int WITH_BITS = 3;
 
     private final CodedInputStream in;
     private final int format;
@@ -62,7 +62,7 @@ public final class RecordReader {
     }
 
     public boolean flag() {
-        if (format < FIRST_WITH_BITS) {
+        if (format != WITH_BITS) {
             return number() != 0;
         }
         try {
@@ -96,7 +96,7 @@ public final class RecordReader {
     }
 
     private boolean hasValue() {
-        return format < FIRST_WITH_BITS || flag();
+        return format != WITH_BITS || flag();
     }
 
     private static UnreadableException ended() {

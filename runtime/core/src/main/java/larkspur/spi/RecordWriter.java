@@ -1,27 +1,23 @@
 package larkspur.spi;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import java.util.Arrays;
 
 /**
- * Writes a record's fields one after another, with no names, into a buffer that is used again and again.
- *
- * <p>Each field has a bit, which says whether its value follows. It doesn't if it is the usual one: zero, empty, or whatever writer and
- * reader both name. Eight bits share a byte, which lies where the first of them is needed.
+ * Writes a record's fields one after another, with no names, into a buffer that is used again and again. Each takes at least a byte, so a
+ * record with rare fields begins with a number whose bits say which of them follow.
  */
 public final class RecordWriter {
     private static final int LONGEST_NUMBER_BYTES = 10;
-    private static final int FULL = 1 << Byte.SIZE;
 
     private byte[] bytes = new byte[256];
     private int end;
-    private int bitsAt;
-    private int nextBit = FULL;
 
     public RecordWriter clear() {
         end = 0;
-        nextBit = FULL;
         return this;
     }
 
@@ -30,78 +26,40 @@ public final class RecordWriter {
     }
 
     public RecordWriter flag(boolean flag) {
-        if (nextBit == FULL) {
-            beginBits();
-        }
-        if (flag) {
-            bytes[bitsAt] |= (byte) nextBit;
-        }
-        nextBit <<= 1;
-        return this;
-    }
-
-    public RecordWriter number(long number) {
-        return number(number, 0);
-    }
-
-    public RecordWriter number(long number, long usual) {
-        return number == usual ? flag(false) : flag(true).putNumber(number);
-    }
-
-    public RecordWriter bytes(ByteString value) {
-        return value.isEmpty() ? flag(false) : flag(true).putBytes(value);
-    }
-
-    public RecordWriter bytes(ByteString value, ByteString usual) {
-        return value.equals(usual) ? flag(false) : flag(true).putBytes(value);
-    }
-
-    public RecordWriter text(String text) {
-        return text(text, "");
-    }
-
-    public RecordWriter text(String text, String usual) {
-        return text.equals(usual) ? flag(false) : flag(true).putText(text);
-    }
-
-    private void beginBits() {
-        reserve(1);
-        bitsAt = end++;
-        bytes[bitsAt] = 0;
-        nextBit = 1;
+        return number(flag ? 1 : 0);
     }
 
     /** A varint, as in Protocol Buffers. */
-    private RecordWriter putNumber(long number) {
+    public RecordWriter number(long number) {
         reserve(LONGEST_NUMBER_BYTES);
+        int at = end;
         long rest = number;
         for (; (rest & ~0x7FL) != 0; rest >>>= 7) {
-            bytes[end++] = (byte) (rest | 0x80);
+            bytes[at++] = (byte) (rest | 0x80);
         }
-        bytes[end++] = (byte) rest;
+        bytes[at] = (byte) rest;
+        end = at + 1;
         return this;
     }
 
-    private RecordWriter putBytes(ByteString value) {
-        int size = value.size();
-        putNumber(size).reserve(size);
-        value.copyTo(bytes, end);
+    public RecordWriter bytes(ByteString value) {
+        return number(value.size()).append(value);
+    }
+
+    public RecordWriter text(String text) {
+        byte[] encoded = text.getBytes(UTF_8);
+        number(encoded.length).reserve(encoded.length);
+        System.arraycopy(encoded, 0, bytes, end, encoded.length);
+        end += encoded.length;
+        return this;
+    }
+
+    /** Adds fields that are encoded already. */
+    public RecordWriter append(ByteString fields) {
+        int size = fields.size();
+        reserve(size);
+        fields.copyTo(bytes, end);
         end += size;
-        return this;
-    }
-
-    private RecordWriter putText(String text) {
-        int start = end;
-        putNumber(text.length()).reserve(text.length());
-        // Nearly all text is ASCII, which is its own encoding.
-        for (int index = 0; index < text.length(); index++) {
-            char letter = text.charAt(index);
-            if (letter > Byte.MAX_VALUE) {
-                end = start;
-                return putBytes(ByteString.copyFromUtf8(text));
-            }
-            bytes[end++] = (byte) letter;
-        }
         return this;
     }
 

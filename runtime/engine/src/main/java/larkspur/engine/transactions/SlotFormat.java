@@ -2,6 +2,7 @@ package larkspur.engine.transactions;
 
 import com.google.protobuf.ByteString;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.IntFunction;
 import larkspur.spi.Layout;
 import larkspur.spi.RecordReader;
@@ -25,6 +26,18 @@ final class SlotFormat {
                     "a slot has format " + format + ", and this version reads only up to " + RecordReader.FORMAT);
         }
         return format;
+    }
+
+    /** A row's second byte is its format. Format 3 had bits in the first, of which the lowest was always set. */
+    static RecordWriter beginRow(RecordWriter out) {
+        return out.flag(true).number(RecordReader.FORMAT);
+    }
+
+    /** Returns a reader that is at the row's first item. */
+    static RecordReader readRow(ByteString row) {
+        RecordReader in = new RecordReader(row, readFormat(new RecordReader(row.substring(1))));
+        in.skip(in.format() == 3 ? 1 : 2);
+        return in;
     }
 
     void writeImage(Slot slot, RecordWriter out) {
@@ -67,14 +80,18 @@ final class SlotFormat {
     }
 
     private void writeContents(Slot slot, int replaced, boolean asChanges, RecordWriter out) {
-        out.number(slot.held).number(slot.loaded).number(replaced);
+        int removed = 0;
         for (int rest = replaced; rest != 0; rest &= rest - 1) {
+            removed |= slot.states[Integer.numberOfTrailingZeros(rest)] == null ? Integer.lowestOneBit(rest) : 0;
+        }
+        out.number(pair(slot.held, slot.loaded)).number(pair(replaced, removed));
+        for (int rest = replaced & ~removed; rest != 0; rest &= rest - 1) {
             int service = Integer.numberOfTrailingZeros(rest);
-            Object state = slot.states[service];
-            out.flag(state != null);
-            if (state != null) {
-                layouts.apply(service).writeChange(asChanges ? slot.sealedState(service) : null, state, out);
-            }
+            layouts.apply(service)
+                    .writeChange(
+                            asChanges ? slot.sealedState(service) : null,
+                            Objects.requireNonNull(slot.states[service]),
+                            out);
         }
         for (Slot.Pin pin = slot.pins; pin != null; pin = pin.next) {
             pin.write(out.number(pin.service + 1L));
@@ -83,16 +100,29 @@ final class SlotFormat {
     }
 
     private void readContents(Slot slot, RecordReader in, Slot.PinReader pins) {
-        slot.held = in.count();
-        slot.loaded = in.count();
+        boolean paired = in.format() >= 4;
+        int heldAndLoaded = in.count();
+        slot.held = heldAndLoaded & Slot.ALL_SERVICES;
+        slot.loaded = paired ? secondOf(heldAndLoaded) : in.count();
         slot.states = slot.states.clone();
-        for (int rest = in.count(); rest != 0; rest &= rest - 1) {
+        int replacedAndRemoved = in.count();
+        for (int rest = replacedAndRemoved & Slot.ALL_SERVICES; rest != 0; rest &= rest - 1) {
             int service = Integer.numberOfTrailingZeros(rest);
-            slot.states[service] = in.flag() ? layouts.apply(service).readChange(slot.states[service], in) : null;
+            boolean present = paired ? (secondOf(replacedAndRemoved) & 1 << service) == 0 : in.flag();
+            slot.states[service] = present ? layouts.apply(service).readChange(slot.states[service], in) : null;
         }
         slot.pins = null;
         for (int service = in.count() - 1; service >= 0; service = in.count() - 1) {
             slot.add(pins.read(service, slot, in));
         }
+    }
+
+    /** Two sets of services in one number, which takes one byte while the second is empty. */
+    private static int pair(int first, int second) {
+        return first | second << TableByte.MOST_SERVICES;
+    }
+
+    private static int secondOf(int pair) {
+        return pair >>> TableByte.MOST_SERVICES;
     }
 }

@@ -105,8 +105,7 @@ public final class SlotLog {
     void recover(Slot.PinReader pins, Consumer<Slot> found) {
         List<@Nullable Slot> read = new ArrayList<>();
         store.scan(keyOf(0), keyOf(-1), (key, row) -> {
-            RecordReader in = new RecordReader(row, SlotFormat.readFormat(new RecordReader(row)));
-            in.skip(1);
+            RecordReader in = SlotFormat.readRow(row);
             while (in.hasMore()) {
                 format.readItem(in, pins, read);
             }
@@ -173,7 +172,7 @@ public final class SlotLog {
         if (openRow.size() >= ROW_BYTES) {
             storeRow();
         }
-        return openRow.size() == 0 ? openRow.number(RecordReader.FORMAT) : openRow;
+        return openRow.size() == 0 ? SlotFormat.beginRow(openRow) : openRow;
     }
 
     private void storeRow() {
