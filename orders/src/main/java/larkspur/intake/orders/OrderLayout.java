@@ -27,6 +27,7 @@ enum OrderLayout implements Layout<OrderState> {
     ORDERS;
 
     private static final OrderState BLANK = new OrderState();
+    private static final int USUAL_BYTES_BESIDE_BASKET = 128;
 
     /** A stored renewal's list of steps begins with this, so that it is never empty. */
     private static final Letter RENEWAL = DeadLetters.letter(Step.PAYMENT, Reason.NO_REASON, true);
@@ -59,8 +60,12 @@ enum OrderLayout implements Layout<OrderState> {
 
     @Override
     public @Nullable OrderState load(Rows rows, Subject subject) {
-        OrderRow row = Tables.ORDERS.get(rows, subject.key());
-        return row == null ? null : stateIn(row, subject);
+        ByteString row = Tables.ORDERS.getEncoded(rows, subject.key());
+        if (row == null) {
+            return null;
+        }
+        OrderState plain = PlainRows.read(row, subject);
+        return plain != null ? plain : stateIn(Tables.ORDERS.decode(row), subject);
     }
 
     /** The state of an order whose row a scan has met. That row is empty or out of date while the order is in a slot. */
@@ -128,31 +133,28 @@ enum OrderLayout implements Layout<OrderState> {
     @Override
     public void store(Rows rows, Subject subject, @Nullable OrderState state, boolean loaded) {
         OrderState order = Objects.requireNonNull(state, "an order leaves only for the archive, and never from a slot");
+        ByteString basket = LostOrders.basketOf(subject, order);
+        RecordWriter row = new RecordWriter(basket.size() + USUAL_BYTES_BESIDE_BASKET);
+        PlainRows.write(order, basket, row);
+        if (!order.isFinal() || order.holdExpiresAt != 0 || OrderRecord.partsOf(order) != 0) {
+            // Two encoded messages in a row are read as one that has the fields of both.
+            row.append(otherFields(subject, order).toByteString());
+        }
+        Tables.ORDERS.putEncoded(rows, subject.key(), row.view());
+    }
+
+    /** All but those of {@link PlainRows}. */
+    private static OrderRow otherFields(Subject subject, OrderState order) {
         OrderRow.Builder row = order.laterFields.isEmpty()
                 ? OrderRow.newBuilder()
                 : Bytes.decode(OrderRow.parser(), order.laterFields).toBuilder();
-        row.setBasket(LostOrders.basketOf(subject, order))
-                .setTotal(order.total)
+        row.clearBasket()
                 .setFree(order.free)
                 .setErased(order.erased)
-                .setPaymentReference(order.paymentReference)
-                .setDeclineCode(order.declineCode)
-                .setVersion(order.version)
-                .setStatus(order.status)
-                .setStep(order.step)
-                .setReason(order.reason)
-                .setHold(order.hold)
-                .setCharge(order.charge)
-                .setTrackingNumber(order.trackingNumber)
-                .setStampAheadMillis(order.stampAheadMillis)
-                .setFeedEvents(order.feedEvents)
                 .setReplays(order.replays.count())
                 .setResumedIn(order.replays.resumedIn())
                 .setDismissed(order.trouble.dismissed())
                 .setHoldUntimed(order.holdUntimed);
-        for (long entry : order.history) {
-            row.addHistory(entry);
-        }
         order.trouble.letters().forEach(row::addLetters);
         order.refunds.forEach(row::addRefunds);
         order.shipments.forEach(row::addShipments);
@@ -162,7 +164,7 @@ enum OrderLayout implements Layout<OrderState> {
         }
 
         if (order.isFinal()) {
-            row.clearOpen().setKeyDigest(order.keyDigest).setOwedHoldExpiresAt(order.holdExpiresAt);
+            row.clearOpen().setOwedHoldExpiresAt(order.holdExpiresAt);
         } else {
             row.setOpen(row.getOpen().toBuilder()
                     .setKey(ClientKeys.nameOf(subject.key(), order.keyDigest))
@@ -181,7 +183,7 @@ enum OrderLayout implements Layout<OrderState> {
                     .addAllAfterRenewal(stepsAfterRenewal(order.replays.renewal()))
                     .addAllEventsAfterRenewal(eventsAfterRenewal(order.replays.renewal())));
         }
-        Tables.ORDERS.put(rows, subject.key(), row.build());
+        return row.build();
     }
 
     /** An older leader may rewrite a row during an upgrade, and must not erase what a later release keeps in it. */

@@ -159,7 +159,7 @@ final class OrderRecord {
                 .toList();
     }
 
-    private static int partsOf(OrderState order) {
+    static int partsOf(OrderState order) {
         return (order.free ? FREE : 0)
                 | (order.holdUntimed ? HOLD_UNTIMED : 0)
                 | (order.outage.equals(OutageReading.NONE) ? 0 : OUTAGE)

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnknownFieldSet;
 import java.lang.reflect.Field;
-import java.lang.reflect.Proxy;
 import java.lang.reflect.RecordComponent;
 import java.util.ArrayList;
 import java.util.List;
@@ -16,9 +15,11 @@ import larkspur.events.v1.Line;
 import larkspur.events.v1.Reason;
 import larkspur.events.v1.Refund;
 import larkspur.events.v1.Step;
+import larkspur.intake.tables.Tables;
 import larkspur.intake.v1.OrderRow;
 import larkspur.intake.v1.Shipment;
 import larkspur.intake.v1.Status;
+import larkspur.orders.RulesBench;
 import larkspur.spi.RecordReader;
 import larkspur.spi.RecordWriter;
 import larkspur.spi.Rows;
@@ -69,6 +70,20 @@ class OrderLayoutTest {
             confirmed.close();
             confirmed.holdExpiresAt = open.holdExpiresAt;
             throughRow(confirmed);
+        }
+    }
+
+    @Test
+    void aPlainRowHasTheBytesOfItsMessageAndIsReadWithoutIt() throws ReflectiveOperationException {
+        for (OrderState state : samples()) {
+            state.status = Status.CONFIRMED;
+            RecordWriter row = new RecordWriter(0);
+            PlainRows.write(
+                    state, Basket.newBuilder().setCurrency("EUR").build().toByteString(), row);
+
+            OrderRow message = Tables.ORDERS.decode(row.view());
+            assertThat(message.toByteString()).isEqualTo(row.view());
+            assertSame(PlainRows.read(row.view(), new Subject(KEY)), OrderLayout.stateIn(message, new Subject(KEY)));
         }
     }
 
@@ -146,14 +161,11 @@ class OrderLayoutTest {
     }
 
     private static OrderRow stored(Subject subject, OrderState state) {
-        List<OrderRow> put = new ArrayList<>();
-        Rows rows = (Rows) Proxy.newProxyInstance(
-                Rows.class.getClassLoader(),
-                new Class<?>[] {Rows.class},
-                (_, method, tableKeyAndRow) ->
-                        method.getName().equals("put") ? put.add((OrderRow) tableKeyAndRow[2]) : null);
+        Rows rows = new RulesBench(1, 1).intake;
         OrderLayout.ORDERS.store(rows, subject, state, true);
-        return put.getFirst();
+        OrderRow row = Tables.ORDERS.get(rows, KEY);
+        assertSame(OrderLayout.ORDERS.load(rows, new Subject(KEY)), OrderLayout.stateIn(row, new Subject(KEY)));
+        return row;
     }
 
     /** Checks the state and the basket, and returns the subject that has read the row. */

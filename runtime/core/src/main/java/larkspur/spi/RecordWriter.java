@@ -13,8 +13,16 @@ import java.util.Arrays;
 public final class RecordWriter {
     private static final int LONGEST_NUMBER_BYTES = 10;
 
-    private byte[] bytes = new byte[256];
+    private byte[] bytes;
     private int end;
+
+    public RecordWriter() {
+        this(256);
+    }
+
+    public RecordWriter(int expectedBytes) {
+        this.bytes = new byte[expectedBytes];
+    }
 
     public RecordWriter clear() {
         end = 0;

@@ -141,6 +141,13 @@ public final class OpenTransaction implements Transaction {
     }
 
     @Override
+    public @Nullable ByteString getEncoded(Table<?> table, ByteString key) {
+        return find(table, key) == null
+                ? store.rows().getEncoded(table, key)
+                : Transaction.super.getEncoded(table, key);
+    }
+
+    @Override
     public <M extends MessageLite> void scan(
             Table<M> table, ByteString from, ByteString to, BiPredicate<ByteString, M> visitor) {
         store.rows().scan(table, from, to, visitor);
