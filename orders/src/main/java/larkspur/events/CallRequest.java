@@ -75,7 +75,7 @@ public record CallRequest(
         return switch (operation) {
             case AUTHORIZE -> !paymentToken.isEmpty();
             case CAPTURE, REFUND -> !currency.isEmpty();
-            case CHECK, RESERVE, BOOK -> !order.body().isEmpty();
+            case CHECK, RESERVE, BOOK -> order.bodyBytes() > 0;
             case VOID, RELEASE, UNBOOK -> of != null && !of.given().equals(LOST.given());
         };
     }

@@ -70,6 +70,9 @@ public final class PackedBasket {
     private int lines;
     private int at;
 
+    /** Orders in flight share it, which saves each of them two objects. */
+    private String lastCurrency = "";
+
     public static PackedBasket of(ByteString encoded) {
         return new PackedBasket().read(encoded);
     }
@@ -140,7 +143,11 @@ public final class PackedBasket {
 
     public String currency() {
         long text = slots[Text.CURRENCY.slot];
-        return new String(bytes, offset(text), length(text), UTF_8);
+        String currency = new String(bytes, offset(text), length(text), UTF_8);
+        if (!currency.equals(lastCurrency)) {
+            lastCurrency = currency;
+        }
+        return lastCurrency;
     }
 
     public void sku(int line, Sink sink) {

@@ -151,7 +151,6 @@ public final class StepWork {
         step.count(call);
         Operation operation = Operation.of(call);
         CallRequest request = CallRequest.in(call);
-        String answer = operation.word() + " was answered " + verdict.getResult();
         switch (step.rules.outcome(operation.resultIn(verdict), verdict, request, step::providerMillis)) {
             case StepRules.Succeeded(OrderEvent event) -> {
                 if (step.existing().phase() == Phase.CALLING) {
@@ -174,9 +173,13 @@ public final class StepWork {
                 }
             }
             case StepRules.Undone _ -> new Undoing(step).undone();
-            case StepRules.Lapsed _ -> replaying().lapsed(call, answer);
-            case StepRules.Refused _ -> replaying().refuse(call.withDoubt(false), answer);
+            case StepRules.Lapsed _ -> replaying().lapsed(call, describe(call, verdict));
+            case StepRules.Refused _ -> replaying().refuse(call.withDoubt(false), describe(call, verdict));
         }
+    }
+
+    private static String describe(Call call, Verdict verdict) {
+        return call.operation().word() + " was answered " + verdict.getResult();
     }
 
     private void made(Call call, OrderEvent event) {

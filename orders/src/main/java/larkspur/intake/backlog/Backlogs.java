@@ -3,14 +3,12 @@ package larkspur.intake.backlog;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
-import larkspur.events.OrderRef;
 import larkspur.events.v1.Step;
 import larkspur.intake.tables.Tables;
 import larkspur.intake.v1.Backlog;
 import larkspur.intake.v1.OrderCounts;
 import larkspur.intake.v1.Totals;
 import larkspur.intake.v1.Verb;
-import larkspur.spi.Subject;
 import larkspur.spi.Transaction;
 
 /**
@@ -164,11 +162,11 @@ public final class Backlogs {
         return totals(tx).getAccepted();
     }
 
-    public static void recount(Transaction tx, Subject order, Tally from, Tally to) {
+    public static void recount(Transaction tx, long stamp, Tally from, Tally to) {
         if (from != to) {
             Totals.Builder next = add(add(totals(tx).toBuilder(), from, -1), to, 1);
             if (from == Tally.PENDING) {
-                PendingAges.leave(next, new OrderRef(order.key()).stamp());
+                PendingAges.leave(next, stamp);
             }
             if (isSettled(to) && !isSettled(from)) {
                 next.setUncountedSettled(next.getUncountedSettled() + 1);

@@ -7,7 +7,6 @@ import larkspur.events.Holds;
 import larkspur.events.OrderEvent.OrderConfirmed;
 import larkspur.events.OrderEvent.ShipmentBooked;
 import larkspur.events.OrderWork;
-import larkspur.events.PackedBasket;
 import larkspur.events.v1.Reason;
 import larkspur.events.v1.Step;
 import larkspur.intake.v1.Charge;
@@ -73,7 +72,6 @@ final class Bookings {
             state.charge = Charge.CHARGING;
             state.trackingNumber = booked.trackingNumber();
         });
-        order.publish(new OrderConfirmed(
-                order.state().total, PackedBasket.currency(order.subject().body())));
+        order.publish(new OrderConfirmed(order.state().total, order.currency()));
     }
 }

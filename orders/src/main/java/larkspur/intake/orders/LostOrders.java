@@ -97,7 +97,7 @@ public final class LostOrders {
         Backlogs.countAccepted(tx, Math.max(Backlogs.lastStamp(tx), order.stamp()));
         Backlogs.recount(
                 tx,
-                subject,
+                order.stamp(),
                 Backlogs.Tally.PENDING,
                 OrderLayout.stateIn(archived, subject).tally());
     }

@@ -11,6 +11,7 @@ import larkspur.intake.v1.Charge;
 import larkspur.intake.v1.Hold;
 import larkspur.intake.v1.Shipment;
 import larkspur.intake.v1.Status;
+import org.jspecify.annotations.Nullable;
 
 /**
  * All that intake knows of an order, but for its name and basket. Arrays, lists and records are replaced and never changed, so a shallow
@@ -27,6 +28,12 @@ final class OrderState implements Cloneable {
 
     /** The sum of the basket's lines and adjustments. */
     long total;
+
+    /** The basket's, kept by the leader that accepted the order so that it need not read the basket again. It is not stored. */
+    transient @Nullable String currency;
+
+    /** Likewise the stamp in its key, or 0. */
+    transient long stamp;
 
     /** It makes no call to payment, so it never has a hold or a charge. */
     boolean free;

@@ -14,16 +14,16 @@ final class SoldOutSkus {
     private static final int MOST = 10_000;
 
     private final SequencedSet<Integer> suspects = new LinkedHashSet<>();
-    private final PackedBasket basket = new PackedBasket();
+    private final PackedBasket baskets = new PackedBasket();
     private final CRC32C checksum = new CRC32C();
     private final PackedBasket.Sink summing = checksum::update;
 
-    boolean hasAnyOf(ByteString encoded) {
+    boolean hasAnyOf(PackedBasket basket) {
         if (suspects.isEmpty()) {
             return false;
         }
-        for (int line = basket.read(encoded).lines() - 1; line >= 0; line--) {
-            if (suspects.contains(skuOf(line))) {
+        for (int line = basket.lines() - 1; line >= 0; line--) {
+            if (suspects.contains(skuOf(basket, line))) {
                 return true;
             }
         }
@@ -32,23 +32,25 @@ final class SoldOutSkus {
 
     /** The warehouse doesn't say which line it lacks. So all are suspected, unless one that is suspected already explains it. */
     void noteOutOfStock(ByteString encoded) {
-        if (hasAnyOf(encoded)) {
+        PackedBasket basket = baskets.read(encoded);
+        if (hasAnyOf(basket)) {
             return;
         }
-        for (int line = basket.read(encoded).lines() - 1; line >= 0; line--) {
-            if (suspects.add(skuOf(line)) && suspects.size() > MOST) {
+        for (int line = basket.lines() - 1; line >= 0; line--) {
+            if (suspects.add(skuOf(basket, line)) && suspects.size() > MOST) {
                 suspects.removeFirst();
             }
         }
     }
 
     void noteInStock(ByteString encoded) {
-        for (int line = basket.read(encoded).lines() - 1; line >= 0; line--) {
-            suspects.remove(skuOf(line));
+        PackedBasket basket = baskets.read(encoded);
+        for (int line = basket.lines() - 1; line >= 0; line--) {
+            suspects.remove(skuOf(basket, line));
         }
     }
 
-    private int skuOf(int line) {
+    private int skuOf(PackedBasket basket, int line) {
         checksum.reset();
         basket.sku(line, summing);
         return (int) checksum.getValue();

@@ -28,8 +28,8 @@ public final class StockChecks {
     private final SoldOutSkus soldOut = new SoldOutSkus();
 
     /** Starts a new order's saga. */
-    void start(StoredOrder order, OrderPlaced placed) {
-        if (order.state().free || !soldOut.hasAnyOf(order.subject().body())) {
+    void start(StoredOrder order, PackedBasket basket, OrderPlaced placed) {
+        if (order.state().free || !soldOut.hasAnyOf(basket)) {
             order.publish(placed);
             return;
         }
@@ -100,7 +100,7 @@ public final class StockChecks {
         soldOut.noteInStock(basket);
         OrderState state = order.state();
         if (state.isUndecided()) {
-            order.publish(new OrderPlaced(state.total, PackedBasket.currency(basket), token, state.keyDigest));
+            order.publish(new OrderPlaced(state.total, order.currency(), token, state.keyDigest));
         }
     }
 

@@ -8,6 +8,7 @@ import java.util.function.Consumer;
 import larkspur.events.OrderEvent;
 import larkspur.events.OrderRef;
 import larkspur.events.OrderWork;
+import larkspur.events.PackedBasket;
 import larkspur.events.v1.Basket;
 import larkspur.intake.backlog.Backlogs;
 import larkspur.intake.feed.FeedOutbox;
@@ -48,12 +49,14 @@ public final class StoredOrder {
     }
 
     static StoredOrder create(
-            Transaction tx, OrderRef ref, PlaceOrder request, long total, ByteString keyDigest, boolean fed) {
+            Transaction tx, OrderRef ref, PlaceOrder request, PackedBasket basket, ByteString keyDigest, boolean fed) {
         Subject subject = tx.newSubject(ref.key());
         subject.learn(request.getBasket(), request.getTraceparent());
         OrderState state = new OrderState();
-        state.total = total;
-        state.free = total == 0;
+        state.total = basket.sumOfLines() + request.getAdjustedBy();
+        state.currency = basket.currency();
+        state.stamp = ref.stamp();
+        state.free = state.total == 0;
         state.hold = state.free ? Hold.NONE : Hold.UNKNOWN;
         state.keyDigest = keyDigest;
         state.stampAheadMillis = Stamps.millis(ref.stamp()) - tx.wallMillis();
@@ -134,6 +137,14 @@ public final class StoredOrder {
         return LostOrders.basketOf(subject, state);
     }
 
+    String currency() {
+        return state.currency != null ? state.currency : PackedBasket.currency(subject.body());
+    }
+
+    private long stamp() {
+        return state.stamp != 0 ? state.stamp : ref().stamp();
+    }
+
     OrderRef ref() {
         return new OrderRef(subject.key());
     }
@@ -170,7 +181,7 @@ public final class StoredOrder {
 
     /** The time of day as the history counts it. */
     long age() {
-        return Math.max(0, tx.wallMillis() - acceptedAt(ref(), state.stampAheadMillis));
+        return Math.max(0, tx.wallMillis() - acceptedAt(stamp(), state.stampAheadMillis));
     }
 
     void change(Consumer<OrderState> change) {
@@ -204,7 +215,7 @@ public final class StoredOrder {
         if (state.feedEvents > 0) {
             Milestones.between(before, state).forEach(this::announce);
         }
-        Backlogs.recount(tx, subject, tally, state.tally());
+        Backlogs.recount(tx, stamp(), tally, state.tally());
         write();
     }
 
@@ -304,6 +315,10 @@ public final class StoredOrder {
     }
 
     static long acceptedAt(OrderRef ref, long stampAheadMillis) {
-        return Stamps.millis(ref.stamp()) - stampAheadMillis;
+        return acceptedAt(ref.stamp(), stampAheadMillis);
+    }
+
+    private static long acceptedAt(long stamp, long stampAheadMillis) {
+        return Stamps.millis(stamp) - stampAheadMillis;
     }
 }

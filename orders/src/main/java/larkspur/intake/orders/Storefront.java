@@ -40,6 +40,7 @@ public final class Storefront {
     private final IntFunction<FeedMode> feed;
     private final DatedKeys datedKeys;
     private final StockChecks checks;
+    private final PackedBasket baskets = new PackedBasket();
 
     public Storefront(
             Backlogs backlogs,
@@ -95,15 +96,15 @@ public final class Storefront {
         Backlogs.countAccepted(tx, stamp);
         OrderRef ref = OrderRef.of(request.getCustomer(), stamp);
         ClientKeys.open(tx, key, ref.stamp());
-        PackedBasket basket = PackedBasket.of(request.getBasket());
-        long total = basket.sumOfLines() + request.getAdjustedBy();
-        StoredOrder order = StoredOrder.create(tx, ref, request, total, ClientKeys.digestOf(key.row()), fed);
+        PackedBasket basket = baskets.read(request.getBasket());
+        StoredOrder order = StoredOrder.create(tx, ref, request, basket, ClientKeys.digestOf(key.row()), fed);
         Order view = order.show(request.getCustomer(), ref.id());
         checks.start(
                 order,
+                basket,
                 new OrderPlaced(
-                        total,
-                        basket.currency(),
+                        order.state().total,
+                        order.currency(),
                         order.state().free ? "" : request.getPaymentToken(),
                         order.state().keyDigest));
         return Reply.newBuilder().setOrder(view);

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnknownFieldSet;
 import java.lang.reflect.Field;
+import java.lang.reflect.Modifier;
 import java.lang.reflect.RecordComponent;
 import java.util.ArrayList;
 import java.util.List;
@@ -195,6 +196,9 @@ class OrderLayoutTest {
     private static List<OrderState> samples() throws ReflectiveOperationException {
         List<OrderState> samples = new ArrayList<>();
         for (Field field : OrderState.class.getDeclaredFields()) {
+            if (Modifier.isTransient(field.getModifiers())) {
+                continue;
+            }
             for (Object value : variationsOf(field.get(new OrderState()), field)) {
                 OrderState state = new OrderState();
                 field.set(state, value);

@@ -75,11 +75,11 @@ public final class Slot extends Subject {
         super(key);
     }
 
-    /** Reads a word of its key and of each state, to bring them into the CPU's cache. The sum means nothing. */
+    /** Reads a word of each state, to bring them into the CPU's cache. The sum means nothing. */
     public int prefetch() {
-        int sum = key().size();
-        for (Object state : states) {
-            sum += state instanceof Record ? 1 : 0;
+        int sum = 0;
+        for (int service = 0; service < TableByte.MOST_SERVICES; service++) {
+            sum += states[service] instanceof Record ? 1 : 0;
         }
         return sum;
     }
