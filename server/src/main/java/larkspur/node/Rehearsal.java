@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -17,6 +18,7 @@ import java.util.UUID;
 import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import larkspur.api.HttpApi;
 import larkspur.api.Keys;
 import larkspur.backup.Backup;
@@ -47,8 +49,13 @@ final class Rehearsal {
     private static final Logger LOG = LoggerFactory.getLogger(Rehearsal.class);
     static final String FOLDER = "rehearsal";
     private static final int NODES = 3;
+    private static final int REGIONS = 2;
     private static final int SHOPPERS = 300;
     private static final int ENOUGH_ORDERS = 30_000;
+
+    /** The compiler leaves out what it has not seen, and a real hand-over would then have it start again on a busy node. */
+    private static final Duration TERM = Duration.ofSeconds(3);
+
     private static final Duration LOOK = Duration.ofMillis(100);
     private static final Limits LIMITS = new Limits(4 << 20, 4, 32 << 20, Duration.ofSeconds(3), 1 << 16, 1 << 20);
     private static final InetSocketAddress ANY_PORT = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
@@ -102,8 +109,8 @@ final class Rehearsal {
                         .toList(),
                 1,
                 Map.of(),
-                List.of(providers),
-                List.of(providers),
+                Collections.nCopies(REGIONS, providers),
+                Collections.nCopies(REGIONS, providers),
                 new Keys(List.of(WarmUpTraffic.KEY), List.of(UUID.randomUUID().toString()), List.of()),
                 ENOUGH_ORDERS,
                 hour,
@@ -127,7 +134,14 @@ final class Rehearsal {
         for (int shopper = 0; shopper < SHOPPERS; shopper++) {
             loop.schedule(Duration.ofMillis(10L * shopper), () -> extras.shop(nodes));
         }
+        loop.schedule(TERM, () -> passLeadTo(1));
         return nodes;
+    }
+
+    private void passLeadTo(int leader) {
+        folders.getFirst().stores().setWarmingUp(leader != 0);
+        extras.follow(leader);
+        loop.schedule(TERM, () -> passLeadTo(1 - leader));
     }
 
     private HttpHandler startNode(NodeSettings settings, URI providers) {
@@ -143,8 +157,8 @@ final class Rehearsal {
                 new NodeContext(settings.id(), loop, loop.ticker(), network, InstantSource.system(), random),
                 stores.stores(),
                 stores.disk(),
-                List.of(client(providers)),
-                List.of(client(providers)),
+                clients(providers),
+                clients(providers),
                 new LoadSignals(Integer.MAX_VALUE, () -> false, () -> false),
                 Optional.empty(),
                 Feed.Setup.NONE,
@@ -158,6 +172,10 @@ final class Rehearsal {
         InetSocketAddress address = HttpServer.start(loop, ANY_PORT, HttpApi.MAX_BODY_BYTES, handler)
                 .address();
         return URI.create("http://localhost:" + address.getPort());
+    }
+
+    private List<HttpClient> clients(URI providers) {
+        return Stream.generate(() -> client(providers)).limit(REGIONS).toList();
     }
 
     private HttpClient client(URI url) {

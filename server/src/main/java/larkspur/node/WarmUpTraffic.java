@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.time.Duration;
 import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -22,6 +23,7 @@ final class WarmUpTraffic {
     static final String KEY = "rehearsal-storefront";
     private static final String JSON = "application/json";
     private static final Duration PATIENCE = Duration.ofSeconds(5);
+    private static final Duration PAUSE = Duration.ofMillis(150);
     private static final int CUSTOMERS = 2000;
     private static final int ON_SALE = 10;
     private static final int SOLD_OUT = 0;
@@ -37,6 +39,7 @@ final class WarmUpTraffic {
     private final Loop loop;
     private final RandomGenerator random;
     private int confirmed;
+    private int leader;
 
     WarmUpTraffic(Loop loop, RandomGenerator random) {
         this.loop = loop;
@@ -48,27 +51,41 @@ final class WarmUpTraffic {
         return confirmed;
     }
 
+    /** Most requests go to this node from now on. */
+    void follow(int node) {
+        leader = node;
+    }
+
     void provide(Exchange exchange) {
         if (exchange.request().path().equals("/v1/fence")) {
             // The request names the fence as the answer must.
             exchange.respond(HttpResponse.of(200, JSON, exchange.request().body()));
             return;
         }
+        if (exchange.request().path().equals("/v1/lookup")) {
+            exchange.respond(HttpResponse.of(200, JSON, "{\"verdicts\":[],\"unanswered\":[]}".getBytes(UTF_8)));
+            return;
+        }
         List<String> results = YES_AND_NO.getOrDefault(exchange.request().path(), List.of("blocked"));
         boolean no = results.contains("out_of_stock")
                 ? new String(exchange.request().body(), UTF_8).contains("SKU-" + SOLD_OUT + '"')
                 : random.nextInt(20) == 0;
-        String body = "{\"key\":\"k\",\"result\":\"%s\",\"expires_at\":\"%s\",\"tracking_number\":\"T%d\"}"
-                .formatted(
-                        no ? results.getLast() : results.getFirst(),
-                        Instant.now().plus(Duration.ofDays(7)),
-                        random.nextInt());
+        String result = no ? results.getLast() : results.getFirst();
+        String detail = switch (result) {
+            case "authorized" ->
+                ",\"expires_at\":\"" + Instant.now().plus(Duration.ofDays(7)).truncatedTo(ChronoUnit.MILLIS)
+                        + "\",\"payment_reference\":\"p" + random.nextInt() + '"';
+            case "declined" -> ",\"decline_code\":\"insufficient_funds\"";
+            case "booked" -> ",\"tracking_number\":\"T" + random.nextInt() + '"';
+            default -> "";
+        };
+        String body = "{\"key\":\"k\",\"result\":\"" + result + '"' + detail + '}';
         loop.schedule(
                 Duration.ofMillis(random.nextInt(20)),
                 () -> exchange.respond(HttpResponse.of(200, JSON, body.getBytes(UTF_8))));
     }
 
-    /** One shopper, who places an order, watches it settle and starts again. The first node is the leader. */
+    /** One shopper, who places an order, watches it settle and starts again. */
     void shop(List<HttpClient> nodes) {
         String orders = "/v1/customers/c" + random.nextInt(CUSTOMERS) + "/orders";
         Headers headers = Headers.of("authorization", "Bearer " + KEY, "content-type", JSON)
@@ -90,7 +107,7 @@ final class WarmUpTraffic {
         send(nodes, get(order), seen -> {
             String text = seen.text();
             if (text.contains("\"status\":\"pending\"")) {
-                loop.schedule(Duration.ofMillis(150), () -> watch(nodes, order));
+                loop.schedule(PAUSE, () -> watch(nodes, order));
             } else {
                 confirmed += text.contains("\"status\":\"confirmed\"") ? 1 : 0;
                 shop(nodes);
@@ -115,10 +132,13 @@ final class WarmUpTraffic {
     }
 
     private void send(List<HttpClient> nodes, HttpRequest request, Consumer<HttpResponse> then) {
-        nodes.get(random.nextInt(8) == 0 ? 1 : 0).send(request, PATIENCE, result -> {
-            if (result instanceof HttpResponse response) {
-                then.accept(response);
-            }
-        });
+        nodes.get(random.nextInt(6) == 0 ? random.nextInt(nodes.size()) : leader)
+                .send(request, PATIENCE, result -> {
+                    if (result instanceof HttpResponse response) {
+                        then.accept(response);
+                    } else {
+                        loop.schedule(PAUSE, () -> send(nodes, request, then));
+                    }
+                });
     }
 }
