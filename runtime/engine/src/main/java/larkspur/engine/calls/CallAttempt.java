@@ -74,7 +74,7 @@ final class CallAttempt implements Runnable, Consumer<Answer> {
         if (store.elapsedMillis() - preparedMillis > TOO_OLD_MILLIS) {
             finish(Result.UNUSED, new Outcome.Interrupted());
         } else if (task.call.inDoubt()) {
-            context.inherited().await(task.place.number(), this::resolve);
+            context.inherited().await(task.number, this::resolve);
         } else if (task.hasExpired(store.world().providerTime()) || task.isWithdrawn(store)) {
             finish(Result.UNUSED, new Outcome.Expired());
         } else {
@@ -115,7 +115,7 @@ final class CallAttempt implements Runnable, Consumer<Answer> {
 
     /** Reads a word of each object that a verdict will need. The sum means nothing. */
     long prefetch() {
-        return task.place.number() + task.call.deadline() + task.subject.bodyBytes();
+        return task.number + task.call.deadline() + task.subject.bodyBytes();
     }
 
     void take(Answer answer) {
@@ -164,7 +164,7 @@ final class CallAttempt implements Runnable, Consumer<Answer> {
 
     /** A rate limiter that spaces requests would pass the look-up and refuse a call right behind it, every time, and not always with 429. */
     private boolean mayMeetALimiter() {
-        return task.throttles > 0 || task.retryLane != null;
+        return task.trouble.throttles() > 0 || task.trouble.retryLane() != null;
     }
 
     /** If the key had no verdict, the task takes its next key before it goes on. */
@@ -178,7 +178,7 @@ final class CallAttempt implements Runnable, Consumer<Answer> {
                 return;
             }
             if (answer instanceof Provider.Blocked && store.isCurrent()) {
-                task.unusableSince = 0;
+                task.trouble = task.trouble.afterUsableLookUp();
                 context.lateCalls().forget(task);
                 task.call = task.call.withNextKey();
                 ifNotExecuted.run();
@@ -197,12 +197,13 @@ final class CallAttempt implements Runnable, Consumer<Answer> {
     }
 
     private void end(Answer answer, boolean lookedUp) {
-        context.handover().answered(task.place.number(), answer);
-        // Throttles and unusable answers count only with no other answer between them.
-        task.throttles = answer instanceof Provider.Throttled ? task.throttles + 1 : 0;
-        if (!(answer instanceof Provider.Unusable)) {
-            task.unusableSince = 0;
+        context.handover().answered(task.number, answer);
+        if (answer instanceof Provider.Decided(Verdict verdict) && !lookedUp) {
+            context.lateCalls().forget(task);
+            finish(Result.ANSWERED, new Outcome.Decided(verdict, false));
+            return;
         }
+        task.trouble = task.trouble.after(answer, store.elapsedMillis());
         if (settles(answer, lookedUp)) {
             context.lateCalls().forget(task);
         } else if (!lookedUp) {

@@ -49,7 +49,7 @@ final class CallOutcomes {
             case Outcome.Interrupted _ -> new RetryPolicy.Requeue();
             case Outcome.KeyClosed _ -> RetryPolicy.afterClosing(historyOf(task));
             case Outcome.Throttled _ ->
-                outlet.gate().circuit(task.call.operation().word()).singlesOut(task.throttles)
+                outlet.gate().circuit(task.call.operation().word()).singlesOut(task.trouble.throttles())
                         ? fail(task, "the provider keeps answering 429 to this order, and serves others", tookMillis)
                         : RetryPolicy.afterThrottle(historyOf(task));
             case Outcome.Unusable(String error) ->
@@ -89,10 +89,7 @@ final class CallOutcomes {
 
     /** Only a look-up can settle a call in doubt, and a follow-up has no budget that would end its wait for a usable one. */
     private boolean hasStayedUnusable(Task task) {
-        if (task.unusableSince == 0) {
-            task.unusableSince = store.elapsedMillis();
-        }
-        return store.elapsedMillis() - task.unusableSince >= Caller.LOOK_UP_PATIENCE.toMillis();
+        return store.elapsedMillis() - task.trouble.unusableSince() >= Caller.LOOK_UP_PATIENCE.toMillis();
     }
 
     private @Nullable Decision giveBackUnusable(Task task, String error, long tookMillis) {
@@ -122,10 +119,10 @@ final class CallOutcomes {
     }
 
     private @Nullable Decision fail(Task task, String error, long tookMillis, boolean elsewhere) {
-        if (task.failingSince == Task.NOT_FAILING) {
-            task.failingSince = store.elapsedMillis() - Math.max(failingMillis(task), tookMillis);
-        }
-        task.error = error;
+        long since = task.trouble.isFailing()
+                ? task.trouble.failingSince()
+                : store.elapsedMillis() - Math.max(failingMillis(task), tookMillis);
+        task.trouble = task.trouble.failing(since, error);
         if (isForward(task)) {
             scouting.failed();
         }
@@ -145,7 +142,7 @@ final class CallOutcomes {
 
     private Wait reportFailedFollowUp(Task task, Wait wait) {
         List<Duration> wanted = new ArrayList<>(1);
-        store.attempt(tx -> caller.onFollowUpFailed(tx, task.subject, task.call, task.error, outlet.retryBudget())
+        store.attempt(tx -> caller.onFollowUpFailed(tx, task.subject, task.call, task.trouble.error(), outlet.retryBudget())
                 .ifPresent(wanted::add));
         return wanted.isEmpty()
                 ? wait
@@ -166,8 +163,8 @@ final class CallOutcomes {
     private RetryPolicy.History historyOf(Task task) {
         return new RetryPolicy.History(
                 Backoff.of(task.subject.key()),
-                task.retryLane,
-                task.throttles,
+                task.trouble.retryLane(),
+                task.trouble.throttles(),
                 task.call.inDoubt(),
                 failingMillis(task));
     }
@@ -176,8 +173,8 @@ final class CallOutcomes {
     private long failingMillis(Task task) {
         return Math.max(
                 0,
-                task.failingSince != Task.NOT_FAILING
-                        ? store.elapsedMillis() - task.failingSince
+                task.trouble.isFailing()
+                        ? store.elapsedMillis() - task.trouble.failingSince()
                         : outage.spentMillis() - task.outageMillis);
     }
 

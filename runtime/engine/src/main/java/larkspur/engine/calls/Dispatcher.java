@@ -25,16 +25,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Decides when a store's calls are made: it queues them, lets them through the gate, and gives up those that have waited too long. */
 public final class Dispatcher {
-    static final Duration GATE_POLL = Duration.ofMillis(5);
-    private static final Duration GATE_POLL_WHILE_DOWN = Duration.ofMillis(50);
     private static final int ABANDONS_AT_A_TIME = 200;
-    private static final int SET_ASIDE_AT_A_TIME = 50;
 
     private final ServiceStore store;
     private final ProviderBinding outlet;
     private final Caller caller;
     private final OutageTimer outage;
-    private final CatchUp catchUp;
     private final CallContext context;
     private final CallOutcomes outcomes;
     private final CallAttempt.Listener listener = this::ended;
@@ -46,7 +42,11 @@ public final class Dispatcher {
     private final LaterSteps laterSteps;
     private final Scouting scouting;
     private final List<Task> arrivals = new ArrayList<>();
-    private boolean polling;
+    private final WaitingCalls waiting;
+
+    /** Those that the open entry will commit. */
+    private List<CallAttempt> starting = new ArrayList<>();
+
     private long forwardBytesInFlight;
 
     /** The providers are all those that the group calls. */
@@ -72,8 +72,8 @@ public final class Dispatcher {
         this.forward = new Lanes(store, outlet, fences, caller.forwardOperation());
         operations.add(forward);
         this.outage = new OutageTimer(store, outlet, forward.circuit);
-        this.catchUp = new CatchUp(store.world().loop().nanoTime());
         this.laterSteps = new LaterSteps(store);
+        this.waiting = new WaitingCalls(store, operations, laterSteps, new Starter());
         this.scouting = new Scouting(store, outlet);
         this.outcomes = new CallOutcomes(store, outlet, outage, scouting);
     }
@@ -102,13 +102,13 @@ public final class Dispatcher {
                 outlet,
                 subject,
                 call,
-                new Place(0, store.header().nextTask()));
+                store.header().nextTask());
         task.outageMillis = outage.startMillis();
         if (isForward(call)) {
             scouting.arrived();
         }
 
-        if (polling || !arrivals.isEmpty() || !launch(task)) {
+        if (waiting.isPolling() || !arrivals.isEmpty() || !waiting.pass(lanesOf(call), task)) {
             arrivals.add(task);
             store.requestSeal();
         }
@@ -133,32 +133,30 @@ public final class Dispatcher {
 
     public void seal() {
         laterSteps.look();
-        for (Lanes lanes : store.fence().isWorking() ? operations : List.<Lanes>of()) {
-            startHeld(lanes);
-            for (Lanes.Pair pair : lanes.pairs) {
-                startWaiting(lanes, pair);
-            }
-        }
+        waiting.startDue();
         for (Task task : arrivals) {
-            if (!launch(task)) {
+            if (!waiting.pass(lanesOf(task.call), task)) {
                 enqueue(task);
             }
         }
         arrivals.clear();
-        pollWhileWaiting();
+        if (!starting.isEmpty()) {
+            departWhenCommitted();
+        }
+        waiting.pollWhileDue();
     }
 
     /** Returns whether it has more to do at once. */
     public boolean upkeep() {
         outage.tick();
         // Calls that are held back can't be the probes either. Those that are paced may all be bad ones.
-        if (forward.isEmpty() || laterSteps.mayHoldBack() || outage.isPacing()) {
+        if (!waiting.mayHaveAny() || forward.isEmpty() || laterSteps.mayHoldBack() || outage.isPacing()) {
             outage.ping();
         }
-        pollWhileWaiting();
+        waiting.pollWhileDue();
         boolean more = caller.watchFollowUps(
                 store::attemptPiece, operation -> lanesOf(operation).circuit.isDown(), outlet.retryBudget());
-        for (TaskQueue queue : forward.queues) {
+        for (TaskQueue queue : waiting.mayHaveAny() ? forward.queues : List.<TaskQueue>of()) {
             more |= giveUpWaiting(queue);
         }
         return more;
@@ -176,12 +174,12 @@ public final class Dispatcher {
     /** Removes some of the waiting calls whose tasks have numbers up to the given one. Returns false if there was none. */
     public boolean dropWaiting(long lastTask, int most, BiConsumer<Subject, Call> onDropped) {
         List<Task> dropped = new ArrayList<>();
-        arrivals.removeIf(task -> task.place.number() <= lastTask && dropped.add(task));
+        arrivals.removeIf(task -> task.number <= lastTask && dropped.add(task));
         for (Lanes lanes : operations) {
             for (TaskQueue queue : lanes.queues) {
                 // No call is made meanwhile, so later tasks are first attempts, which lie behind the earlier ones.
                 for (Task task = queue.peek();
-                        task != null && task.place.number() <= lastTask && dropped.size() < most;
+                        task != null && task.number <= lastTask && dropped.size() < most;
                         task = queue.peek()) {
                     queue.remove(task);
                     dropped.add(task);
@@ -202,14 +200,14 @@ public final class Dispatcher {
         for (Slot.Pin pin : store.slots().pinsOf(store.number())) {
             Task task = (Task) pin;
             if (task.attempt != null && task.attempt.interrupt()) {
-                awaited.add(task.place.number());
+                awaited.add(task.number);
             }
         }
         context.handover().begin(awaited);
     }
 
     boolean hasForwardCallsDue() {
-        return forward.anyDue();
+        return forward.nextDueMillis() <= store.elapsedMillis();
     }
 
     /** Whether this step has no forward call left to try, and so wants one more order to find out if its provider works. */
@@ -284,14 +282,13 @@ public final class Dispatcher {
     private void putBack(Task task) {
         land(task);
         enqueue(task);
-        pollWhileWaiting();
+        waiting.pollWhileDue();
     }
 
     private void putOff(Task task, RetryPolicy.Wait wait) {
         land(task);
-        task.retryLane = wait.lane();
-        task.place =
-                new Place(store.elapsedMillis() + wait.millis(), store.header().nextTask());
+        task.trouble = task.trouble.waitingIn(wait.lane(), store.elapsedMillis() + wait.millis());
+        task.number = store.header().nextTask();
         enqueue(task);
     }
 
@@ -301,135 +298,16 @@ public final class Dispatcher {
     }
 
     private void enqueue(Task task) {
-        task.subject = store.slots().current(task.subject);
-        lanesOf(task.call).queueOf(task).add(task);
-        catchUp.queued(weightOf(task));
+        waiting.add(lanesOf(task.call), task);
     }
 
-    /** Starts a new task, unless others wait before it or the gate is shut. */
-    private boolean launch(Task task) {
-        Lanes lanes = lanesOf(task.call);
-        // One that queued would cost more CPU, so it passes a queue that only the lack of CPU holds back.
-        Gate.Permit permit = lanes.hasOthersBefore(task) && catchUp.allows() ? null : tryAcquire(lanes, task);
-        if (permit != null) {
-            start(task, permit);
-        }
-        return permit != null;
-    }
-
-    private void start(Task task, Gate.Permit permit) {
-        task.subject = store.slots().pin(task.subject, task);
-        task.attempt = new CallAttempt(context, task, permit, listener);
-        addBytesInFlight(task.call, task.attempt.bytes);
-        store.whenCommitted(task.attempt);
-    }
-
-    /** Takes a lane's two queues as one, but for tasks that are suspected: those go last, and hold up no other. */
-    private void startWaiting(Lanes lanes, Lanes.Pair pair) {
-        boolean mainOpen = true;
-        boolean asideOpen = true;
-        int setAside = 0;
-        while ((pair.main().isDue() || pair.aside().isDue()) && mayCatchUp()) {
-            boolean newest = pair.main().lane().isFirstAttempt() && lanes.circuit.wantsNewest();
-            Task main = mainOpen ? next(pair.main(), newest) : null;
-            Task aside = asideOpen ? next(pair.aside(), newest) : null;
-            Task task = main == null || (aside != null && comesBefore(aside, main, newest) && !lanes.suspects(aside))
-                    ? aside
-                    : main;
-            if (task == null) {
-                return;
-            }
-            boolean fromMain = task.equals(main);
-            TaskQueue from = fromMain ? pair.main() : pair.aside();
-            if (startFrom(from, lanes, task)) {
-                continue;
-            }
-            if (isForward(task.call) && laterSteps.suspect(task) && setAside++ < SET_ASIDE_AT_A_TIME) {
-                task.retryLane = null;
-                move(task, from, lanes.held);
-            } else if (!lanes.suspects(task)) {
-                return;
-            } else if (!fromMain) {
-                asideOpen = false;
-            } else if (setAside++ < SET_ASIDE_AT_A_TIME && !lanes.circuit.isDown()) {
-                // In an outage this would only rewrite the backlog.
-                move(task, from, pair.aside());
-            } else {
-                mainOpen = false;
-            }
-        }
-    }
-
-    private void startHeld(Lanes lanes) {
-        Task task = next(lanes.held, false);
-        while (task != null && mayCatchUp() && startFrom(lanes.held, lanes, task)) {
-            task = next(lanes.held, false);
-        }
-    }
-
-    private boolean mayCatchUp() {
-        return catchUp.allows() && store.backpressure().hasRoom();
-    }
-
-    private boolean startFrom(TaskQueue queue, Lanes lanes, Task task) {
-        Gate.Permit permit = tryAcquire(lanes, task);
-        if (permit != null) {
-            queue.remove(task);
-            catchUp.started(weightOf(task));
-            start(task, permit);
-        }
-        return permit != null;
-    }
-
-    private void move(Task task, TaskQueue from, TaskQueue to) {
-        from.remove(task);
-        task.subject = store.slots().current(task.subject);
-        to.add(task);
-    }
-
-    private static @Nullable Task next(TaskQueue queue, boolean newest) {
-        if (!queue.isDue()) {
-            return null;
-        }
-        return newest ? queue.peekLast() : queue.peek();
-    }
-
-    private static boolean comesBefore(Task task, Task other, boolean newest) {
-        return (task.place.compareTo(other.place) > 0) == newest;
-    }
-
-    private void pollWhileWaiting() {
-        if (polling || !store.fence().isWorking()) {
-            return;
-        }
-        boolean waiting = false;
-        boolean hopeful = false;
-        for (Lanes lanes : operations) {
-            boolean due = lanes.anyDue();
-            waiting |= due;
-            boolean down = due && lanes.circuit.isDown();
-            hopeful |= due && !down;
-            if (down) {
-                catchUp.outage();
-            }
-        }
-        if (!waiting) {
-            catchUp.caughtUp();
-            return;
-        }
-        polling = true;
-        Loop loop = store.world().loop();
-        Duration delay = hopeful ? GATE_POLL : GATE_POLL_WHILE_DOWN;
-        long setAt = loop.nanoTime();
-        loop.schedule(delay, () -> {
-            polling = false;
-            catchUp.polled(
-                    setAt,
-                    loop.nanoTime(),
-                    loop.load().headroom(LoadMonitor.Priority.BACKLOG),
-                    store.share().stores());
-            if (store.isCurrent()) {
-                store.requestSeal();
+    /** All of an entry's calls leave together, so the code that writes them finds the CPU's caches warm. */
+    private void departWhenCommitted() {
+        List<CallAttempt> attempts = starting;
+        starting = new ArrayList<>(2 * attempts.size());
+        store.whenCommitted(() -> {
+            for (int index = 0; index < attempts.size(); index++) {
+                attempts.get(index).run();
             }
         });
     }
@@ -469,7 +347,7 @@ public final class Dispatcher {
 
     private boolean abandon(Task task) {
         boolean elsewhere = forward.circuit.waitsElsewhere();
-        String error = task.error.isEmpty() || elsewhere ? forward.circuit.whyUntried() : task.error;
+        String error = task.trouble.error().isEmpty() || elsewhere ? forward.circuit.whyUntried() : task.trouble.error();
         return outcomes.abandon(task, error, elsewhere);
     }
 
@@ -490,20 +368,26 @@ public final class Dispatcher {
         throw new IllegalArgumentException(store.id() + " has no operation " + operation.word());
     }
 
-    private Gate.@Nullable Permit tryAcquire(Lanes lanes, Task task) {
-        boolean isForward = isForward(task.call);
-        if (!store.share().hasRoomForCall(isForward)
-                || (isForward && !(outage.allowsCall() && laterSteps.admit(task, forwardBytesInFlight)))) {
-            return null;
+    private final class Starter implements WaitingCalls.Starter {
+        @Override
+        public Gate.@Nullable Permit tryAcquire(Lanes lanes, Task task) {
+            if (!store.share().hasRoomForCall(lanes.forward)
+                    || (lanes.forward && !(outage.allowsCall() && laterSteps.admit(task, forwardBytesInFlight)))) {
+                return null;
+            }
+            Gate.Permit permit = lanes.circuit.tryAcquire(lanes.laneOf(task), task.trouble.throttles(), task);
+            if (permit != null && lanes.forward) {
+                outage.called();
+            }
+            return permit;
         }
-        Gate.Permit permit = lanes.circuit.tryAcquire(lanes.laneOf(task), task.throttles, task);
-        if (permit != null && isForward) {
-            outage.called();
-        }
-        return permit;
-    }
 
-    private static int weightOf(Task task) {
-        return 1 + task.bytes() / Share.ORDINARY_BYTES;
+        @Override
+        public void start(Task task, Gate.Permit permit) {
+            task.subject = store.slots().pin(task.subject, task);
+            task.attempt = new CallAttempt(context, task, permit, listener);
+            addBytesInFlight(task.call, task.attempt.bytes);
+            starting.add(task.attempt);
+        }
     }
 }

@@ -24,7 +24,7 @@ final class Lanes {
 
     final List<TaskQueue> queues;
 
-    private final boolean forward;
+    final boolean forward;
 
     Lanes(ServiceStore store, ProviderBinding outlet, CallFences fences, Call.Operation operation) {
         this.operation = operation;
@@ -55,8 +55,9 @@ final class Lanes {
     }
 
     Lane laneOf(Task task) {
-        if (task.retryLane != null) {
-            return task.retryLane;
+        Lane retryLane = task.trouble.retryLane();
+        if (retryLane != null) {
+            return retryLane;
         }
         if (!forward) {
             return Lane.URGENT;
@@ -69,16 +70,15 @@ final class Lanes {
     }
 
     boolean isEmpty() {
-        return queues.stream().allMatch(queue -> queue.peek() == null);
+        return nextDueMillis() == TaskQueue.NEVER;
     }
 
-    boolean anyDue() {
+    long nextDueMillis() {
+        long next = TaskQueue.NEVER;
         for (int index = 0; index < queues.size(); index++) {
-            if (queues.get(index).isDue()) {
-                return true;
-            }
+            next = Math.min(next, queues.get(index).nextDueMillis());
         }
-        return false;
+        return next;
     }
 
     private Pair pairOf(Task task) {

@@ -31,6 +31,9 @@ final class LateCalls {
     private final Map<ByteString, Watch> watches = new HashMap<>();
     private long bytes;
 
+    /** Of all calls that were ever watched. Most holds end days later, and their calls need no look-up here. */
+    private long latestDeadline;
+
     LateCalls(ServiceStore store, Provider provider) {
         this.store = store;
         this.provider = provider;
@@ -43,9 +46,11 @@ final class LateCalls {
         if (call.deadline() == 0) {
             return;
         }
-        forget(subject);
+        forget(task);
         long millis = call.deadline() - store.world().providerTime().millis(subject.key());
         if (millis < HORIZON_MILLIS && bytes < MOST_BYTES / store.share().stores()) {
+            forget(subject);
+            latestDeadline = Math.max(latestDeadline, call.deadline());
             Loop.Timer timer = store.world().loop().schedule(Duration.ofMillis(millis + GRACE_MILLIS), () -> {
                 forget(subject);
                 if (!store.isCurrent() || store.fence().isWorking()) {
@@ -59,7 +64,7 @@ final class LateCalls {
 
     /** The task's call can no longer execute. */
     void forget(Task task) {
-        if (!watches.isEmpty() && task.call.deadline() != 0) {
+        if (!watches.isEmpty() && task.call.deadline() != 0 && task.call.deadline() <= latestDeadline) {
             forget(task.subject);
         }
     }

@@ -70,7 +70,9 @@ final class OutageTimer {
     }
 
     void called() {
-        nextCallMillis = store.elapsedMillis() + INHERITED_GAP_MILLIS;
+        if (inherited) {
+            nextCallMillis = store.elapsedMillis() + INHERITED_GAP_MILLIS;
+        }
     }
 
     void answered() {

@@ -18,11 +18,10 @@ import org.jspecify.annotations.Nullable;
  * slot, and that alone says that it is in doubt.
  */
 final class Task extends Slot.Pin implements Traits {
-    static final long NOT_FAILING = Long.MIN_VALUE;
-
     private static final int OWN_BYTES = 256;
+    private static final int FIRST_FORMAT_WITH_TROUBLE_FLAG = 4;
 
-    /** A task's place in a queue. First attempts are all due at 0. */
+    /** A task's place in a queue. */
     record Place(long dueMillis, long number) implements Comparable<Place> {
         @Override
         public int compareTo(Place other) {
@@ -39,86 +38,87 @@ final class Task extends Slot.Pin implements Traits {
     /** In flight, it is in doubt only if an earlier request had put it so. */
     Call call;
 
-    Place place;
-
-    /** While it waits. */
-    ByteString rowKey = ByteString.EMPTY;
-
-    /** That of the queue in which it waits, or last waited. Null for a first attempt, whose lane follows from its call. */
-    Gate.@Nullable Lane retryLane;
-
-    /** How many of its last tries were throttled, in a row. A slot doesn't log it. */
-    int throttles;
+    /** Rises in its store. A retry takes a new one. */
+    long number;
 
     /** The outage clock when the task was made. */
     long outageMillis;
 
-    /** On the store's elapsed time. */
-    long failingSince = NOT_FAILING;
+    CallTrouble trouble = CallTrouble.NONE;
 
-    /** Since when every look-up has got an answer that could not be used, or 0. A slot doesn't log it, so a new leader may wait longer. */
-    long unusableSince;
-
-    String error = "";
+    /** While it waits. */
+    ByteString rowKey = ByteString.EMPTY;
 
     @Nullable
     CallAttempt attempt;
 
     private int @Nullable [] traits;
 
-    Task(int service, ProviderBinding outlet, Slot subject, Call call, Place place) {
+    Task(int service, ProviderBinding outlet, Slot subject, Call call, long number) {
         super(service);
         this.outlet = outlet;
         this.subject = subject;
         this.call = call;
-        this.place = place;
+        this.number = number;
+    }
+
+    Place place() {
+        return new Place(trouble.dueMillis(), number);
     }
 
     /** One that an earlier leader had in flight. */
     static Task read(int service, ProviderBinding outlet, Slot subject, RecordReader record) {
         Call call = outlet.format().read(record);
-        Task task = new Task(
-                service,
-                outlet,
-                subject,
-                call.inDoubt() ? call : call.withDoubt(true),
-                new Place(record.number(), record.number()));
-        task.retryLane = record.flag() ? Gate.Lane.SECOND : null;
+        boolean mayHaveTrouble = record.format() < FIRST_FORMAT_WITH_TROUBLE_FLAG || record.flag();
+        long dueMillis = mayHaveTrouble ? record.number() : 0;
+        Task task = new Task(service, outlet, subject, call.inDoubt() ? call : call.withDoubt(true), record.number());
+        Gate.Lane retryLane = mayHaveTrouble && record.flag() ? Gate.Lane.SECOND : null;
         task.outageMillis = record.number();
-        task.failingSince = record.flag() ? record.number() : NOT_FAILING;
-        task.error = record.text();
+        if (mayHaveTrouble) {
+            long failingSince = record.flag() ? record.number() : CallTrouble.NOT_FAILING;
+            task.trouble = new CallTrouble(retryLane, dueMillis, failingSince, record.text(), 0, 0);
+        }
         return task;
     }
 
     @Override
+    @SuppressWarnings("ReferenceEquality") // An equal one only takes a few more bytes.
     protected void write(RecordWriter record) {
         outlet.format().write(call, record);
-        record.number(place.dueMillis)
-                .number(place.number)
-                .flag(retryLane != null)
-                .number(outageMillis)
-                .flag(failingSince != NOT_FAILING);
-        if (failingSince != NOT_FAILING) {
-            record.number(failingSince);
+        if (trouble == CallTrouble.NONE) {
+            record.flag(false).number(number).number(outageMillis);
+            return;
         }
-        record.text(error);
+        record.flag(true)
+                .number(trouble.dueMillis())
+                .number(number)
+                .flag(trouble.retryLane() != null)
+                .number(outageMillis)
+                .flag(trouble.isFailing());
+        if (trouble.isFailing()) {
+            record.number(trouble.failingSince());
+        }
+        record.text(trouble.error());
     }
 
     static Task load(
-            int service, ProviderBinding outlet, Call.Operation operation, Slot subject, Place place, StoredTask row) {
+            int service, ProviderBinding outlet, Call.Operation operation, Slot subject, Gate.Lane lane, Place place, StoredTask row) {
         Call call;
         try {
             call = outlet.format().load(subject, row.getCall());
         } catch (UnreadableException | IllegalArgumentException _) {
             call = outlet.format().salvage(operation, row.getCall());
         }
-        Task task = new Task(service, outlet, subject, call, place);
+        Task task = new Task(service, outlet, subject, call, place.number);
         task.outageMillis = row.getOutageMillis();
-        task.failingSince = row.hasFailingSince() ? row.getFailingSince() : NOT_FAILING;
-        task.unusableSince = row.getUnusableSince();
-        task.throttles = row.getThrottles();
-
-        task.error = row.getError();
+        task.trouble = new CallTrouble(
+                        lane.isFirstAttempt() ? null : lane,
+                        place.dueMillis,
+                        row.hasFailingSince() ? row.getFailingSince() : CallTrouble.NOT_FAILING,
+                        row.getError(),
+                        row.getThrottles(),
+                        row.getUnusableSince())
+                .orNone();
         return task;
     }
 
@@ -126,10 +126,10 @@ final class Task extends Slot.Pin implements Traits {
         StoredTask.Builder row = StoredTask.newBuilder()
                 .setCall(outlet.format().store(subject, call))
                 .setOutageMillis(outageMillis)
-                .setUnusableSince(unusableSince)
-                .setThrottles(throttles)
-                .setError(error);
-        return (failingSince == NOT_FAILING ? row : row.setFailingSince(failingSince)).build();
+                .setUnusableSince(trouble.unusableSince())
+                .setThrottles(trouble.throttles())
+                .setError(trouble.error());
+        return (trouble.isFailing() ? row.setFailingSince(trouble.failingSince()) : row).build();
     }
 
     /** A call in doubt may have been made in time, and an estimate of the provider's time shows nothing. */

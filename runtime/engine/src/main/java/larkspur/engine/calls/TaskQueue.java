@@ -24,6 +24,8 @@ import org.slf4j.LoggerFactory;
  * head of the queue is also in memory. So a backlog of millions costs disk and nothing else.
  */
 final class TaskQueue {
+    static final long NEVER = Long.MAX_VALUE;
+
     private static final Table<StoredTask> TASKS = new Table<>('T', StoredTask.getDefaultInstance()).lenient();
 
     /** By subject, for the forward calls of a service that {@linkplain larkspur.spi.Caller#withdrawsAtOnce withdraws them at once}. */
@@ -104,7 +106,7 @@ final class TaskQueue {
     void add(Task task) {
         growthBytes += task.bytes();
         // With its subject in its key, a row that can't be read still names its order.
-        task.rowKey = keyOf(task.place).concat(task.subject.key());
+        task.rowKey = keyOf(task.place()).concat(task.subject.key());
         TASKS.insert(store.rows(), task.rowKey, task.toRow());
         if (indexed) {
             INDEX.insert(
@@ -112,7 +114,7 @@ final class TaskQueue {
                     task.subject.key(),
                     StoredTask.newBuilder().setIndexedKey(task.rowKey).build());
         }
-        if (unread == null || task.place.compareTo(unread) < 0) {
+        if (unread == null || task.place().compareTo(unread) < 0) {
             remember(task);
             while (head.size() > MOST_IN_MEMORY || (isLarge(headBytes) && head.size() > 1)) {
                 unread = head.lastKey();
@@ -127,7 +129,8 @@ final class TaskQueue {
         if (indexed) {
             INDEX.delete(store.rows(), task.subject.key());
         }
-        forget(task.place);
+        forget(task.place());
+        task.rowKey = ByteString.EMPTY;
     }
 
     /** Finds the subject's task in whichever of the queues has it, unless it was stored without an index. */
@@ -150,8 +153,12 @@ final class TaskQueue {
     }
 
     boolean isDue() {
+        return nextDueMillis() <= store.elapsedMillis();
+    }
+
+    long nextDueMillis() {
         Task next = peek();
-        return next != null && next.place.dueMillis() <= store.elapsedMillis();
+        return next == null ? NEVER : next.trouble.dueMillis();
     }
 
     /** The last of those in memory. */
@@ -185,7 +192,7 @@ final class TaskQueue {
     }
 
     private void remember(Task task) {
-        head.put(task.place, new Waiting(task, task.bytes()));
+        head.put(task.place(), new Waiting(task, task.bytes()));
         headBytes += task.bytes();
     }
 
@@ -227,9 +234,8 @@ final class TaskQueue {
     }
 
     private Task load(ByteString key, ByteString subject, StoredTask row) {
-        Task task = Task.load(store.number(), outlet, operation, store.slots().of(subject), placeOf(key), row);
+        Task task = Task.load(store.number(), outlet, operation, store.slots().of(subject), lane, placeOf(key), row);
         task.rowKey = key;
-        task.retryLane = lane.isFirstAttempt() ? null : lane;
         return task;
     }
 

@@ -14,7 +14,9 @@ final class VerdictBatch {
 
     private record Answered(CallAttempt attempt, Provider.Decided verdict) {}
 
-    private final List<Answered> answered = new ArrayList<>();
+    /** A new list for each batch, since a store into an old object costs the collector's barrier. */
+    private List<Answered> answered = new ArrayList<>();
+
     private final Ticker.Job settling;
 
     @SuppressWarnings("UnusedVariable") // The compiler would drop reads whose values are stored nowhere.
@@ -44,6 +46,6 @@ final class VerdictBatch {
                 answered.get(index).attempt.take(answered.get(index).verdict);
             }
         }
-        answered.clear();
+        answered = new ArrayList<>(2 * answered.size());
     }
 }

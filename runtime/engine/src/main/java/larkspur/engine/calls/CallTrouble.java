@@ -1,0 +1,50 @@
+package larkspur.engine.calls;
+
+import larkspur.engine.gate.Gate.Lane;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What has gone wrong for a task so far. All healthy tasks share {@link #NONE}.
+ *
+ * @param retryLane that of the queue in which it waits, or last waited. Null for a first attempt, whose lane follows from its call
+ * @param dueMillis when its next attempt is due. First attempts are all due at 0
+ * @param failingSince on the store's elapsed time
+ * @param throttles how many of its last tries were throttled, in a row. A slot doesn't log it
+ * @param unusableSince since when every look-up has got an answer that could not be used, or 0. A slot doesn't log it, so a new leader may wait longer
+ */
+record CallTrouble(@Nullable Lane retryLane, long dueMillis, long failingSince, String error, int throttles, long unusableSince) {
+    static final long NOT_FAILING = Long.MIN_VALUE;
+    static final CallTrouble NONE = new CallTrouble(null, 0, NOT_FAILING, "", 0, 0);
+
+    boolean isFailing() {
+        return failingSince != NOT_FAILING;
+    }
+
+    CallTrouble waitingIn(@Nullable Lane lane, long untilMillis) {
+        return new CallTrouble(lane, untilMillis, failingSince, error, throttles, unusableSince);
+    }
+
+    CallTrouble failing(long since, String latestError) {
+        return new CallTrouble(retryLane, dueMillis, since, latestError, throttles, unusableSince);
+    }
+
+    /** Throttles and unusable answers count only with no other answer between them. */
+    CallTrouble after(Provider.Answer answer, long nowMillis) {
+        return new CallTrouble(
+                retryLane,
+                dueMillis,
+                failingSince,
+                error,
+                answer instanceof Provider.Throttled ? throttles + 1 : 0,
+                !(answer instanceof Provider.Unusable) ? 0 : unusableSince == 0 ? nowMillis : unusableSince);
+    }
+
+    CallTrouble afterUsableLookUp() {
+        return new CallTrouble(retryLane, dueMillis, failingSince, error, throttles, 0);
+    }
+
+    /** For one that has been read from the store. */
+    CallTrouble orNone() {
+        return equals(NONE) ? NONE : this;
+    }
+}
