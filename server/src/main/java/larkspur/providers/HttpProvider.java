@@ -7,6 +7,7 @@ import java.time.Instant;
 import java.time.format.DateTimeFormatter;
 import java.util.ArrayList;
 import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -54,6 +55,7 @@ public final class HttpProvider implements Provider {
 
     private final List<HttpClient> pinged;
     private final List<Region> own;
+    private final Map<String, Headers> callers = new HashMap<>();
     private Origin lastOrigin = new Origin("", "");
     private Headers lastHeaders = JSON;
 
@@ -154,7 +156,7 @@ public final class HttpProvider implements Provider {
     private Headers headersOf(Origin origin) {
         if (!origin.equals(lastOrigin)) {
             lastOrigin = origin;
-            lastHeaders = JSON.with("caller", origin.caller()).with("position", origin.position());
+            lastHeaders = callers.computeIfAbsent(origin.caller(), caller -> JSON.with("caller", caller)).with("position", origin.position());
         }
         return lastHeaders;
     }

@@ -26,8 +26,8 @@ final class ProviderClock implements InstantSource {
     /** A date is cut down to a second, and many servers keep it for another. */
     private static final long DATE_LAG_MILLIS = 2000;
 
-    /** An answer with the same date that follows sooner than this could hardly narrow the bounds. */
-    private static final long BOUND_GAP_MILLIS = 10;
+    /** The answer to a call that follows another sooner than this could hardly narrow the bounds, so it is not watched. */
+    private static final long WATCH_GAP_MILLIS = 5;
 
     /** Clocks drift by a few milliseconds in this time, so older bounds are dropped when there is a newer one. */
     static final Duration FRESH = Duration.ofSeconds(30);
@@ -41,7 +41,7 @@ final class ProviderClock implements InstantSource {
     private long hearsayOffset = Long.MIN_VALUE;
     private String lastDate = "";
     private long lastDateMillis;
-    private long nextBoundMillis = Long.MIN_VALUE;
+    private long nextWatchMillis = Long.MIN_VALUE;
     private long answers;
 
     ProviderClock(Loop loop, InstantSource own) {
@@ -56,6 +56,11 @@ final class ProviderClock implements InstantSource {
             public void send(HttpRequest request, Duration timeout, Consumer<Result> callback) {
                 long sent = recentMillis();
                 boolean cacheable = request.method().equals("GET");
+                if (!cacheable && isChecked() && sent < nextWatchMillis) {
+                    client.send(request, timeout, callback);
+                    return;
+                }
+                nextWatchMillis = sent + WATCH_GAP_MILLIS;
                 client.send(request, timeout, result -> {
                     if (result instanceof HttpResponse response) {
                         hear(response, cacheable, sent);
@@ -101,8 +106,7 @@ final class ProviderClock implements InstantSource {
         boolean firstHand = response.status() == 200 && (age == null || age.equals("0"));
         answers += firstHand ? 1 : 0;
         String date = response.headers().get("date");
-        boolean repeats = firstHand && lastDate.equals(date) && recentMillis() < nextBoundMillis;
-        if (date == null || repeats || !parse(date)) {
+        if (date == null || !parse(date)) {
             return;
         }
         long now = steadyMillis();
@@ -111,7 +115,6 @@ final class ProviderClock implements InstantSource {
             hearsayOffset = least;
             return;
         }
-        nextBoundMillis = now + BOUND_GAP_MILLIS;
         long most = lastDateMillis + DATE_LAG_MILLIS - sent;
         // An answer that lay in a frozen node says little, and must not replace better bounds that it agrees with.
         Bounds was = bounds;

@@ -45,6 +45,9 @@ final class Verdicts {
 
     private static final int MOST_BARE_ANSWERS = 64;
 
+    private static final UsualWords NAMES = new UsualWords("result", "expires_at", "tracking_number", "payment_reference");
+    private static final UsualWords RESULTS = new UsualWords("authorized", "booked");
+
     private static final class Body {
         @Nullable
         String key;
@@ -185,7 +188,9 @@ final class Verdicts {
         in.expect('{');
         Body body = new Body();
         for (boolean first = true; in.hasEntry('}', first); first = false) {
-            String name = in.name();
+            String usual = NAMES.read(in);
+            String name = usual != null ? usual : in.string();
+            in.expect(':');
             switch (name) {
                 case "key" -> body.key = shortText(in, name);
                 case "operation" -> body.operation = shortText(in, name);
@@ -212,7 +217,8 @@ final class Verdicts {
     }
 
     private static @Nullable String shortText(JsonScanner in, String name) {
-        String text = AnswerReader.text(in, name);
+        String usual = RESULTS.read(in);
+        String text = usual != null ? usual : AnswerReader.text(in, name);
         if (text != null && isLonger(text, MOST_FIELD_BYTES)) {
             throw tooLarge(name, MOST_FIELD_BYTES);
         }

@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Consumer;
 import larkspur.platform.Loop;
+import org.jspecify.annotations.Nullable;
 
 /** Times calls out. Calls with the same timeout expire in the order in which they came, so they share a ring and a timer. */
 final class Deadlines {
@@ -14,15 +15,20 @@ final class Deadlines {
     /** The ends of each ring meet in a call that is never made. */
     private final Map<Duration, Call> byTimeout = new HashMap<>();
 
+    private Duration lastTimeout = Duration.ZERO;
+    private @Nullable Call lastEnds;
+
     Deadlines(Loop loop, Consumer<Call> expire) {
         this.loop = loop;
         this.expire = expire;
     }
 
     void add(Call call, Duration timeout) {
-        Call ends = byTimeout.get(timeout);
-        if (ends == null) {
-            ends = newRing(timeout);
+        Call ends = lastEnds;
+        if (ends == null || !timeout.equals(lastTimeout)) {
+            ends = byTimeout.computeIfAbsent(timeout, this::newRing);
+            lastEnds = ends;
+            lastTimeout = timeout;
         }
         call.earlier = ends.earlier;
         call.later = ends;
@@ -40,7 +46,6 @@ final class Deadlines {
 
     private Call newRing(Duration timeout) {
         Call ends = new Call(0, _ -> {});
-        byTimeout.put(timeout, ends);
         loop.schedule(timeout, () -> expireDue(timeout, ends));
         return ends;
     }
@@ -53,6 +58,7 @@ final class Deadlines {
         }
         if (ends.later.equals(ends)) {
             byTimeout.remove(timeout);
+            lastEnds = null;
         } else {
             loop.schedule(Duration.ofNanos(ends.later.deadlineNanos - loop.nanoTime()), () -> expireDue(timeout, ends));
         }

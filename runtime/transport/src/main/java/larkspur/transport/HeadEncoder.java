@@ -144,7 +144,7 @@ final class HeadEncoder {
         long oldest = Long.MAX_VALUE;
         for (int probe = 0; probe < PROBES; probe++) {
             Entry entry = repeating[(hash + probe) & (SLOTS - 1)];
-            if (entry != null && entry.value.equals(value) && entry.name.equals(name) && indexOf(entry) != NO_INDEX) {
+            if (entry != null && isSame(entry.value, value) && isSame(entry.name, name) && indexOf(entry) != NO_INDEX) {
                 writeNumber(INDEXED, INDEXED_MASK, indexOf(entry));
                 return this;
             }
@@ -232,6 +232,12 @@ final class HeadEncoder {
 
     private void dropOldest() {
         droppedBytes = Math.max(droppedBytes, enteredBytes - tableBytes);
+    }
+
+    /** Netty's comparison takes no short cut before it has hashed both. */
+    @SuppressWarnings("ReferenceEquality")
+    private static boolean isSame(AsciiString text, AsciiString other) {
+        return text == other || text.equals(other);
     }
 
     private static int staticIndex(AsciiString name) {
