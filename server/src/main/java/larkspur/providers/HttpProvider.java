@@ -156,7 +156,8 @@ public final class HttpProvider implements Provider {
     private Headers headersOf(Origin origin) {
         if (!origin.equals(lastOrigin)) {
             lastOrigin = origin;
-            lastHeaders = callers.computeIfAbsent(origin.caller(), caller -> JSON.with("caller", caller)).with("position", origin.position());
+            lastHeaders = callers.computeIfAbsent(origin.caller(), caller -> JSON.with("caller", caller))
+                    .with("position", origin.position());
         }
         return lastHeaders;
     }

@@ -12,7 +12,9 @@ final class UsualWords {
 
     UsualWords(String... words) {
         this.words = List.of(words);
-        this.quoted = this.words.stream().map(word -> JsonBuffer.fragment("'" + word + "'")).toArray(byte[][]::new);
+        this.quoted = this.words.stream()
+                .map(word -> JsonBuffer.fragment("'" + word + "'"))
+                .toArray(byte[][]::new);
     }
 
     /** Moves past the string at the cursor and returns it, if it is one of these. */

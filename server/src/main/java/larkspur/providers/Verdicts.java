@@ -45,7 +45,8 @@ final class Verdicts {
 
     private static final int MOST_BARE_ANSWERS = 64;
 
-    private static final UsualWords NAMES = new UsualWords("result", "expires_at", "tracking_number", "payment_reference");
+    private static final UsualWords NAMES =
+            new UsualWords("result", "expires_at", "tracking_number", "payment_reference");
     private static final UsualWords RESULTS = new UsualWords("authorized", "booked");
 
     private static final class Body {

@@ -142,8 +142,9 @@ final class CallOutcomes {
 
     private Wait reportFailedFollowUp(Task task, Wait wait) {
         List<Duration> wanted = new ArrayList<>(1);
-        store.attempt(tx -> caller.onFollowUpFailed(tx, task.subject, task.call, task.trouble.error(), outlet.retryBudget())
-                .ifPresent(wanted::add));
+        store.attempt(
+                tx -> caller.onFollowUpFailed(tx, task.subject, task.call, task.trouble.error(), outlet.retryBudget())
+                        .ifPresent(wanted::add));
         return wanted.isEmpty()
                 ? wait
                 : new Wait(

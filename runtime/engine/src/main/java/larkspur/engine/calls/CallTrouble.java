@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
  * @param throttles how many of its last tries were throttled, in a row. A slot doesn't log it
  * @param unusableSince since when every look-up has got an answer that could not be used, or 0. A slot doesn't log it, so a new leader may wait longer
  */
-record CallTrouble(@Nullable Lane retryLane, long dueMillis, long failingSince, String error, int throttles, long unusableSince) {
+record CallTrouble(
+        @Nullable Lane retryLane, long dueMillis, long failingSince, String error, int throttles, long unusableSince) {
     static final long NOT_FAILING = Long.MIN_VALUE;
     static final CallTrouble NONE = new CallTrouble(null, 0, NOT_FAILING, "", 0, 0);
 

@@ -6,17 +6,12 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
-import larkspur.engine.calls.Task.Place;
-import larkspur.engine.flow.CatchUp;
-import larkspur.engine.flow.Share;
 import larkspur.engine.gate.Gate;
 import larkspur.engine.gate.Gate.Lane;
 import larkspur.engine.routing.LeaderRouter;
 import larkspur.engine.transactions.ProviderTime;
 import larkspur.engine.transactions.ServiceStore;
 import larkspur.engine.transactions.Slot;
-import larkspur.platform.LoadMonitor;
-import larkspur.platform.Loop;
 import larkspur.spi.Call;
 import larkspur.spi.Caller;
 import larkspur.spi.RecordReader;
@@ -97,12 +92,8 @@ public final class Dispatcher {
 
     /** A call that can't go out at once is queued when the entry is sealed, since by then it may have its turn. */
     public void add(Slot subject, Call call) {
-        Task task = new Task(
-                store.number(),
-                outlet,
-                subject,
-                call,
-                store.header().nextTask());
+        Task task =
+                new Task(store.number(), outlet, subject, call, store.header().nextTask());
         task.outageMillis = outage.startMillis();
         if (isForward(call)) {
             scouting.arrived();
@@ -347,7 +338,8 @@ public final class Dispatcher {
 
     private boolean abandon(Task task) {
         boolean elsewhere = forward.circuit.waitsElsewhere();
-        String error = task.trouble.error().isEmpty() || elsewhere ? forward.circuit.whyUntried() : task.trouble.error();
+        String error =
+                task.trouble.error().isEmpty() || elsewhere ? forward.circuit.whyUntried() : task.trouble.error();
         return outcomes.abandon(task, error, elsewhere);
     }
 

@@ -102,7 +102,13 @@ final class Task extends Slot.Pin implements Traits {
     }
 
     static Task load(
-            int service, ProviderBinding outlet, Call.Operation operation, Slot subject, Gate.Lane lane, Place place, StoredTask row) {
+            int service,
+            ProviderBinding outlet,
+            Call.Operation operation,
+            Slot subject,
+            Gate.Lane lane,
+            Place place,
+            StoredTask row) {
         Call call;
         try {
             call = outlet.format().load(subject, row.getCall());

@@ -6,8 +6,10 @@ import larkspur.engine.flow.CatchUp;
 import larkspur.engine.flow.Share;
 import larkspur.engine.gate.Gate;
 import larkspur.engine.transactions.ServiceStore;
+import larkspur.engine.transactions.Slot;
 import larkspur.platform.LoadMonitor;
 import larkspur.platform.Loop;
+import larkspur.spi.Layout;
 import org.jspecify.annotations.Nullable;
 
 /** A store's calls that wait in queues. It starts them in order of priority, as fast as the gate and the node's load allow. */
@@ -60,6 +62,9 @@ final class WaitingCalls {
         Gate.Permit permit = overtakes && catchUp.allows() ? null : starter.tryAcquire(lanes, task);
         if (permit == null) {
             return false;
+        }
+        if (overtakes) {
+            catchUp.overtaken(weightOf(task));
         }
         starter.start(task, permit);
         return true;
@@ -182,8 +187,16 @@ final class WaitingCalls {
             queue.remove(task);
             catchUp.started(weightOf(task));
             starter.start(task, permit);
+            if (lanes.forward) {
+                store.service().layout().ifPresent(layout -> holdState(layout, task.subject));
+            }
         }
         return permit != null;
+    }
+
+    /** The attempt and then its verdict both need the state, which would be two reads of the disk. */
+    private <S> void holdState(Layout<S> layout, Slot subject) {
+        store.attempt(tx -> tx.set(layout, subject, tx.get(layout, subject)));
     }
 
     private void move(Task task, TaskQueue from, TaskQueue to) {

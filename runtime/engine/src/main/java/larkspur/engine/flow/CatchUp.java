@@ -17,6 +17,9 @@ public final class CatchUp {
     /** The part by which the whole rate grows in a second on an idle node. Faster growth would outrun its effect on the load. */
     private static final double GAIN = 0.25;
 
+    /** The greatest extra that is taken in one step, as a part of the new calls. While those wait, they cost less than they will. */
+    private static final double MOST_AT_ONCE = 1;
+
     /** An extra that is not used is halved in 7 s. */
     private static final double FADE = 0.1;
 
@@ -40,7 +43,9 @@ public final class CatchUp {
     /** Over about the last second. */
     private double joinsPerSecond;
 
+    private double overtakesPerSecond;
     private int joinsSincePoll;
+    private int overtakesSincePoll;
 
     private double credit = BURST;
     /** Since the last poll. */
@@ -60,6 +65,11 @@ public final class CatchUp {
     public void queued(int weight) {
         joinsSincePoll += weight;
         credit += weight;
+    }
+
+    /** A new call has gone ahead of the queue. */
+    public void overtaken(int weight) {
+        overtakesSincePoll += weight;
     }
 
     public boolean allows() {
@@ -86,9 +96,12 @@ public final class CatchUp {
         long waitingSince = setAt - polledAt < LONGEST_GAP_NANOS ? polledAt : setAt;
         extraPerSecond *= StrictMath.exp(-FADE * (waitingSince - polledAt) / 1e9);
         // Only up to when it was set, since the calls of a stall join after the timer that it delayed.
-        joinsPerSecond = joinsPerSecond * StrictMath.exp(-(setAt - lastSetAt) / 1e9) + joinsSincePoll;
+        double kept = StrictMath.exp(-(setAt - lastSetAt) / 1e9);
+        joinsPerSecond = joinsPerSecond * kept + joinsSincePoll;
+        overtakesPerSecond = overtakesPerSecond * kept + overtakesSincePoll;
         lastSetAt = setAt;
         joinsSincePoll = 0;
+        overtakesSincePoll = 0;
         polledAt = now;
         double seconds = (now - waitingSince) / 1e9;
         double slope = Math.clamp(GAIN * (1 - 1 / headroom), -STEEPEST_FALL, GAIN);
@@ -96,7 +109,12 @@ public final class CatchUp {
         double mostCredit = Math.max(BURST, joinsPerSecond);
         boolean holdsBack = ranOut || credit < mostCredit / 2;
         ranOut = false;
-        extraPerSecond += seconds * (holdsBack ? slope * (joinsPerSecond + extraPerSecond) : -FADE * extraPerSecond);
+        double newPerSecond = joinsPerSecond + overtakesPerSecond;
+        extraPerSecond += seconds * (holdsBack ? slope * (newPerSecond + extraPerSecond) : -FADE * extraPerSecond);
+        if (headroom > 1 && extraPerSecond >= 0) {
+            // New calls explain at most all of the load, so this many more are known to fit, without feeling for it.
+            extraPerSecond = Math.max(extraPerSecond, newPerSecond * Math.min(headroom - 1, MOST_AT_ONCE));
+        }
         double least = Math.max(
                 LEAST_PER_SECOND / stores - joinsPerSecond,
                 joinsPerSecond * (afterOutage && holdsBack ? GROWING : SHRINKING));

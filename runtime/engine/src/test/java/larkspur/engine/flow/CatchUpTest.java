@@ -21,6 +21,16 @@ class CatchUpTest {
     }
 
     @Test
+    void aBacklogThatNewCallsOvertakeShrinksAsFastAsItGrewWithinSeconds() {
+        Node node = new Node(2000, 6000);
+        node.overtaking = true;
+        node.run(3);
+
+        assertThat(node.run(5)).isGreaterThan(2000);
+        assertThat(node.worstLatenessMillis).isLessThan(50);
+    }
+
+    @Test
     void aNodeThatIsNearlyFullStillGainsOnItsBacklog() {
         Node node = new Node(2000, 1_000_000);
         node.otherLoad = 0.8;
@@ -125,6 +135,7 @@ class CatchUpTest {
         /** As measured on a lightly loaded node. Timers are then 5 ms late at 70% of the capacity. */
         double idleLatenessMillis = 1.5;
 
+        boolean overtaking;
         long untilTickNanos;
         double otherLoad;
         double worstLatenessMillis;
@@ -152,14 +163,20 @@ class CatchUpTest {
         }
 
         private int work(double seconds) {
+            int ahead = 0;
             for (arrived += arrivals * seconds; arrived >= 1; arrived--) {
-                catchUp.queued(1);
+                if (overtaking) {
+                    catchUp.overtaken(1);
+                    ahead++;
+                } else {
+                    catchUp.queued(1);
+                }
             }
             int calls = 0;
             for (; catchUp.allows(); calls++) {
                 catchUp.started(1);
             }
-            costs.add(new Cost(now + 1_000_000_000, calls));
+            costs.add(new Cost(now + 1_000_000_000, calls + ahead));
             double due = 0;
             while (costs.getFirst().dueAt() <= now) {
                 due += costs.removeFirst().calls();
