@@ -48,6 +48,7 @@ Each bug that was fixed has its story in [bugs](bugs/).
 - [Recovering a shard, and the upgrade](recovery.md)
 - [A continuous backup](continuous-backup.md)
 - [Rolling upgrades, by one cluster version](rolling-upgrades.md)
+- [The feed and the archive as settings, and what they cost outside](live-feed-and-archive.md)
 - [Changing a setting without a restart](changing-settings.md)
 - [A decision counts only once a provider has a note of it](notes.md)
 - [The commit mark is gone](no-commit-mark.md)

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
+import java.nio.file.Files;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.Callable;
@@ -25,7 +26,7 @@ final class SettingsCommand implements Callable<Integer> {
     @Parameters(
             paramLabel = "NAME=VALUE",
             description =
-                    "As in backlog-limit=9000000. The value - is read from a line of standard input, which keeps a key off the command line.")
+                    "As in backlog-limit=9000000. The value - is read from a line of standard input, which keeps a key off the command line. feed-properties names a file.")
     private Map<String, String> changes = new LinkedHashMap<>();
 
     @Override
@@ -51,6 +52,8 @@ final class SettingsCommand implements Callable<Integer> {
             String text = change.getValue().equals("-") ? input.readLine() : change.getValue();
             if (text == null) {
                 throw operator.refusal("standard input has no line for " + change.getKey());
+            } else if (name.equals("feed_properties") && !text.isEmpty()) {
+                body.put(name, Files.readString(Typed.path(text)));
             } else if (current.path(name).isNumber()) {
                 body.put(name, Typed.number(text));
             } else if (current.path(name).isBoolean() && text.matches("true|false")) {

@@ -3,6 +3,7 @@ package larkspur.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.nimbusds.jose.JOSEException;
 import io.cloudevents.CloudEvent;
 import io.cloudevents.kafka.CloudEventDeserializer;
 import java.io.IOException;
@@ -25,19 +26,21 @@ import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.serialization.StringDeserializer;
 
-/** A real Kafka broker in a process of its own, which speaks TLS and asks for a password. */
+/** A real Kafka broker in a process of its own, which speaks TLS and asks for a password or an OAuth token. */
 final class Broker implements AutoCloseable {
     static final String PASSWORD = "the-feeds-password";
 
+    private static final String OAUTH = "org.apache.kafka.common.security.oauthbearer";
     private static final String STARTED = "Kafka Server started";
 
     private final Path dir;
     private final Path settings;
     private final Ports ports = Ports.claim();
     private final int port = ports.first();
+    private final TokenServer tokens = new TokenServer(PASSWORD);
     private Process process;
 
-    Broker(Path dir) throws IOException, InterruptedException {
+    Broker(Path dir) throws JOSEException, IOException, InterruptedException {
         this.dir = Files.createDirectories(dir);
         Run.of(Run.command("certs", "--out=" + dir, "127.0.0.1"), "").succeeded();
         Files.writeString(
@@ -52,7 +55,12 @@ final class Broker implements AutoCloseable {
                 listeners=CLIENT://127.0.0.1:%1$d,CONTROLLER://127.0.0.1:%2$d
                 listener.security.protocol.map=CLIENT:SASL_SSL,CONTROLLER:PLAINTEXT
                 inter.broker.listener.name=CLIENT
-                sasl.enabled.mechanisms=PLAIN
+                sasl.enabled.mechanisms=PLAIN,OAUTHBEARER
+                listener.name.client.oauthbearer.sasl.jaas.config=%5$s.OAuthBearerLoginModule required;
+                listener.name.client.oauthbearer.sasl.server.callback.handler.class=%5$s.OAuthBearerValidatorCallbackHandler
+                sasl.oauthbearer.jwks.endpoint.url=%6$s/keys
+                sasl.oauthbearer.expected.issuer=%6$s
+                sasl.oauthbearer.expected.audience=%7$s
                 sasl.mechanism.inter.broker.protocol=PLAIN
                 listener.name.client.plain.sasl.jaas.config=%3$s
                 broker.session.timeout.ms=3000
@@ -67,7 +75,10 @@ final class Broker implements AutoCloseable {
                         port,
                         port + 1,
                         login("username=\"feed\" password=\"%1$s\" user_feed=\"%1$s\"".formatted(PASSWORD)),
-                        dir));
+                        dir,
+                        OAUTH,
+                        tokens.url(),
+                        TokenServer.AUDIENCE));
         Run.of(
                         java(
                                 "kafka.tools.StorageTool",
@@ -90,6 +101,23 @@ final class Broker implements AutoCloseable {
                 "ssl.truststore.location", dir.resolve("ca.pem").toString(),
                 "sasl.mechanism", "PLAIN",
                 "sasl.jaas.config", login("username=\"feed\" password=\"" + PASSWORD + "\""));
+    }
+
+    /** The same with OAuth, as docs/feed.md gives it. */
+    Map<String, String> accessByToken() {
+        Map<String, String> access = new HashMap<>(access());
+        access.putAll(Map.of(
+                "sasl.mechanism",
+                "OAUTHBEARER",
+                "sasl.jaas.config",
+                OAUTH + ".OAuthBearerLoginModule required;",
+                "sasl.oauthbearer.token.endpoint.url",
+                tokens.url() + "/token",
+                "sasl.oauthbearer.client.credentials.client.id",
+                TokenServer.CLIENT,
+                "sasl.oauthbearer.client.credentials.client.secret",
+                PASSWORD));
+        return access;
     }
 
     /** Returns once it serves. */
@@ -163,6 +191,7 @@ final class Broker implements AutoCloseable {
         if (process != null) {
             kill();
         }
+        tokens.close();
         ports.close();
     }
 
@@ -176,10 +205,11 @@ final class Broker implements AutoCloseable {
         return "org.apache.kafka.common.security.plain.PlainLoginModule required " + users + ";";
     }
 
-    private static ProcessBuilder java(String... arguments) {
+    private ProcessBuilder java(String... arguments) {
         List<String> command = new ArrayList<>(List.of(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                 "-Xmx512m",
+                "-Dorg.apache.kafka.sasl.oauthbearer.allowed.urls=" + tokens.url() + "/keys",
                 "-XX:TieredStopAtLevel=1",
                 // The server's tests bring a quieter one, which would hide the line that says it has started.
                 "-Dlogback.configurationFile=logback.xml",

@@ -200,6 +200,45 @@ class FeedIT {
         }
     }
 
+    @Test
+    void itIsTurnedOnWithOAuthWhileNodesRunAndGoesOnAfterARestoreFromTheBackup(@TempDir Path backup) throws Exception {
+        try (Broker broker = new Broker(dir.resolve("kafka"));
+                TestCluster started =
+                        TestCluster.up(dir.resolve("shop"), "--shards=2", "--backup=" + backup, "--backup-wait")) {
+            cluster = started;
+            broker.start();
+            String feed = "feed=" + broker.address();
+            String properties = "feed-properties=" + properties(broker.accessByToken());
+            cluster.run("settings", feed).failedWith("feed is refused", "need TLS");
+            assertThat(cluster.run("settings", feed, properties).succeeded().out())
+                    .doesNotContain(Broker.PASSWORD);
+            await().atMost(Run.PATIENCE).until(() -> cluster.run("status").out().contains(" s behind"));
+            cluster.payment().setFaults("[{\"fault\": \"refuse\", \"match\": \"tok_flaky\"}]");
+            Storefront shop = cluster.storefront(0);
+            JsonNode open = shop.place("ada", new Storefront.Basket("TEAPOT-1", "tok_flaky", "12345"));
+            awaitEventsToSend(0);
+            for (int node = 0; node < TestCluster.NODES; node++) {
+                cluster.kill(node);
+                Disks.delete(cluster.dataDir(node));
+            }
+            cluster.payment().setFaults("[]");
+
+            cluster.run("restore", "--from=" + backup).succeeded();
+            cluster.run("up", "--" + feed, "--" + properties).succeeded();
+            cluster.run("recover").succeeded();
+
+            recovered = idOf(open);
+            JsonNode later = shop.place("bob", Storefront.Basket.PLAIN);
+            List.of(open, later).forEach(order -> shop.awaitField(order, "charge", "charged"));
+            awaitEventsToSend(0);
+            Map<String, List<CloudEvent>> stories = firstCopies(broker.read(TOPIC));
+            assertThat(stories).containsOnlyKeys(idOf(open), idOf(later));
+            for (List<CloudEvent> story : stories.values()) {
+                compare(story, cluster.api());
+            }
+        }
+    }
+
     /** Its lines don't compress. */
     private static Storefront.Basket largeBasket() {
         Random random = new Random(1);
@@ -224,9 +263,13 @@ class FeedIT {
     }
 
     private Path properties(Broker broker) throws IOException {
+        return properties(broker.access());
+    }
+
+    private Path properties(Map<String, String> access) throws IOException {
         return Files.write(
                 dir.resolve("kafka.properties"),
-                broker.access().entrySet().stream().map(Object::toString).toList());
+                access.entrySet().stream().map(Object::toString).toList());
     }
 
     /** Kills a node while it sends, and the broker while the next leader does. Orders must go on without both. */

@@ -18,6 +18,9 @@ public interface SettingsAccess {
     /** A text that is never shown. */
     record Secret() implements Value {}
 
+    /** The contents of a file, which are never shown either. */
+    record SecretFile() implements Value {}
+
     record Change(long atMillis, List<String> names) {}
 
     /** It rises with each change. */

@@ -29,6 +29,7 @@ record SettingsEndpoints(Cluster cluster) {
                         name,
                         switch (requireNonNull(current.get(name))) {
                             case SettingsAccess.Count _ -> Long.toString(in.integer(0, JsonInput.MAX_SAFE_INTEGER));
+                            case SettingsAccess.SecretFile _ -> in.opaque();
                             case SettingsAccess.Flag _ -> Boolean.toString(in.flag());
                             case SettingsAccess.Text _, SettingsAccess.Secret _ -> in.line(MOST_CHARACTERS);
                         }));
@@ -56,7 +57,7 @@ record SettingsEndpoints(Cluster cluster) {
                 case SettingsAccess.Count(long number) -> json.writeNumberProperty(name, number);
                 case SettingsAccess.Flag(boolean on) -> json.writeBooleanProperty(name, on);
                 case SettingsAccess.Text(String text) -> Json.text(json, name, text);
-                case SettingsAccess.Secret _ -> {}
+                case SettingsAccess.Secret _, SettingsAccess.SecretFile _ -> {}
             }
         });
     }

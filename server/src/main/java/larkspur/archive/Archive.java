@@ -5,13 +5,16 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import larkspur.intake.archive.Recalled;
 import larkspur.intake.orders.OrderSearches;
 import larkspur.intake.orders.PageRoom;
 import larkspur.intake.v1.Copy;
+import larkspur.intake.v1.Label;
 import larkspur.intake.v1.Refusal;
 import larkspur.intake.v1.Reply;
 import larkspur.intake.v1.Request;
@@ -26,13 +29,24 @@ public final class Archive {
     private static final Reply UNAVAILABLE =
             Reply.newBuilder().setRefusal(Refusal.ARCHIVE_UNAVAILABLE).build();
 
+    private static final int READERS = 32;
+
     /**
-     * Where orders go, and when.
+     * How a node reaches stores.
      *
-     * @param age since its acceptance, after which a finished order goes
      * @param writers is given three tasks at a time at most
      */
-    public record Setup(ObjectStore vault, Duration age, Sizes sizes, Executor writers, Executor readers) {}
+    public record Setup(Function<StoreAddress, ObjectStore> open, Sizes sizes, Executor writers, Executor readers) {
+        /** It starts no thread until there is an archive. */
+        public static Setup real(Function<StoreAddress, ObjectStore> open) {
+            return new Setup(open, Sizes.PRODUCTION, threads("archive-write-", 2), threads("archive-read-", READERS));
+        }
+
+        private static Executor threads(String name, int count) {
+            return Executors.newFixedThreadPool(
+                    count, Thread.ofPlatform().name(name, 0).daemon().factory());
+        }
+    }
 
     /**
      * Counts are since the node started.
@@ -44,42 +58,92 @@ public final class Archive {
     private final MemoryBudget budget;
     private final ReadRate rate;
     private final StoreWorker reads;
-    private final @Nullable Reader reader;
-    private final Supplier<Status> status;
+    private final StoreWorker writes;
+    private final Loop loop;
+    private final Network network;
+    private final RandomGenerator random;
+    private final Intakes intakes;
+    private final Setup setup;
+    private final MovableStore vault;
+    private ArchiveSettings settings = ArchiveSettings.NONE;
 
-    /** Sets to work. Without a setup it does nothing, but to say that any archived order is unavailable. */
+    /** Null until the settings first name a store. */
+    private @Nullable Reader reader;
+
+    private Supplier<Status> status;
+
+    /** Until the settings name a store it does nothing, but to say that any archived order is unavailable. */
     public Archive(
-            Loop loop,
-            Network network,
-            RandomGenerator random,
-            MemoryBudget budget,
-            Intakes intakes,
-            Optional<Setup> given) {
+            Loop loop, Network network, RandomGenerator random, MemoryBudget budget, Intakes intakes, Setup setup) {
+        this.loop = loop;
+        this.network = network;
+        this.random = random;
+        this.intakes = intakes;
+        this.setup = setup;
+        this.vault = new MovableStore(setup.open());
         this.budget = budget;
         this.rate = new ReadRate(loop);
-        reads = new StoreWorker(loop, given.map(Setup::readers).orElse(loop::execute), "Archived orders can't be read");
-        if (given.isEmpty()) {
-            network.listen(Network.Topic.ARCHIVE, (_, _) -> {});
-            reader = null;
-            status = () -> new Status(false, 0, 0, reads.failures());
-            return;
+        this.reads = new StoreWorker(loop, setup.readers(), "Archived orders can't be read");
+        this.writes = new StoreWorker(loop, setup.writers(), "Orders stay on the nodes, since archiving fails");
+        this.status = () -> new Status(false, 0, 0, reads.failures());
+        network.listen(Network.Topic.ARCHIVE, (_, _) -> {});
+    }
+
+    /** Takes the cluster's settings, which may be unchanged. */
+    public void follow(ArchiveSettings next) {
+        boolean moved = !next.store().equals(settings.store());
+        settings = next;
+        vault.moveTo(next.store());
+        if (moved && next.isOn()) {
+            makePrivate(next.store());
+            if (reader == null) {
+                start();
+            }
         }
-        Setup setup = given.get();
-        StoreWorker writes = new StoreWorker(loop, setup.writers(), "Orders stay on the nodes, since archiving fails");
-        if (setup.vault() instanceof FolderObjectStore folder) {
-            makePrivate(loop, folder, writes);
+    }
+
+    /** Calls back with why the cluster can't go over to this store, or to none, if it can't. */
+    public void probe(StoreAddress address, Consumer<Optional<String>> then) {
+        Labels.read(
+                intakes,
+                known -> known.ifPresentOrElse(
+                        label -> setup.readers().execute(() -> {
+                            Optional<String> objection = objectionTo(address, label);
+                            loop.execute(() -> then.accept(objection));
+                        }),
+                        () -> then.accept(Optional.of("shard 0, which knows the cluster's archive, does not answer"))));
+    }
+
+    private Optional<String> objectionTo(StoreAddress address, Label label) {
+        if (address.equals(StoreAddress.NONE)) {
+            return Optional.of(
+                            "the archive may hold the only copy of some orders. To send no more there, raise archive_after")
+                    .filter(_ -> label.getSettled());
         }
-        Labels labels = new Labels(loop, random, intakes, setup.vault(), writes);
+        try {
+            List<String> ids = idsIn(setup.open().apply(address));
+            return Optional.of("%s lacks the cluster's archive, %s. Copy that there first"
+                            .formatted(address, label.getId()))
+                    .filter(_ -> label.getSettled() && !ids.contains(label.getId()));
+        } catch (IOException | RuntimeException e) {
+            return Optional.of(String.valueOf(e.getMessage()));
+        }
+    }
+
+    private void start() {
+        Labels labels = new Labels(loop, random, intakes, vault, writes);
         StoreWorker sightings =
                 new StoreWorker(loop, setup.readers(), "This node can't find what another has just archived");
-        PeerReadCheck witnesses = new PeerReadCheck(loop, network, intakes, setup.vault(), labels, sightings);
-        Archivist archivist = new Archivist(loop, random, intakes, setup, labels, witnesses, writes);
-        reader = new Reader(loop, new Finder(setup.vault()), reads);
+        PeerReadCheck witnesses = new PeerReadCheck(loop, network, intakes, vault, labels, sightings);
+        Archivist archivist = new Archivist(
+                loop, random, intakes, vault, () -> settings.age(), setup.sizes(), labels, witnesses, writes);
+        reader = new Reader(loop, new Finder(vault), reads);
         ArchiveRecall restorer = new ArchiveRecall(loop, intakes, reader);
         loop.execute(() -> restorer.visitFrom(0));
         StoreWorker checks = new StoreWorker(
                 loop, setup.readers(), "A file of the archive fails its check, so its orders may not be read");
-        Scrubber scrubber = new Scrubber(loop, random, intakes, setup.vault(), labels, checks);
+        Scrubber scrubber = new Scrubber(
+                loop, random, intakes, vault, labels, checks, setup.sizes().betweenChecks());
         loop.execute(scrubber::rest);
         status = () -> new Status(
                 labels.usable().isPresent(),
@@ -101,7 +165,7 @@ public final class Archive {
     public void complete(int shard, Request request, Reply reply, Consumer<Reply> then) {
         Optional<Reply> withoutIt = Recalled.beginning(request, reply, List.of());
         if (reader == null) {
-            reads.complain("the cluster has an archive, and this node was started without --archive");
+            reads.complain("the cluster has an archive, and its settings name none with --archive");
             then.accept(withoutIt.orElse(UNAVAILABLE));
             return;
         }
@@ -147,15 +211,19 @@ public final class Archive {
     }
 
     /** On a writer's thread, since a folder that hangs must not keep the node from starting. */
-    private static void makePrivate(Loop loop, FolderObjectStore folder, StoreWorker writes) {
-        writes.run(
+    private void makePrivate(StoreAddress address) {
+        if (!address.equals(settings.store())) {
+            return;
+        }
+        writes.attempt(
                 () -> {
-                    folder.makePrivate();
-                    return true;
+                    if (vault.current() instanceof FolderObjectStore folder) {
+                        folder.makePrivate();
+                    }
                 },
                 done -> {
-                    if (done.isEmpty()) {
-                        loop.schedule(Duration.ofMinutes(1), () -> makePrivate(loop, folder, writes));
+                    if (!done) {
+                        loop.schedule(Duration.ofMinutes(1), () -> makePrivate(address));
                     }
                 });
     }

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import larkspur.events.OrderRef;
 import larkspur.intake.v1.ArchiveRequest;
@@ -47,7 +48,9 @@ final class Archivist {
     private final Loop loop;
     private final RandomGenerator random;
     private final Intakes intakes;
-    private final Archive.Setup setup;
+    private final ObjectStore vault;
+    private final Supplier<Duration> usualAge;
+    private final Sizes sizes;
     private final Labels labels;
     private final PeerReadCheck witnesses;
     private final StoreWorker errands;
@@ -59,14 +62,18 @@ final class Archivist {
             Loop loop,
             RandomGenerator random,
             Intakes intakes,
-            Archive.Setup setup,
+            ObjectStore vault,
+            Supplier<Duration> usualAge,
+            Sizes sizes,
             Labels labels,
             PeerReadCheck witnesses,
             StoreWorker errands) {
         this.loop = loop;
         this.random = random;
         this.intakes = intakes;
-        this.setup = setup;
+        this.vault = vault;
+        this.usualAge = usualAge;
+        this.sizes = sizes;
         this.labels = labels;
         this.witnesses = witnesses;
         this.errands = errands;
@@ -115,9 +122,9 @@ final class Archivist {
         }
 
         Duration age() {
-            return intakes.isPressed(shard) && AGE_WHEN_PRESSED.compareTo(setup.age()) < 0
+            return intakes.isPressed(shard) && AGE_WHEN_PRESSED.compareTo(usualAge.get()) < 0
                     ? AGE_WHEN_PRESSED
-                    : setup.age();
+                    : usualAge.get();
         }
     }
 
@@ -160,7 +167,7 @@ final class Archivist {
                 sweep.next = gathered.getNext();
                 if (!sweep.next.isEmpty()
                         && Bytes.compare(sweep.next, first.getSlice().getTo()) < 0
-                        && bytes < setup.sizes().batchBytes()) {
+                        && bytes < sizes.batchBytes()) {
                     loop.schedule(BREATH, this::gather);
                 } else if (copies.isEmpty()) {
                     loop.schedule(BREATH, Archivist.this::takeTurn);
@@ -174,7 +181,7 @@ final class Archivist {
             sweep.complete = false;
             new LostOrderSearch(
                             intakes,
-                            setup.vault(),
+                            vault,
                             errands,
                             label,
                             sweep.shard,
@@ -185,16 +192,16 @@ final class Archivist {
 
         private void write() {
             Packer packer = new Packer(
-                    ShardFiles.orders(setup.vault(), archive, sweep.shard),
-                    ShardFiles.indexes(setup.vault(), archive, sweep.shard),
-                    setup.sizes(),
+                    ShardFiles.orders(vault, archive, sweep.shard),
+                    ShardFiles.indexes(vault, archive, sweep.shard),
+                    sizes,
                     Bytes.of(random.nextLong(), random.nextLong()));
             errands.run(
                     () -> {
                         // On both sides, since the folder may be unmounted or mounted at any moment.
-                        Labels.requireHome(setup.vault(), label);
+                        Labels.requireHome(vault, label);
                         List<Slice> slices = packer.add(first.getSlice(), copies);
-                        Labels.requireHome(setup.vault(), label);
+                        Labels.requireHome(vault, label);
                         Shelve.Builder shelve = Shelve.newBuilder()
                                 .setArchive(archive)
                                 .setEdition(first.getEdition())
@@ -213,7 +220,7 @@ final class Archivist {
                 if (found) {
                     shelve(written.shelve);
                 } else {
-                    errands.complain("other nodes don't find what this one has written to " + setup.vault()
+                    errands.complain("other nodes don't find what this one has written to " + vault
                             + ". Some node may see a copy of the archive, or their archive may be down");
                     giveUp();
                 }
@@ -237,7 +244,7 @@ final class Archivist {
             }
             int to = Math.min(from + RELEASED_AT_ONCE, copies.size());
             Copies.Builder shelved =
-                    Copies.newBuilder().setUsualAgeMillis(setup.age().toMillis());
+                    Copies.newBuilder().setUsualAgeMillis(usualAge.get().toMillis());
             copies.subList(from, to)
                     .forEach(copy -> shelved.addCopies(copy.toBuilder().clearRow()));
             ask(ArchiveRequest.newBuilder().setRelease(shelved), _ -> {

@@ -9,6 +9,7 @@ import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import larkspur.intake.v1.ArchiveRequest;
 import larkspur.intake.v1.Label;
@@ -35,13 +36,13 @@ final class Labels {
     private final Loop loop;
     private final RandomGenerator random;
     private final Intakes intakes;
-    private final ObjectStore vault;
+    private final MovableStore vault;
     private final StoreWorker errands;
     private Label label = Label.getDefaultInstance();
     private long askedNanos;
     private boolean found;
 
-    Labels(Loop loop, RandomGenerator random, Intakes intakes, ObjectStore vault, StoreWorker errands) {
+    Labels(Loop loop, RandomGenerator random, Intakes intakes, MovableStore vault, StoreWorker errands) {
         this.loop = loop;
         this.random = random;
         this.intakes = intakes;
@@ -71,14 +72,27 @@ final class Labels {
                 .toList();
     }
 
+    /** Calls back with the cluster's label, or with nothing if its shard doesn't answer. */
+    static void read(Intakes intakes, Consumer<Optional<Label>> then) {
+        intakes.ask(
+                KEEPER,
+                ArchiveRequest.newBuilder().setReadLabel(true),
+                reply -> then.accept(reply.map(known -> known.getChore().getLabel())));
+    }
+
     private void look() {
+        if (!vault.isNamed()) {
+            found = false;
+            loop.schedule(PERIOD, this::look);
+            return;
+        }
         if (usable().isPresent() && loop.nanoTime() - askedNanos < LABEL_LIFETIME.toNanos()) {
             check();
             return;
         }
         askedNanos = loop.nanoTime();
-        intakes.ask(KEEPER, ArchiveRequest.newBuilder().setReadLabel(true), reply -> {
-            reply.ifPresent(known -> label = known.getChore().getLabel());
+        read(intakes, reply -> {
+            reply.ifPresent(known -> label = known);
             if (label.getSettled()
                     || (reply.isPresent()
                             && (intakes.leads(KEEPER) || !label.getId().isEmpty()))) {

@@ -6,9 +6,11 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
@@ -22,9 +24,10 @@ import larkspur.intake.v1.Slice;
 import larkspur.platform.Buckets;
 import larkspur.platform.Loop;
 import larkspur.spi.Bytes;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Reads the files of the shards that this node leads, one at a time and for ever, so that a loss shows while a backup still has the
+ * Reads the files of the shards that this node leads, one at a time and in rounds, so that a loss shows while a backup still has the
  * file. It stores nothing, and begins each shard at a random place, so a node that restarts often still reaches all of it.
  */
 final class Scrubber {
@@ -57,6 +60,31 @@ final class Scrubber {
         }
     }
 
+    /** One pass over a shard's slices, from any of them round to that one. */
+    private static final class Round {
+        ByteString next;
+
+        /** Where its first slice begins, once that is known. */
+        @Nullable
+        ByteString start;
+
+        boolean wrapped;
+
+        Round(ByteString next) {
+            this.next = next;
+        }
+
+        /** Returns whether that was its last slice. */
+        boolean pass(Slice slice) {
+            start = Objects.requireNonNullElse(start, slice.getFrom());
+            boolean atEnd = slice.getTo().equals(OrderKeys.END);
+            boolean last = wrapped ? Bytes.compare(slice.getTo(), start) >= 0 : atEnd && start.isEmpty();
+            next = atEnd ? ByteString.EMPTY : slice.getTo();
+            wrapped |= atEnd;
+            return last;
+        }
+    }
+
     private final Loop loop;
     private final RandomGenerator random;
     private final Intakes intakes;
@@ -65,12 +93,21 @@ final class Scrubber {
     private final StoreWorker errands;
     private final Deque<Check> due = new ArrayDeque<>();
     private final Set<Check> suspects = new LinkedHashSet<>();
-    private final Map<Integer, ByteString> nextKeys = new HashMap<>();
+    private final Duration betweenRounds;
+    private final Map<Integer, Round> rounds = new HashMap<>();
+    private final Set<Integer> restingShards = new HashSet<>();
     private int lastShard;
     private long recheckedNanos;
 
     Scrubber(
-            Loop loop, RandomGenerator random, Intakes intakes, ObjectStore vault, Labels labels, StoreWorker errands) {
+            Loop loop,
+            RandomGenerator random,
+            Intakes intakes,
+            ObjectStore vault,
+            Labels labels,
+            StoreWorker errands,
+            Duration betweenRounds) {
+        this.betweenRounds = betweenRounds;
         this.loop = loop;
         this.random = random;
         this.intakes = intakes;
@@ -128,10 +165,10 @@ final class Scrubber {
         for (int tried = 0; tried < intakes.shards(); tried++) {
             lastShard = (lastShard + 1) % intakes.shards();
             int shard = lastShard;
-            if (intakes.leads(shard)) {
-                ByteString key = nextKeys.computeIfAbsent(shard, this::anyKeyOf);
-                intakes.ask(shard, ArchiveRequest.newBuilder().setFindSlice(key), reply -> {
-                    reply.filter(Reply::hasLookup).ifPresent(found -> take(shard, found.getLookup()));
+            if (intakes.leads(shard) && !restingShards.contains(shard)) {
+                Round round = rounds.computeIfAbsent(shard, _ -> new Round(anyKeyOf(shard)));
+                intakes.ask(shard, ArchiveRequest.newBuilder().setFindSlice(round.next), reply -> {
+                    reply.filter(Reply::hasLookup).ifPresent(found -> take(shard, round, found.getLookup()));
                     rest();
                 });
                 return;
@@ -144,9 +181,13 @@ final class Scrubber {
         return OrderKeys.startOf(((long) shard * Buckets.COUNT + random.nextInt(Buckets.COUNT)) / intakes.shards());
     }
 
-    private void take(int shard, Lookup lookup) {
+    private void take(int shard, Round round, Lookup lookup) {
         Slice slice = lookup.getSlices(0);
-        nextKeys.put(shard, slice.getTo().equals(OrderKeys.END) ? ByteString.EMPTY : slice.getTo());
+        if (round.pass(slice)) {
+            rounds.remove(shard);
+            restingShards.add(shard);
+            loop.schedule(betweenRounds, () -> restingShards.remove(shard));
+        }
         ShardFiles indexes = ShardFiles.indexes(vault, lookup.getArchive(), shard);
         ShardFiles orders = ShardFiles.orders(vault, lookup.getArchive(), shard);
         for (Run index : Bytes.decode(Index.parser(), slice.getIndex()).getRunsList()) {

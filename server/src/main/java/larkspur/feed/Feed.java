@@ -1,5 +1,7 @@
 package larkspur.feed;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -13,6 +15,8 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import larkspur.intake.feed.FeedMode;
 import larkspur.intake.feed.FeedOutbox;
@@ -23,6 +27,7 @@ import larkspur.intake.v1.Partitions;
 import larkspur.intake.v1.ReadFeed;
 import larkspur.platform.Loop;
 import larkspur.spi.Bytes;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -50,48 +55,71 @@ public final class Feed {
     /** Several times what a core's orders make, and yet a backlog that leaves at this rate doesn't crowd them out. */
     private static final int CATCH_UP_EVENTS_PER_SECOND = 40_000;
 
-    /** What a node is told. It has a sink and a topic if, and only if, it turns the feed on. */
-    public record Setup(FeedMode mode, Optional<Sink> sink, String topic) {
-        public static final Setup NONE = new Setup(FeedMode.AS_IT_IS, Optional.empty(), "");
-        public static final Setup OFF = new Setup(FeedMode.OFF, Optional.empty(), "");
-
-        public static Setup to(Sink sink, String topic) {
-            return new Setup(FeedMode.ON, Optional.of(sink), topic);
-        }
-    }
-
     private final Loop loop;
     private final Outboxes outboxes;
-    private final boolean hasSink;
+    private final Function<FeedSettings, Sink> open;
     private final Peers peers;
     private final Map<Integer, Lane> lanes = new HashMap<>();
     /** Why each shard's events wait. */
     private final SortedMap<Integer, String> troubles = new TreeMap<>();
 
-    private Destination destination;
+    private FeedSettings settings = FeedSettings.NONE;
+
+    /** Null unless the settings name brokers. */
+    private @Nullable Sink sink;
+
+    private Destination destination = Destination.unknown("");
     /** Why the destination is not known. */
     private String unreachable = "";
 
     private int shardsLed;
 
-    /** Sets to work. Without a sink it does nothing. */
-    public Feed(Loop loop, Outboxes outboxes, Setup setup, Peers peers) {
+    /** It does nothing until the settings name brokers. */
+    public Feed(Loop loop, Outboxes outboxes, Function<FeedSettings, Sink> open, Peers peers) {
         this.loop = loop;
         this.outboxes = outboxes;
         this.peers = peers;
-        this.hasSink = setup.sink().isPresent();
-        this.destination = Destination.unknown(setup.topic());
-        setup.sink()
-                .ifPresent(sink -> loop.execute(() -> {
-                    locate(sink);
-                    beat(sink);
-                }));
+        this.open = open;
+    }
+
+    /** Takes the cluster's settings, which may be unchanged. */
+    public void follow(FeedSettings next) {
+        if (next.equals(settings)) {
+            return;
+        }
+        settings = next;
+        if (sink != null) {
+            sink.close();
+        }
+        sink = null;
+        troubles.clear();
+        unreachable = "";
+        destination = Destination.unknown(next.topic());
+        peers.announce(destination);
+        if (next.mode() == FeedMode.ON) {
+            LOG.info("Sending events to {}", next);
+            Sink opened = open.apply(next);
+            sink = opened;
+            loop.execute(() -> {
+                locate(opened);
+                beat(opened);
+            });
+        }
+    }
+
+    /** Looks the topic up with settings that are about to be used, and calls back with why that failed, if it did. */
+    public void probe(FeedSettings next, Consumer<Optional<String>> then) {
+        Sink trial = open.apply(next);
+        trial.locate(
+                _ -> loop.execute(() -> then.accept(Optional.empty())),
+                cause -> loop.execute(() -> then.accept(Optional.of(cause))));
+        trial.close();
     }
 
     /** Why this node can't send the events of the shards that it leads, or empty. */
     public String trouble() {
-        if (!hasSink && IntStream.range(0, outboxes.shards()).anyMatch(outboxes::leads)) {
-            return "it was given no brokers with --feed";
+        if (sink == null && IntStream.range(0, outboxes.shards()).anyMatch(outboxes::leads)) {
+            return "the cluster's settings name no brokers with --feed";
         }
         if (!destination.isKnown()) {
             return unreachable;
@@ -100,40 +128,50 @@ public final class Feed {
     }
 
     /** Also on a node that leads no shard, since its peers need its word. */
-    private void locate(Sink sink) {
-        sink.locate(
-                found -> loop.execute(() -> {
-                    if (!found.equals(destination)) {
-                        LOG.info(
-                                "The feed's topic has the id {}, in Kafka cluster {}",
-                                found.topicId(),
-                                found.cluster());
-                        destination = found;
-
-                        peers.announce(destination);
-                    }
-                    loop.schedule(RECHECK, () -> locate(sink));
-                }),
-                cause -> loop.execute(() -> {
-                    if (!destination.isKnown() && unreachable.isEmpty()) {
-                        warn(cause);
-                    }
-                    unreachable = cause;
-                    loop.schedule(destination.isKnown() ? RECHECK : AFTER_FAILURE, () -> locate(sink));
-                }));
+    private void locate(Sink asked) {
+        if (!asked.equals(sink)) {
+            return;
+        }
+        Consumer<Runnable> unlessReplaced = task -> loop.execute(() -> {
+            if (asked.equals(sink)) {
+                task.run();
+                loop.schedule(destination.isKnown() ? RECHECK : AFTER_FAILURE, () -> locate(asked));
+            }
+        });
+        asked.locate(
+                found -> unlessReplaced.accept(() -> noteFound(found)),
+                cause -> unlessReplaced.accept(() -> noteUnreachable(cause)));
     }
 
-    private void beat(Sink sink) {
+    private void noteFound(Destination found) {
+        if (!found.equals(destination)) {
+            LOG.info("The feed's topic has the id {}, in Kafka cluster {}", found.topicId(), found.cluster());
+            destination = found;
+            peers.announce(destination);
+        }
+    }
+
+    private void noteUnreachable(String cause) {
+        if (!destination.isKnown() && unreachable.isEmpty()) {
+            warn(cause);
+        }
+        unreachable = cause;
+    }
+
+    private void beat(Sink used) {
+        if (!used.equals(sink)) {
+            return;
+        }
         shardsLed = 0;
         for (int shard = 0; shard < outboxes.shards(); shard++) {
             if (!outboxes.leads(shard)) {
                 troubles.remove(shard);
             } else if (destination.isKnown()) {
                 shardsLed++;
-                lanes.computeIfAbsent(shard, led -> new Lane(led, sink)).wake();
+                lanes.computeIfAbsent(shard, Lane::new).wake();
             }
         }
-        loop.schedule(BEAT, () -> beat(sink));
+        loop.schedule(BEAT, () -> beat(used));
     }
 
     private static void warn(String cause) {
@@ -196,7 +234,6 @@ public final class Feed {
     /** One shard's way to the sink, with one page under way at most. */
     private final class Lane {
         private final int shard;
-        private final Sink sink;
         /** What became of the last page. It goes with each read until another page has been sent. */
         private ReadFeed report = ReadFeed.getDefaultInstance();
 
@@ -206,9 +243,8 @@ public final class Feed {
         private long asideDueNanos = loop.nanoTime();
         private String refusal = "";
 
-        Lane(int shard, Sink sink) {
+        Lane(int shard) {
             this.shard = shard;
-            this.sink = sink;
         }
 
         void wake() {
@@ -219,6 +255,10 @@ public final class Feed {
         }
 
         private void read() {
+            if (sink == null || !destination.isKnown()) {
+                rest();
+                return;
+            }
             Destination to = destination;
             ReadFeed.Builder request = report.toBuilder()
                     .setPartitions(
@@ -269,13 +309,14 @@ public final class Feed {
                 proceed(delivery);
             } else if (mayUse(delivery.to)) {
                 Loop.Timer silence = complainOfSilence();
-                sink.send(
-                        delivery.to.cluster(),
-                        events,
-                        outcome -> loop.execute(() -> {
-                            silence.cancel();
-                            take(delivery, events, outcome);
-                        }));
+                requireNonNull(sink)
+                        .send(
+                                delivery.to.cluster(),
+                                events,
+                                outcome -> loop.execute(() -> {
+                                    silence.cancel();
+                                    take(delivery, events, outcome);
+                                }));
             }
         }
 
@@ -300,7 +341,7 @@ public final class Feed {
 
         /** If not, the lane gives its page up, and starts again at a later beat. */
         private boolean mayUse(Destination to) {
-            Optional<String> objection = peers.objection(shard);
+            Optional<String> objection = peers.objection(shard).filter(_ -> destination.isKnown());
             objection.ifPresent(this::complain);
             boolean may = objection.isEmpty() && outboxes.leads(shard) && to.equals(destination);
             if (!may) {

@@ -6,9 +6,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Consumer;
 import larkspur.events.OrderRef;
@@ -29,10 +28,10 @@ import org.jspecify.annotations.Nullable;
 public final class KafkaSink implements Sink {
     private static final byte[] CONTENT_TYPE = CloudEvents.CONTENT_TYPE.getBytes(US_ASCII);
 
-    private final Executor thread = Executors.newSingleThreadExecutor(
+    private final ExecutorService thread = Executors.newSingleThreadExecutor(
             Thread.ofPlatform().name("feed").daemon().factory());
 
-    private final Map<String, Object> settings;
+    private final FeedSettings settings;
     private final String topic;
     private @Nullable CheckedProducer producer;
     private volatile int partitions;
@@ -41,9 +40,9 @@ public final class KafkaSink implements Sink {
     private volatile @Nullable String refusal;
 
     /** Connects at its first use, so a node starts whether or not a broker can be found. */
-    public KafkaSink(Map<String, Object> settings, String topic) {
+    public KafkaSink(FeedSettings settings) {
         this.settings = settings;
-        this.topic = topic;
+        this.topic = settings.topic();
     }
 
     @Override
@@ -70,11 +69,20 @@ public final class KafkaSink implements Sink {
         thread.execute(() -> new Sending(cluster, events, then).start());
     }
 
+    @Override
+    public void close() {
+        // The producer fails its open sends as it closes, and those still need the thread.
+        thread.execute(() -> {
+            retire(producer);
+            thread.shutdown();
+        });
+    }
+
     /** A producer that knows the topic. */
     private CheckedProducer connected() {
         if (producer == null) {
             refusal = null;
-            producer = CheckedProducer.open(settings, why -> refusal = why);
+            producer = CheckedProducer.open(ProducerSettings.of(settings), why -> refusal = why);
         }
         var _ = producer.kafka().partitionsFor(topic);
         return producer;

@@ -1,6 +1,10 @@
 package larkspur.feed;
 
+import java.io.IOException;
+import java.io.StringReader;
+import java.io.UncheckedIOException;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Properties;
 import java.util.Set;
@@ -9,6 +13,7 @@ import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.config.AbstractConfig;
 import org.apache.kafka.common.config.SaslConfigs;
 import org.apache.kafka.common.security.JaasContext;
+import org.apache.kafka.common.security.oauthbearer.OAuthBearerLoginCallbackHandler;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.apache.kafka.common.serialization.StringSerializer;
 
@@ -17,8 +22,6 @@ public final class ProducerSettings {
     private static final Map<String, Object> DEFAULTS = Map.of(
             ProducerConfig.CLIENT_ID_CONFIG,
             "larkspur",
-            ProducerConfig.COMPRESSION_TYPE_CONFIG,
-            "lz4",
             ProducerConfig.BATCH_SIZE_CONFIG,
             64 << 10,
             ProducerConfig.LINGER_MS_CONFIG,
@@ -48,10 +51,14 @@ public final class ProducerSettings {
     private static final Set<String> FORBIDDEN =
             Set.of(ProducerConfig.PARTITIONER_CLASS_CONFIG, ProducerConfig.TRANSACTIONAL_ID_CONFIG);
 
+    private static final String ALLOWED_URLS = "org.apache.kafka.sasl.oauthbearer.allowed.urls";
+    private static final boolean URLS_WERE_LISTED = System.getProperty(ALLOWED_URLS) != null;
+
     private ProducerSettings() {}
 
     /** Refuses, by its name, a setting that is unknown, can't be read or would break the feed's promises. */
-    public static Map<String, Object> of(String brokers, Properties given) {
+    public static Map<String, Object> of(FeedSettings feed) {
+        Properties given = parse(feed.properties());
         Map<String, Object> settings = new HashMap<>(DEFAULTS);
         for (String name : given.stringPropertyNames()) {
             String value = given.getProperty(name).strip();
@@ -74,13 +81,49 @@ public final class ProducerSettings {
             settings.put(name, value);
         }
         settings.putAll(FIXED);
-        settings.put(ProducerConfig.BOOTSTRAP_SERVERS_CONFIG, brokers);
+        settings.put(ProducerConfig.BOOTSTRAP_SERVERS_CONFIG, feed.brokers());
+        prepareOAuth(settings);
         try {
             requireReadableLogin(new ProducerConfig(settings));
         } catch (KafkaException e) {
             throw new IllegalArgumentException(e.getMessage(), e);
         }
         return Map.copyOf(settings);
+    }
+
+    public static boolean hasConfigProviders(String properties) {
+        return parse(properties).containsKey(AbstractConfig.CONFIG_PROVIDERS_CONFIG);
+    }
+
+    private static Properties parse(String text) {
+        Properties properties = new Properties();
+        try {
+            properties.load(new StringReader(text));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return properties;
+    }
+
+    /**
+     * Kafka uses a token endpoint only if a system property lists it too, since a {@code file:} URL would send any file to the broker. So
+     * this lists web addresses only, and leaves alone a list that the JVM was started with.
+     */
+    private static void prepareOAuth(Map<String, Object> settings) {
+        if (settings.get(SaslConfigs.SASL_OAUTHBEARER_TOKEN_ENDPOINT_URL) instanceof String url) {
+            settings.putIfAbsent(
+                    SaslConfigs.SASL_LOGIN_CALLBACK_HANDLER_CLASS, OAuthBearerLoginCallbackHandler.class.getName());
+            if (!URLS_WERE_LISTED && url.matches("https?://[^,]+")) {
+                System.getProperties()
+                        .merge(
+                                ALLOWED_URLS,
+                                url,
+                                (listed, _) -> List.of(listed.toString().split(",", -1))
+                                                .contains(url)
+                                        ? listed
+                                        : listed + "," + url);
+            }
+        }
     }
 
     /** Kafka's own complaint quotes the word at which it stopped, which may be part of the password. */

@@ -6,31 +6,25 @@ import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Locale;
-import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.concurrent.Executor;
-import java.util.concurrent.Executors;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import larkspur.archive.Archive;
-import larkspur.archive.Sizes;
+import larkspur.archive.ArchiveSettings;
 import larkspur.archive.StoreAddress;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
-/** Where a node sends finished orders, and how much it may keep. Each node is told for itself, one that joins too. */
+/** Where finished orders go, which is a setting of the cluster, and how much this node may keep. */
 final class ArchiveOptions {
     private static final Pattern SIZE = Pattern.compile("(\\d{1,6}(?:\\.\\d{1,3})?) ?([kmgt])(i?)b?");
     private static final long LEAST_DISK_BYTES = 64 << 20;
-    private static final int READERS = 32;
 
     @Option(
             names = "--archive",
             defaultValue = "",
             paramLabel = "PLACE",
-            description =
-                    "Where finished orders go: a folder that all nodes share, or s3://BUCKET/PREFIX. Give it to every"
-                            + " node (default: none, and no order is ever deleted).")
+            description = "Where finished orders go: a folder that all nodes share, or s3://BUCKET/PREFIX"
+                    + " (default: none, and no order is ever deleted).")
     String place;
 
     @Option(
@@ -47,7 +41,7 @@ final class ArchiveOptions {
 
     @Option(
             names = "--archive-region",
-            defaultValue = "us-east-1",
+            defaultValue = StoreFlags.DEFAULT_REGION,
             paramLabel = "NAME",
             description = "With s3:// (default: ${DEFAULT-VALUE}).")
     String region;
@@ -65,24 +59,15 @@ final class ArchiveOptions {
             description = "Treat the data folder's disk as no larger than this, such as 20GiB.")
     String diskLimit;
 
-    void check(Path dataDir) {
-        var _ = diskLimitBytes();
-        var _ = setup(dataDir);
+    ArchiveSettings settings(Path dataDir) {
+        return checked(
+                new StoreFlags("--archive", endpoint, region, accessKey, secretKey).addressOutside(dataDir, place),
+                age);
     }
 
-    Optional<Archive.Setup> setup(Path dataDir) {
-        StoreAddress address =
-                new StoreFlags("--archive", endpoint, region, accessKey, secretKey).addressOutside(dataDir, place);
-        if (address.equals(StoreAddress.NONE)) {
-            return Optional.empty();
-        }
+    static ArchiveSettings checked(StoreAddress store, Duration age) {
         require(age.isPositive(), "--archive-after must be more than zero");
-        return Optional.of(new Archive.Setup(
-                address.open(),
-                age,
-                Sizes.PRODUCTION,
-                threads("archive-write-", 2),
-                threads("archive-read-", READERS)));
+        return new ArchiveSettings(store, age);
     }
 
     OptionalLong diskLimitBytes() {
@@ -95,10 +80,5 @@ final class ArchiveOptions {
         long bytes = (long) (Double.parseDouble(size.group(1)) * unit);
         require(bytes >= LEAST_DISK_BYTES, "--disk-limit must be at least 64MiB");
         return OptionalLong.of(bytes);
-    }
-
-    private static Executor threads(String name, int count) {
-        return Executors.newFixedThreadPool(
-                count, Thread.ofPlatform().name(name, 0).daemon().factory());
     }
 }

@@ -15,13 +15,15 @@ public final class BackupBucketOptions {
     private static final String REGION = "--backup-region";
     private static final String ACCESS_KEY = "--backup-access-key";
     private static final String SECRET_KEY = "--backup-secret-key";
-    private static final String DEFAULT_REGION = "us-east-1";
 
     @Option(names = ENDPOINT, paramLabel = "URL", description = "With s3://: the store's address.")
     @Nullable
     URI endpoint;
 
-    @Option(names = REGION, paramLabel = "NAME", description = "With s3:// (default: " + DEFAULT_REGION + ").")
+    @Option(
+            names = REGION,
+            paramLabel = "NAME",
+            description = "With s3:// (default: " + StoreFlags.DEFAULT_REGION + ").")
     @Nullable
     String region;
 
@@ -53,7 +55,7 @@ public final class BackupBucketOptions {
         return new StoreFlags(
                 "--backup",
                 Optional.ofNullable(all.get(ENDPOINT)).map(URI::create).orElse(null),
-                all.getOrDefault(REGION, DEFAULT_REGION),
+                all.getOrDefault(REGION, StoreFlags.DEFAULT_REGION),
                 all.getOrDefault(ACCESS_KEY, ""),
                 all.getOrDefault(SECRET_KEY, ""));
     }

@@ -29,7 +29,33 @@ public enum ClusterOption {
     BACKUP_SECRET_KEY(
             "--backup-secret-key", true, settings -> settings.backup().store().secretKey()),
     BACKUP_KEEP("--backup-keep", false, settings -> settings.backup().keep()),
-    BACKUP_WAIT("--backup-wait", false, settings -> settings.backup().waits());
+    BACKUP_WAIT("--backup-wait", false, settings -> settings.backup().waits()),
+    ARCHIVE("--archive", false, settings -> settings.archive().store().place()),
+    ARCHIVE_ENDPOINT(
+            "--archive-endpoint", false, settings -> settings.archive().store().endpoint()),
+    ARCHIVE_REGION(
+            "--archive-region", false, settings -> settings.archive().store().region()),
+    ARCHIVE_ACCESS_KEY(
+            "--archive-access-key", true, settings -> settings.archive().store().accessKey()),
+    ARCHIVE_SECRET_KEY(
+            "--archive-secret-key", true, settings -> settings.archive().store().secretKey()),
+    ARCHIVE_AFTER("--archive-after", false, settings -> settings.archive().age()),
+    FEED("--feed", false, settings -> settings.feed().brokers()),
+    FEED_TOPIC("--feed-topic", false, settings -> settings.feed().topic()),
+    FEED_PROPERTIES("--feed-properties", true, settings -> settings.feed().properties());
+
+    /** The options that together lead to one object store. */
+    record Store(
+            ClusterOption place,
+            ClusterOption endpoint,
+            ClusterOption region,
+            ClusterOption accessKey,
+            ClusterOption secretKey) {}
+
+    static final Store BACKUP_STORE =
+            new Store(BACKUP, BACKUP_ENDPOINT, BACKUP_REGION, BACKUP_ACCESS_KEY, BACKUP_SECRET_KEY);
+    static final Store ARCHIVE_STORE =
+            new Store(ARCHIVE, ARCHIVE_ENDPOINT, ARCHIVE_REGION, ARCHIVE_ACCESS_KEY, ARCHIVE_SECRET_KEY);
 
     final String flag;
     final boolean secret;

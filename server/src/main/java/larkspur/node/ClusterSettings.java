@@ -12,9 +12,11 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import larkspur.api.Keys;
+import larkspur.archive.ArchiveSettings;
 import larkspur.backup.BackupSettings;
 import larkspur.directory.Founding;
 import larkspur.directory.v1.Profile;
+import larkspur.feed.FeedSettings;
 import larkspur.node.v1.JoinResponse;
 import larkspur.platform.Buckets;
 import tools.jackson.databind.DeserializationFeature;
@@ -48,6 +50,8 @@ public record ClusterSettings(
         Duration repairAfter,
         boolean requireFencingToken,
         BackupSettings backup,
+        ArchiveSettings archive,
+        FeedSettings feed,
         PrivacySettings privacy) {
 
     /** Enough for 24 nodes, and even on 3, 4, 6, 8 and 12. */
@@ -60,6 +64,8 @@ public record ClusterSettings(
     public ClusterSettings {
         // A member of a release before 0.4.0 names none.
         backup = Objects.requireNonNullElse(backup, BackupSettings.OFF);
+        archive = Objects.requireNonNullElse(archive, ArchiveSettings.NONE);
+        feed = Objects.requireNonNullElse(feed, FeedSettings.NONE);
         privacy = Objects.requireNonNullElse(privacy, PrivacySettings.DEFAULT);
         nodes = List.copyOf(nodes);
         peers = List.copyOf(peers);
@@ -120,6 +126,8 @@ public record ClusterSettings(
                 repairAfter,
                 requireFencingToken,
                 backup,
+                archive,
+                feed,
                 privacy);
     }
 

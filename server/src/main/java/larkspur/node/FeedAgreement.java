@@ -6,36 +6,35 @@ import java.util.Optional;
 import larkspur.engine.routing.ShardGossip;
 import larkspur.engine.transactions.NodeContext;
 import larkspur.feed.Destination;
-import larkspur.feed.Feed;
 import larkspur.feed.Peers;
 import larkspur.intake.feed.FeedMode;
 import larkspur.platform.Network.Topic;
 
 /**
- * Compares the feed's options among the nodes of each shard. Events that are discarded, or sent to another topic, can't be sent
- * again, so no single node's mistake may do either.
+ * Compares among the nodes of each shard where the feed's settings lead them. Events that are discarded, or sent to another topic, can't be
+ * sent again. So no single node may do either, as its settings may be old, or the brokers' names may lead it elsewhere.
  */
 final class FeedAgreement implements Peers {
     /** No destination reads so. */
     private static final String OFF = "";
 
     private final MapPlacement placement;
-    private final FeedMode mode;
-    private final DiskWatch disks;
     private final ShardGossip words;
-    private Destination own;
+    private FeedMode mode = FeedMode.AS_IT_IS;
+    private Destination own = Destination.unknown("");
 
-    FeedAgreement(NodeContext world, MapPlacement placement, Feed.Setup setup, DiskWatch disks) {
+    FeedAgreement(NodeContext world, MapPlacement placement) {
         this.placement = placement;
-        this.mode = setup.mode();
-        this.disks = disks;
-        this.own = Destination.unknown(setup.topic());
         words = new ShardGossip(
                 world,
                 Topic.FEED,
                 () -> placement.nodesSharingShardsWith(world.node()),
                 placement::nodesOfShard,
                 this::word);
+    }
+
+    void setMode(FeedMode next) {
+        mode = next;
     }
 
     /** What this node does to the shard's feed. */
@@ -74,12 +73,11 @@ final class FeedAgreement implements Peers {
                 : Optional.of("no other node of shard " + shard + " has reached its Kafka cluster");
     }
 
-    /** A full disk can keep a node down, so then a majority is enough, unless a node that runs wants the feed. */
+    /** A full disk can keep a node down, so a majority is enough, unless a node that runs wants the feed. */
     private boolean agreeOnOff(int shard) {
         List<String> heard = words.heardOf(shard);
         int nodes = placement.nodesOfShard(shard).size();
-        return heard.stream().allMatch(OFF::equals)
-                && (heard.size() == nodes || (heard.size() > nodes / 2 && disks.isShort(shard)));
+        return heard.stream().allMatch(OFF::equals) && heard.size() > nodes / 2;
     }
 
     private Optional<String> word() {

@@ -3,34 +3,33 @@ package larkspur.node;
 import static larkspur.node.Checks.require;
 
 import java.io.IOException;
-import java.io.StringReader;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Properties;
+import java.util.Locale;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import larkspur.feed.Feed;
-import larkspur.feed.KafkaSink;
+import larkspur.feed.FeedSettings;
 import larkspur.feed.ProducerSettings;
+import larkspur.intake.feed.FeedMode;
 import picocli.CommandLine.Option;
 
-/** Where a node sends orders' events. Each node is told for itself, one that joins too. */
+/** Where orders' events go. They are settings of the cluster, so a node that joins needs none. */
 final class FeedOptions {
-    private static final String OFF = "off";
+    private static final int MOST_CHARACTERS = 64_000;
     private static final Pattern ADDRESS = Pattern.compile("(?:[\\w.-]+|\\[[\\p{XDigit}:.]+]):([1-9]\\d{0,4})");
 
     @Option(
             names = "--feed",
             defaultValue = "",
             paramLabel = "BROKERS",
-            description = "Send orders' events to these Kafka brokers, as HOST:PORT,HOST:PORT. Give it to every node."
-                    + " The cluster then keeps events until nodes are given `off`, which discards those not sent.")
+            description = "Send orders' events to these Kafka brokers, as HOST:PORT,HOST:PORT."
+                    + " The cluster then keeps events until it is set to `off`, which discards those not sent.")
     String brokers;
 
     @Option(
             names = "--feed-topic",
-            defaultValue = "larkspur.orders",
+            defaultValue = FeedSettings.DEFAULT_TOPIC,
             paramLabel = "NAME",
             description = "With --feed (default: ${DEFAULT-VALUE}).")
     String topic;
@@ -43,30 +42,41 @@ final class FeedOptions {
     String propertiesFile;
 
     /** It opens no connection. */
-    Feed.Setup setup() {
-        if (brokers.isBlank()) {
-            require(propertiesFile.isBlank(), "--feed-properties needs --feed");
-            return Feed.Setup.NONE;
+    FeedSettings settings() {
+        require(!brokers.isBlank() || propertiesFile.isBlank(), "--feed-properties needs --feed");
+        FeedSettings plain = checked(brokers, topic, "");
+        if (plain.mode() != FeedMode.ON || propertiesFile.isBlank()) {
+            return plain;
         }
-        if (brokers.strip().equalsIgnoreCase(OFF)) {
-            return Feed.Setup.OFF;
+        FeedSettings settings = checked(brokers, topic, properties());
+        try {
+            var _ = ProducerSettings.of(settings);
+            return settings;
+        } catch (IllegalArgumentException e) {
+            throw new IllegalArgumentException("--feed-properties: " + e.getMessage(), e);
         }
-        List<String> addresses = List.of(brokers.strip().split("[,\\s]+", -1));
+    }
+
+    /** Leaves the properties to the producer, whose classes take too long to load for the loop. */
+    static FeedSettings checked(String brokers, String topic, String properties) {
+        List<String> addresses =
+                List.of(brokers.strip().toLowerCase(Locale.ROOT).split(NodeCommand.LIST, -1));
+        FeedSettings settings = new FeedSettings(
+                String.join(",", addresses),
+                topic,
+                properties.replaceFirst("^\uFEFF", "").strip());
         require(
-                addresses.stream().allMatch(FeedOptions::isAddress),
+                settings.mode() != FeedMode.ON || addresses.stream().allMatch(FeedOptions::isAddress),
                 "--feed must be `off`, or like kafka1:9092,kafka2:9092");
         require(
                 topic.matches("(?!\\.\\.?$)[\\w.-]{1,249}"),
                 "--feed-topic must be up to 249 letters, digits or ._-, not '%s'",
                 topic);
-        try {
-            return Feed.Setup.to(
-                    new KafkaSink(ProducerSettings.of(String.join(",", addresses), properties()), topic), topic);
-        } catch (IOException e) {
-            throw new IllegalArgumentException("--feed-properties can't be read as UTF-8 text: " + e, e);
-        } catch (IllegalArgumentException e) {
-            throw new IllegalArgumentException("--feed-properties: " + e.getMessage(), e);
-        }
+        require(
+                properties.length() <= MOST_CHARACTERS,
+                "--feed-properties may have at most %,d characters",
+                MOST_CHARACTERS);
+        return settings;
     }
 
     private static boolean isAddress(String text) {
@@ -74,12 +84,11 @@ final class FeedOptions {
         return address.matches() && Integer.parseInt(address.group(1)) <= Checks.HIGHEST_PORT;
     }
 
-    private Properties properties() throws IOException {
-        Properties properties = new Properties();
-        if (!propertiesFile.isBlank()) {
-            properties.load(
-                    new StringReader(Files.readString(Path.of(propertiesFile)).replaceFirst("^\uFEFF", "")));
+    private String properties() {
+        try {
+            return Files.readString(Path.of(propertiesFile));
+        } catch (IOException e) {
+            throw new IllegalArgumentException("--feed-properties can't be read as UTF-8 text: " + e, e);
         }
-        return properties;
     }
 }

@@ -12,7 +12,9 @@ import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import larkspur.api.Keys;
+import larkspur.archive.ArchiveSettings;
 import larkspur.backup.BackupSettings;
+import larkspur.feed.FeedSettings;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -174,7 +176,7 @@ final class FounderOptions {
         return needed("--id", id);
     }
 
-    ClusterSettings cluster(BackupSettings backup) {
+    ClusterSettings cluster(BackupSettings backup, ArchiveSettings archive, FeedSettings feed) {
         List<URI> urls = needed("--nodes", nodes);
         return new ClusterSettings(
                 urls,
@@ -195,11 +197,18 @@ final class FounderOptions {
                 repairAfter,
                 requireFencingToken,
                 backup,
+                archive,
+                feed,
                 new PrivacySettings(eraseWithin, allowedOrigins));
     }
 
     /** The settings of a node that joins: a member's, with the keys, limits and times that it was given itself. */
-    ClusterSettings over(ClusterSettings members, Set<ClusterOption> given, BackupSettings backup) {
+    ClusterSettings over(
+            ClusterSettings members,
+            Set<ClusterOption> given,
+            BackupSettings backup,
+            ArchiveSettings archive,
+            FeedSettings feed) {
         return new ClusterSettings(
                 members.nodes(),
                 members.peers(),
@@ -221,7 +230,9 @@ final class FounderOptions {
                 given.contains(ClusterOption.REQUIRE_FENCING_TOKEN)
                         ? requireFencingToken
                         : members.requireFencingToken(),
-                given.contains(ClusterOption.BACKUP) ? backup : members.backup(),
+                hasAny(given, ClusterOption.BACKUP) ? backup : members.backup(),
+                hasAny(given, ClusterOption.ARCHIVE) ? archive : members.archive(),
+                hasAny(given, ClusterOption.FEED) ? feed : members.feed(),
                 new PrivacySettings(
                         given.contains(ClusterOption.ERASE_WITHIN)
                                 ? eraseWithin
@@ -229,6 +240,11 @@ final class FounderOptions {
                         given.contains(ClusterOption.ALLOWED_ORIGINS)
                                 ? allowedOrigins
                                 : members.privacy().allowedOrigins()));
+    }
+
+    /** Whether that option was given, or another whose flag begins with its own. */
+    private static boolean hasAny(Set<ClusterOption> given, ClusterOption family) {
+        return given.stream().anyMatch(option -> option.flag.startsWith(family.flag));
     }
 
     /** The flags of the cluster's shape and addresses whose values here are not those. They may not have been given at all. */

@@ -3,9 +3,9 @@ package larkspur.node;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.Callable;
 import larkspur.archive.Archive;
+import larkspur.archive.ArchiveSettings;
 import larkspur.archive.ObjectStore;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -39,14 +39,14 @@ public final class InitCommand implements Callable<Integer> {
             throw new IOException(dataDir
                     + " belongs to a cluster already. Start its node, or found the new cluster on an empty folder");
         }
-        Optional<Archive.Setup> archive;
+        ArchiveSettings archive;
         try {
-            archive = archiveOptions.setup(dataDir);
+            archive = archiveOptions.settings(dataDir);
         } catch (IllegalArgumentException e) {
             throw new ParameterException(spec.commandLine(), e.getMessage(), e);
         }
-        if (archive.isPresent()) {
-            requireUnused(archive.get().vault());
+        if (archive.isOn()) {
+            requireUnused(archive.store().open());
         }
         spec.commandLine()
                 .getOut()

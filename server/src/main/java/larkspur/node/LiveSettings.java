@@ -19,11 +19,14 @@ import java.util.Optional;
 import larkspur.api.AcceptedKeys;
 import larkspur.api.HttpApi;
 import larkspur.api.v1.NodeReport;
+import larkspur.archive.ArchiveSettings;
 import larkspur.archive.StoreAddress;
 import larkspur.backup.BackupSettings;
 import larkspur.directory.Directory;
 import larkspur.directory.v1.Setting;
 import larkspur.directory.v1.Settings;
+import larkspur.feed.FeedSettings;
+import larkspur.intake.feed.FeedMode;
 import larkspur.platform.Loop;
 import larkspur.platform.Network;
 import larkspur.replication.Stores;
@@ -113,14 +116,30 @@ public final class LiveSettings {
 
     BackupSettings backup() {
         return new BackupSettings(
-                new StoreAddress(
-                        text(ClusterOption.BACKUP),
-                        text(ClusterOption.BACKUP_ENDPOINT),
-                        text(ClusterOption.BACKUP_REGION),
-                        text(ClusterOption.BACKUP_ACCESS_KEY),
-                        text(ClusterOption.BACKUP_SECRET_KEY)),
+                store(ClusterOption.BACKUP_STORE),
                 Duration.parse(text(ClusterOption.BACKUP_KEEP)),
                 Boolean.parseBoolean(text(ClusterOption.BACKUP_WAIT)));
+    }
+
+    ArchiveSettings archive() {
+        return new ArchiveSettings(
+                store(ClusterOption.ARCHIVE_STORE), Duration.parse(text(ClusterOption.ARCHIVE_AFTER)));
+    }
+
+    /** Since {@code off} discards events, it counts only once it can't be that of an old disk, or about to be outvoted. */
+    FeedSettings feed() {
+        FeedSettings feed = new FeedSettings(
+                text(ClusterOption.FEED), text(ClusterOption.FEED_TOPIC), text(ClusterOption.FEED_PROPERTIES));
+        return feed.mode() == FeedMode.OFF && stage != Stage.SETTLED ? FeedSettings.NONE : feed;
+    }
+
+    private StoreAddress store(ClusterOption.Store options) {
+        return new StoreAddress(
+                text(options.place()),
+                text(options.endpoint()),
+                text(options.region()),
+                text(options.accessKey()),
+                text(options.secretKey()));
     }
 
     /** How often the setting has changed since its first value. */

@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiFunction;
 import java.util.function.Function;
@@ -30,6 +29,8 @@ import larkspur.events.OrderRef;
 import larkspur.events.Steps;
 import larkspur.events.v1.Step;
 import larkspur.feed.Feed;
+import larkspur.feed.FeedSettings;
+import larkspur.feed.Sink;
 import larkspur.intake.Intake;
 import larkspur.intake.v1.Reply;
 import larkspur.intake.v1.Request;
@@ -88,8 +89,8 @@ public record Node(
             List<HttpClient> paymentRegions,
             List<HttpClient> warehouseRegions,
             LoadSignals strain,
-            Optional<Archive.Setup> archiveSetup,
-            Feed.Setup feedSetup,
+            Archive.Setup archiveSetup,
+            Function<FeedSettings, Sink> openSink,
             Backup.Setup backupSetup) {
         ClusterSettings settings = own.cluster();
         AtomicReference<Duration> repairAfter = new AtomicReference<>(settings.repairAfter());
@@ -129,7 +130,7 @@ public record Node(
                 () -> placement.nodesSharingShardsWith(world.node()),
                 placement::nodesOfShard,
                 strain.shortOfDisk());
-        FeedAgreement feedAgreement = new FeedAgreement(world, placement, feedSetup, disks);
+        FeedAgreement feedAgreement = new FeedAgreement(world, placement);
         Borrower borrower = new Borrower(world.loop(), placement::shards);
         Intake intake = new Intake(
                 settings.backlogLimit(),
@@ -137,7 +138,6 @@ public record Node(
                 disks::isShort,
                 borrower::relieve,
                 feedAgreement::modeOf);
-        intake.setHasArchive(archiveSetup.isPresent());
         live.follow(() -> {
             LiveSettings.Tuning tuning = live.tuning();
             repairAfter.set(tuning.repairAfter());
@@ -181,7 +181,13 @@ public record Node(
                 new IntakesView(own.id(), settings.nodes().size() == 1, placement, saga, requests, filling);
         Archive archive =
                 new Archive(world.loop(), world.network(), world.random(), world.budget(), intakes, archiveSetup);
-        Feed feed = new Feed(world.loop(), intakes, feedSetup, feedAgreement);
+        Feed feed = new Feed(world.loop(), intakes, openSink, feedAgreement);
+        live.follow(() -> {
+            intake.setHasArchive(live.archive().isOn());
+            archive.follow(live.archive());
+            feedAgreement.setMode(live.feed().mode());
+            feed.follow(live.feed());
+        });
         Elections elections = new Elections(world.loop(), stores);
         Reports reports = new Reports(
                 world, stores, elections, Map.of("payment", payment, "warehouse", warehouse), feed::trouble);
@@ -197,7 +203,7 @@ public record Node(
                 world.loop(),
                 directory,
                 live,
-                new SettingsEditor(own, live, directory, backup, world.wallClock()),
+                new SettingsEditor(own, live, directory, backup, archive, feed, world.wallClock()),
                 new ShardProbe(world, stores, elections, placement, reports),
                 new Topologies(directory.atlas()),
                 placement,

@@ -14,8 +14,9 @@ import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.function.Supplier;
 import larkspur.archive.Archive;
+import larkspur.archive.ArchiveSettings;
+import larkspur.archive.StoreAddress;
 import larkspur.directory.v1.Profile;
-import larkspur.feed.Feed;
 import larkspur.node.v1.JoinResponse;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -107,8 +108,10 @@ public final class NodeCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws Exception {
-        Optional<Archive.Setup> archive = checked(this::archive);
-        Feed.Setup feed = checked(feedOptions::setup);
+        // A node that joins must find its mistakes before it has taken a seat.
+        var _ = checked(() -> List.of(archive(), feedOptions.settings(), backupOptions.settings(dataDir)));
+        Archive.Setup archive =
+                Archive.Setup.real(address -> requirePrivate(address).open());
         OptionalLong diskLimitBytes = checked(archiveOptions::diskLimitBytes);
         DataFolder.makePrivate(dataDir);
         if (joining.members.isEmpty()) {
@@ -123,7 +126,7 @@ public final class NodeCommand implements Callable<Integer> {
                     quickColdStart && !clusterWorks ? Duration.ZERO : warmUp,
                     !quickColdStart,
                     clusterWorks);
-            NodeProcess.run(settings, security, Optional.empty(), archive, feed, room, begun, clusterWorks);
+            NodeProcess.run(settings, security, Optional.empty(), archive, room, begun, clusterWorks);
         } else {
             Profile profile = checked(() -> joining.profile(tls, listen, zone()));
             Security security = checked(() -> tls.open(profile));
@@ -145,7 +148,6 @@ public final class NodeCommand implements Callable<Integer> {
                     security,
                     Optional.of(new JoinState(applicant, welcome, security.members())),
                     archive,
-                    feed,
                     room,
                     begun,
                     welcome.getConfirmed());
@@ -153,9 +155,17 @@ public final class NodeCommand implements Callable<Integer> {
         return 0;
     }
 
-    Optional<Archive.Setup> archive() {
-        Optional<Archive.Setup> archive = archiveOptions.setup(dataDir);
-        Optional.ofNullable(archiveOptions.endpoint).ifPresent(tls::checkBucket);
+    ArchiveSettings archive() {
+        ArchiveSettings archive = archiveOptions.settings(dataDir);
+        requirePrivate(archive.store());
+        return archive;
+    }
+
+    private StoreAddress requirePrivate(StoreAddress archive) {
+        Optional.of(archive.endpoint())
+                .filter(url -> !url.isEmpty())
+                .map(URI::create)
+                .ifPresent(tls::checkBucket);
         return archive;
     }
 
@@ -209,9 +219,9 @@ public final class NodeCommand implements Callable<Integer> {
     /** A founder's options as settings, or a usage error that names the option at fault. */
     public NodeSettings settings() {
         return checked(() -> {
-            ClusterSettings cluster = founding.cluster(backupOptions.settings(dataDir));
-            archiveOptions.check(dataDir);
-            var _ = feedOptions.setup();
+            ClusterSettings cluster =
+                    founding.cluster(backupOptions.settings(dataDir), archive(), feedOptions.settings());
+            var _ = archiveOptions.diskLimitBytes();
             tls.check(listen, "--nodes", cluster.nodes());
             int number = founding.id();
             return settings(
@@ -231,7 +241,10 @@ public final class NodeCommand implements Callable<Integer> {
         Set<ClusterOption> given = EnumSet.allOf(ClusterOption.class);
         given.removeIf(option -> !isGiven(option.flag));
         return settings(
-                welcome.getNode(), profile, founding.over(members, given, backupOptions.settings(dataDir)), given);
+                welcome.getNode(),
+                profile,
+                founding.over(members, given, backupOptions.settings(dataDir), archive(), feedOptions.settings()),
+                given);
     }
 
     /** Whether a flag, a variable or the config file has set the option. */

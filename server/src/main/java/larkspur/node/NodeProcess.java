@@ -24,7 +24,7 @@ import larkspur.directory.ClusterVersion;
 import larkspur.directory.MapFile;
 import larkspur.engine.transactions.FaultHook;
 import larkspur.engine.transactions.NodeContext;
-import larkspur.feed.Feed;
+import larkspur.feed.KafkaSink;
 import larkspur.intake.v1.LetterCounts;
 import larkspur.pages.Pages;
 import larkspur.platform.Disk;
@@ -92,8 +92,7 @@ final class NodeProcess {
             NodeSettings settings,
             Security security,
             Optional<JoinState> admission,
-            Optional<Archive.Setup> archive,
-            Feed.Setup feed,
+            Archive.Setup archive,
             DiskRoom room,
             WarmUp warmUp,
             boolean clusterWorks)
@@ -118,7 +117,7 @@ final class NodeProcess {
         boolean listensLater = warmUp.isPending() || clusterWorks;
         Consumer<Running> listen = started -> listen(settings, security, loop, started);
         Running running = loop.call(() -> {
-            Running started = start(settings, security, admission, archive, feed, room, loop, pace, network, regions);
+            Running started = start(settings, security, admission, archive, room, loop, pace, network, regions);
             setWarmingUp(started, listensLater);
             if (!listensLater) {
                 listen.accept(started);
@@ -183,8 +182,7 @@ final class NodeProcess {
             NodeSettings settings,
             Security security,
             Optional<JoinState> admission,
-            Optional<Archive.Setup> archive,
-            Feed.Setup feed,
+            Archive.Setup archive,
             DiskRoom room,
             NettyLoop loop,
             Pace pace,
@@ -228,7 +226,7 @@ final class NodeProcess {
                 providers.of(ProviderKind.WAREHOUSE),
                 new LoadSignals(FLOOR_PER_SECOND, room::isShort, room::isFilling),
                 archive,
-                feed,
+                KafkaSink::new,
                 Backup.Setup.real());
         ProviderSettings.addTo(node.settings().options(), regions);
         network.belongTo(new ClusterTerms(node.directory().atlas()));

@@ -21,11 +21,15 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import larkspur.api.HttpApi;
 import larkspur.api.Keys;
+import larkspur.archive.Archive;
+import larkspur.archive.ArchiveSettings;
+import larkspur.archive.StoreAddress;
 import larkspur.backup.Backup;
 import larkspur.backup.BackupSettings;
 import larkspur.directory.MapFile;
 import larkspur.engine.transactions.NodeContext;
-import larkspur.feed.Feed;
+import larkspur.feed.FeedSettings;
+import larkspur.feed.KafkaSink;
 import larkspur.platform.Disk;
 import larkspur.replication.DiskStores;
 import larkspur.replication.Limits;
@@ -119,6 +123,8 @@ final class Rehearsal {
                 hour,
                 false,
                 BackupSettings.OFF,
+                ArchiveSettings.NONE,
+                FeedSettings.NONE,
                 PrivacySettings.DEFAULT);
         List<HttpClient> nodes = IntStream.range(0, NODES)
                 .mapToObj(id -> new NodeSettings(
@@ -160,8 +166,8 @@ final class Rehearsal {
                 clients(providers),
                 clients(providers),
                 new LoadSignals(Integer.MAX_VALUE, () -> false, () -> false),
-                Optional.empty(),
-                Feed.Setup.NONE,
+                Archive.Setup.real(StoreAddress::open),
+                KafkaSink::new,
                 Backup.Setup.real());
         PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
         new NodeMetrics(loop, node.cluster(), registry).start(settings.dataDir());

@@ -17,36 +17,40 @@ import static larkspur.node.ClusterOption.RETRY_BUDGET;
 import static larkspur.node.ClusterOption.STOREFRONT_KEY;
 import static larkspur.node.ClusterOption.TOKEN_KEY;
 
-import java.nio.file.Path;
 import java.time.Duration;
 import java.time.InstantSource;
+import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
-import larkspur.api.Keys;
 import larkspur.api.SettingsAccess;
 import larkspur.api.Topology;
-import larkspur.archive.StoreAddress;
+import larkspur.archive.Archive;
 import larkspur.backup.Backup;
 import larkspur.directory.ClusterVersion;
 import larkspur.directory.Directory;
 import larkspur.directory.v1.ChangeSettings;
 import larkspur.directory.v1.Command;
+import larkspur.feed.Feed;
+import larkspur.intake.feed.FeedMode;
 import larkspur.platform.Durations;
 
-/** Lets an operator change the {@link LiveSettings}. New values must pass the same checks as a starting node's options. */
-record SettingsEditor(NodeSettings own, LiveSettings live, Directory directory, Backup backup, InstantSource clock)
+/** Lets an operator change the {@link LiveSettings}. */
+record SettingsEditor(
+        NodeSettings own,
+        LiveSettings live,
+        Directory directory,
+        Backup backup,
+        Archive archive,
+        Feed feed,
+        InstantSource clock)
         implements SettingsAccess {
-    /** Too many to guess over a network, even if they are only hexadecimal digits. */
-    private static final int SHORTEST_NEW_KEY = 16;
-
-    private static final List<ClusterOption> BUCKET_OPTIONS =
-            List.of(BACKUP_ENDPOINT, BACKUP_REGION, BACKUP_ACCESS_KEY, BACKUP_SECRET_KEY);
+    /** Tries a new value out, and calls back with why it can't be used, if it can't. */
+    private record Probe(ClusterOption option, Consumer<Consumer<Optional<String>>> run) {}
 
     @Override
     public long number() {
@@ -63,11 +67,24 @@ record SettingsEditor(NodeSettings own, LiveSettings live, Directory directory, 
                     switch (option) {
                         case BACKLOG_LIMIT -> new SettingsAccess.Count(Long.parseLong(text));
                         case REQUIRE_FENCING_TOKEN, BACKUP_WAIT -> new SettingsAccess.Flag(Boolean.parseBoolean(text));
-                        case RETRY_BUDGET, KEY_WINDOW, CALL_TIMEOUT, REPAIR_AFTER, BACKUP_KEEP, ERASE_WITHIN ->
-                            new SettingsAccess.Text(Durations.text(Duration.parse(text)));
+                        case RETRY_BUDGET,
+                                ARCHIVE_AFTER,
+                                KEY_WINDOW,
+                                CALL_TIMEOUT,
+                                REPAIR_AFTER,
+                                BACKUP_KEEP,
+                                ERASE_WITHIN -> new SettingsAccess.Text(Durations.text(Duration.parse(text)));
                         case BACKUP, BACKUP_ENDPOINT, BACKUP_REGION, ALLOWED_ORIGINS -> new SettingsAccess.Text(text);
-                        case STOREFRONT_KEY, OPERATOR_KEY, TOKEN_KEY, BACKUP_ACCESS_KEY, BACKUP_SECRET_KEY ->
-                            new SettingsAccess.Secret();
+                        case ARCHIVE, ARCHIVE_ENDPOINT, ARCHIVE_REGION, FEED, FEED_TOPIC ->
+                            new SettingsAccess.Text(text);
+                        case FEED_PROPERTIES -> new SettingsAccess.SecretFile();
+                        case ARCHIVE_ACCESS_KEY,
+                                ARCHIVE_SECRET_KEY,
+                                STOREFRONT_KEY,
+                                OPERATOR_KEY,
+                                TOKEN_KEY,
+                                BACKUP_ACCESS_KEY,
+                                BACKUP_SECRET_KEY -> new SettingsAccess.Secret();
                     });
         }
         values.put(named(ClusterVersion.NAME), new SettingsAccess.Count(clusterVersion()));
@@ -104,8 +121,12 @@ record SettingsEditor(NodeSettings own, LiveSettings live, Directory directory, 
     private void check(Map<String, String> texts, Consumer<Topology.Result> then) {
         ClusterSettings next;
         try {
-            next = parse(option ->
-                    texts.getOrDefault(named(option.flag), live.text(option)).strip());
+            next = new SettingsParser(
+                            own,
+                            live,
+                            option -> texts.getOrDefault(named(option.flag), live.text(option))
+                                    .strip())
+                    .parse();
         } catch (IllegalArgumentException e) {
             then.accept(new Topology.Refused(named(String.valueOf(e.getMessage()))));
             return;
@@ -123,14 +144,30 @@ record SettingsEditor(NodeSettings own, LiveSettings live, Directory directory, 
                         command.putByName(ClusterVersion.NAME, ClusterVersion.settingOf(Long.parseLong(version))));
         Runnable submit = () -> directory.submit(
                 Command.newBuilder().setChangeSettings(command), outcome -> then.accept(resultOf(outcome)));
+        List<Probe> probes = new ArrayList<>();
         if (next.backup().isOn() && !next.backup().store().equals(live.backup().store())) {
-            backup.probe(
-                    next.backup().store(),
-                    trouble -> trouble.ifPresentOrElse(
-                            cause -> then.accept(new Topology.Refused("backup can't be used: " + cause)), submit));
-        } else {
-            submit.run();
+            probes.add(new Probe(BACKUP, answer -> backup.probe(next.backup().store(), answer)));
         }
+        if (!next.archive().store().equals(live.archive().store())) {
+            probes.add(new Probe(
+                    ClusterOption.ARCHIVE,
+                    answer -> archive.probe(next.archive().store(), answer)));
+        }
+        if (next.feed().mode() == FeedMode.ON && !next.feed().equals(live.feed())) {
+            probes.add(new Probe(ClusterOption.FEED, answer -> feed.probe(next.feed(), answer)));
+        }
+        pass(probes.iterator(), then, submit);
+    }
+
+    private static void pass(Iterator<Probe> probes, Consumer<Topology.Result> onRefusal, Runnable then) {
+        if (!probes.hasNext()) {
+            then.run();
+            return;
+        }
+        Probe probe = probes.next();
+        probe.run.accept(trouble -> trouble.ifPresentOrElse(
+                cause -> onRefusal.accept(new Topology.Refused(named(probe.option.flag) + " is refused: " + cause)),
+                () -> pass(probes, onRefusal, then)));
     }
 
     /** Any other refusal means that another change came between, and the request may be repeated. */
@@ -141,78 +178,6 @@ record SettingsEditor(NodeSettings own, LiveSettings live, Directory directory, 
             when reason.startsWith(ClusterVersion.NAME) -> new Topology.Refused(named(reason));
             case Directory.Refused _, Directory.NoAnswer _ -> new Topology.NoAnswer();
         };
-    }
-
-    private ClusterSettings parse(Function<ClusterOption, String> text) {
-        Function<ClusterOption, List<String>> keys =
-                option -> text.apply(option).equals(live.text(option))
-                                || text.apply(option).isEmpty()
-                        ? ClusterOption.keysIn(text.apply(option))
-                        : List.of(text.apply(option).split(FounderOptions.COMMA, -1));
-        Function<ClusterOption, Duration> time = option -> {
-            try {
-                return Durations.parse(text.apply(option));
-            } catch (IllegalArgumentException e) {
-                throw new IllegalArgumentException(
-                        option.flag + " must be a duration, like 500ms, 60s, 5m or 1h30m", e);
-            }
-        };
-        ClusterSettings fixed = own.cluster();
-        ClusterSettings next = new ClusterSettings(
-                fixed.nodes(),
-                fixed.peers(),
-                fixed.shards(),
-                fixed.serviceNodes(),
-                fixed.paymentUrls(),
-                fixed.warehouseUrls(),
-                new Keys(keys.apply(STOREFRONT_KEY), keys.apply(OPERATOR_KEY), keys.apply(TOKEN_KEY)),
-                Long.parseLong(text.apply(BACKLOG_LIMIT)),
-                time.apply(RETRY_BUDGET),
-                time.apply(KEY_WINDOW),
-                time.apply(CALL_TIMEOUT),
-                time.apply(REPAIR_AFTER),
-                Boolean.parseBoolean(text.apply(REQUIRE_FENCING_TOKEN)),
-                BackupOptions.checked(
-                        backupStore(text), time.apply(BACKUP_KEEP), Boolean.parseBoolean(text.apply(BACKUP_WAIT))),
-                new PrivacySettings(
-                        time.apply(ClusterOption.ERASE_WITHIN),
-                        List.of(text.apply(ClusterOption.ALLOWED_ORIGINS).split(",", -1))));
-        NodeSettings.requireOtherThanKeys(own.clusterSecret(), next.keys());
-        requireNewKeysLong(STOREFRONT_KEY, next.keys().storefront());
-        requireNewKeysLong(OPERATOR_KEY, next.keys().operator());
-        BUCKET_OPTIONS.stream()
-                .filter(option ->
-                        !text.apply(option).isEmpty() && !text.apply(option).equals(live.text(option)))
-                .forEach(option -> Checks.require(
-                        text.apply(BACKUP).contains("://"), "%s needs --backup s3://BUCKET/PREFIX", option.flag));
-        return next;
-    }
-
-    /** A short key that the cluster was started with may stay, so that its callers can move to a new one. */
-    private void requireNewKeysLong(ClusterOption option, List<String> keys) {
-        List<String> present = ClusterOption.keysIn(live.text(option));
-        Checks.require(
-                keys.stream().allMatch(key -> key.length() >= SHORTEST_NEW_KEY || present.contains(key)),
-                "%s must have at least %d characters; `openssl rand -hex 24` makes one",
-                option.flag,
-                SHORTEST_NEW_KEY);
-    }
-
-    /** A bucket's other settings go when the backup leaves it for a folder. */
-    private StoreAddress backupStore(Function<ClusterOption, String> text) {
-        String place = text.apply(BACKUP);
-        if (place.isEmpty() || place.equals("off")) {
-            return StoreAddress.NONE;
-        }
-        Checks.require(
-                place.contains("://") || Path.of(place).isAbsolute(),
-                "--backup must be an absolute path, s3://BUCKET/PREFIX or off");
-        StoreFlags flags = new BackupBucketOptions()
-                .flagsOver(BUCKET_OPTIONS.stream()
-                        .filter(option -> !text.apply(option).isEmpty())
-                        .collect(Collectors.toMap(option -> option.flag, text)));
-        // A place that another node has accepted must not make this one refuse every other change.
-        return place.equals(live.text(BACKUP)) ? flags.addressOf(place) : flags.addressOutside(own.dataDir(), place);
     }
 
     /** The text with each option's flag replaced by its name in the API. */

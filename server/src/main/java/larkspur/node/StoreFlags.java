@@ -14,6 +14,8 @@ import org.jspecify.annotations.Nullable;
  * @param flag with which their names begin, such as --archive
  */
 record StoreFlags(String flag, @Nullable URI endpoint, String region, String accessKey, String secretKey) {
+    static final String DEFAULT_REGION = "us-east-1";
+
     private static final Pattern BUCKET = Pattern.compile("(?i:s3)://[a-z0-9][a-z0-9.-]{2,62}(/[\\w./-]*)?");
 
     StoreAddress addressOf(String place) {

@@ -7,6 +7,7 @@ import com.github.luben.zstd.Zstd;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -28,7 +29,7 @@ import org.junit.jupiter.api.Test;
 
 /** What is packed is found, as a sorted map would find it. */
 class PackerTest {
-    private static final Sizes SMALL = new Sizes(1000, 200, 4, 256);
+    private static final Sizes SMALL = new Sizes(1000, 200, 4, 256, Duration.ZERO);
     private static final String ARCHIVE = "a";
 
     private final Random random = new Random(1);

@@ -8,7 +8,6 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.util.List;
-import java.util.Properties;
 import java.util.concurrent.CompletableFuture;
 import larkspur.events.OrderRef;
 import larkspur.intake.v1.FeedEvent;
@@ -30,16 +29,14 @@ class KafkaSinkTest {
         try (ServerSocket server = new ServerSocket(0, 50, InetAddress.getLoopbackAddress())) {
             Thread.startVirtualThread(() -> answerAll(server, http ? HTTP : TLS_ALERT));
             String address = "127.0.0.1:" + server.getLocalPort();
-            Properties given = new Properties();
-            given.setProperty("security.protocol", protocol);
-            given.setProperty("sasl.mechanism", "PLAIN");
-            given.setProperty(
-                    "sasl.jaas.config",
-                    "org.apache.kafka.common.security.plain.PlainLoginModule required username=\"a\" password=\"b\";");
+            String given = """
+                    security.protocol=%s
+                    sasl.mechanism=PLAIN
+                    sasl.jaas.config=org.apache.kafka.common.security.plain.PlainLoginModule required username="a" password="b";
+                    """.formatted(protocol);
             var outcome = new CompletableFuture<Sink.Outcome>();
 
-            new KafkaSink(ProducerSettings.of(address, given), "orders")
-                    .send("kafka", List.of(EVENT), outcome::complete);
+            new KafkaSink(new FeedSettings(address, "orders", given)).send("kafka", List.of(EVENT), outcome::complete);
 
             assertThat(outcome.get().unsent()).containsExactly(EVENT);
             assertThat(outcome.get().cause()).contains(server.getLocalPort() + " does not answer as a Kafka broker");
@@ -52,10 +49,8 @@ class KafkaSinkTest {
                 ServerSocket silent = new ServerSocket(0, 50, InetAddress.getLoopbackAddress())) {
             broker.nameAsLeader(silent.getLocalPort());
             var outcome = new CompletableFuture<Sink.Outcome>();
-            Properties given = new Properties();
-            given.setProperty("delivery.timeout.ms", "40000");
 
-            new KafkaSink(ProducerSettings.of("127.0.0.1:" + broker.port(), given), FakeBroker.TOPIC)
+            new KafkaSink(new FeedSettings("127.0.0.1:" + broker.port(), FakeBroker.TOPIC, "delivery.timeout.ms=40000"))
                     .send(FakeBroker.CLUSTER, List.of(EVENT), outcome::complete);
             try (Socket _ = silent.accept();
                     Socket _ = silent.accept()) {

@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.OptionalLong;
+import larkspur.archive.ArchiveSettings;
 import larkspur.replication.Limits;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -33,12 +35,15 @@ class ArchiveOptionsTest {
         "--archive-endpoint,http://127.0.0.1:1,needs --archive"
     })
     void namesTheMistake(String option, String typed, String advice) {
-        assertThatThrownBy(() -> parse(option, typed).check(DATA)).hasMessageContaining(advice);
+        assertThatThrownBy(() -> List.of(
+                        parse(option, typed).diskLimitBytes(),
+                        parse(option, typed).settings(DATA)))
+                .hasMessageContaining(advice);
     }
 
     @Test
     void withoutThemNothingChanges(@TempDir Path folder) {
-        assertThat(parse().setup(DATA)).isEmpty();
+        assertThat(parse().settings(DATA)).isEqualTo(ArchiveSettings.NONE);
         assertThat(new DiskRoom(folder, parse().diskLimitBytes()).limits()).isEqualTo(Limits.PRODUCTION);
     }
 

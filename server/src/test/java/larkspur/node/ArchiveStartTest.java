@@ -12,9 +12,10 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import larkspur.archive.Archive;
-import larkspur.archive.FolderObjectStore;
+import larkspur.archive.ArchiveSettings;
 import larkspur.archive.Intakes;
 import larkspur.archive.Sizes;
+import larkspur.archive.StoreAddress;
 import larkspur.intake.v1.ArchiveRequest;
 import larkspur.intake.v1.Reply;
 import larkspur.platform.MemoryBudget;
@@ -30,16 +31,16 @@ class ArchiveStartTest {
         Files.setPosixFilePermissions(old, PosixFilePermissions.fromString("rwxr-xr-x"));
         Simulation simulation = new Simulation(1);
         List<Runnable> writes = new ArrayList<>();
-        var setup = new Archive.Setup(
-                new FolderObjectStore(root), Duration.ofDays(1), Sizes.PRODUCTION, writes::add, _ -> {});
+        var setup = new Archive.Setup(StoreAddress::open, Sizes.PRODUCTION, writes::add, _ -> {});
 
-        var _ = new Archive(
+        var archive = new Archive(
                 simulation.loop(),
                 simulation.start(0).network(),
                 simulation.newRandom(),
                 new MemoryBudget(MemoryBudget.DEFAULT_HEAP_BYTES),
                 new Silent(),
-                Optional.of(setup));
+                setup);
+        archive.follow(new ArchiveSettings(StoreAddress.ofFolder(root.toString()), Duration.ofDays(1)));
         simulation.runFor(Duration.ofSeconds(1));
         assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(old)))
                 .isEqualTo("rwxr-xr-x");

@@ -7,8 +7,10 @@ import static org.assertj.core.util.Throwables.getStackTrace;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import larkspur.feed.Feed;
+import larkspur.feed.FeedSettings;
+import larkspur.feed.ProducerSettings;
 import larkspur.intake.feed.FeedMode;
+import org.apache.kafka.clients.producer.ProducerConfig;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -24,8 +26,8 @@ class FeedOptionsTest {
 
     @Test
     void onlyTheWordOffTurnsItOff() {
-        assertThat(setup()).isEqualTo(Feed.Setup.NONE);
-        assertThat(setup("--feed=OFF")).isEqualTo(Feed.Setup.OFF);
+        assertThat(setup()).isEqualTo(FeedSettings.NONE);
+        assertThat(setup("--feed=OFF").mode()).isEqualTo(FeedMode.OFF);
         assertThat(setup("--feed=127.0.0.1:1, [::1]:2").mode()).isEqualTo(FeedMode.ON);
     }
 
@@ -84,7 +86,14 @@ class FeedOptionsTest {
         assertThat(setup(BROKERS, "--feed-properties=" + file).mode()).isEqualTo(FeedMode.ON);
     }
 
-    private static Feed.Setup setup(String... arguments) {
-        return CommandLine.populateCommand(new FeedOptions(), arguments).setup();
+    /** KafkaJS, the usual client of Node.js, stops for good at any other codec but gzip. */
+    @Test
+    void eventsAreNotCompressedUnlessThatIsAsked() {
+        assertThat(new ProducerConfig(ProducerSettings.of(setup(BROKERS))).getString("compression.type"))
+                .isEqualTo("none");
+    }
+
+    private static FeedSettings setup(String... arguments) {
+        return CommandLine.populateCommand(new FeedOptions(), arguments).settings();
     }
 }

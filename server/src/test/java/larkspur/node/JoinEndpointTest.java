@@ -10,12 +10,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import larkspur.api.Keys;
+import larkspur.archive.ArchiveSettings;
 import larkspur.backup.BackupSettings;
 import larkspur.directory.ClusterId;
 import larkspur.directory.Directory;
 import larkspur.directory.LocalNode;
 import larkspur.directory.MapFile;
 import larkspur.directory.v1.Profile;
+import larkspur.feed.FeedSettings;
 import larkspur.node.v1.Application;
 import larkspur.node.v1.Regions;
 import larkspur.platform.Releases;
@@ -118,6 +120,8 @@ class JoinEndpointTest {
                 minute,
                 false,
                 BackupSettings.OFF,
+                ArchiveSettings.NONE,
+                FeedSettings.NONE,
                 PrivacySettings.DEFAULT);
         return new NodeSettings(
                 0,

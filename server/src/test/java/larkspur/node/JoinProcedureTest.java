@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import larkspur.api.Keys;
+import larkspur.archive.ArchiveSettings;
 import larkspur.backup.BackupSettings;
 import larkspur.directory.ClusterId;
 import larkspur.directory.History;
@@ -22,6 +23,7 @@ import larkspur.directory.MapFile;
 import larkspur.directory.v1.News;
 import larkspur.directory.v1.Profile;
 import larkspur.directory.v1.Settings;
+import larkspur.feed.FeedSettings;
 import larkspur.node.v1.Application;
 import larkspur.node.v1.JoinResponse;
 import larkspur.node.v1.Regions;
@@ -242,6 +244,8 @@ class JoinProcedureTest {
                 minute,
                 false,
                 BackupSettings.OFF,
+                ArchiveSettings.NONE,
+                FeedSettings.NONE,
                 PrivacySettings.DEFAULT);
         return JoinResponse.newBuilder().setRelease(Releases.CURRENT).setNode(3).setSettings(settings.toJson());
     }

@@ -20,6 +20,9 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import larkspur.api.HttpApi;
 import larkspur.api.Keys;
+import larkspur.archive.Archive;
+import larkspur.archive.ArchiveSettings;
+import larkspur.archive.Sizes;
 import larkspur.archive.StoreAddress;
 import larkspur.backup.Backup;
 import larkspur.backup.BackupSettings;
@@ -29,7 +32,8 @@ import larkspur.directory.MapFile;
 import larkspur.directory.v1.Command;
 import larkspur.directory.v1.Profile;
 import larkspur.engine.transactions.NodeContext;
-import larkspur.feed.Feed;
+import larkspur.feed.FeedSettings;
+import larkspur.feed.KafkaSink;
 import larkspur.replication.Stores;
 import larkspur.testkit.SimulatedCluster;
 import larkspur.testkit.SimulatedDisk;
@@ -104,6 +108,10 @@ final class KeyedCluster {
 
     ClusterMap atlas(int node) {
         return nodes.get(node).directory().atlas();
+    }
+
+    Node node(int number) {
+        return nodes.get(number);
     }
 
     void run(int seconds) {
@@ -194,8 +202,8 @@ final class KeyedCluster {
                 List.of(silent),
                 List.of(silent),
                 new LoadSignals(Integer.MAX_VALUE, () -> false, () -> false),
-                Optional.empty(),
-                Feed.Setup.NONE,
+                new Archive.Setup(StoreAddress::open, Sizes.PRODUCTION, Runnable::run, Runnable::run),
+                KafkaSink::new,
                 new Backup.Setup(StoreAddress::open, process.loop()::execute, process.loop()::execute));
         HttpApi api = new HttpApi(
                 process.loop(),
@@ -229,6 +237,8 @@ final class KeyedCluster {
                 hour,
                 false,
                 BackupSettings.OFF,
+                ArchiveSettings.NONE,
+                FeedSettings.NONE,
                 PrivacySettings.DEFAULT);
     }
 

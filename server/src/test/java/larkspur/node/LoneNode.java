@@ -17,6 +17,9 @@ import java.util.function.Function;
 import java.util.stream.Stream;
 import larkspur.api.Cluster;
 import larkspur.api.Keys;
+import larkspur.archive.Archive;
+import larkspur.archive.ArchiveSettings;
+import larkspur.archive.StoreAddress;
 import larkspur.backup.Backup;
 import larkspur.backup.BackupSettings;
 import larkspur.directory.Directory;
@@ -25,7 +28,8 @@ import larkspur.engine.transactions.NodeContext;
 import larkspur.engine.transactions.OldSlotRows;
 import larkspur.engine.transactions.SlotLog;
 import larkspur.engine.transactions.TableByte;
-import larkspur.feed.Feed;
+import larkspur.feed.FeedSettings;
+import larkspur.feed.KafkaSink;
 import larkspur.intake.v1.Reply;
 import larkspur.intake.v1.Request;
 import larkspur.replication.Assignment;
@@ -94,8 +98,8 @@ final class LoneNode {
                                     List.of(client),
                                     List.of(client),
                                     new LoadSignals(Integer.MAX_VALUE, () -> false, () -> false),
-                                    Optional.empty(),
-                                    Feed.Setup.NONE,
+                                    Archive.Setup.real(StoreAddress::open),
+                                    KafkaSink::new,
                                     Backup.Setup.real())
                             .cluster();
                 })
@@ -218,6 +222,8 @@ final class LoneNode {
                 Duration.ofMinutes(1),
                 false,
                 BackupSettings.OFF,
+                ArchiveSettings.NONE,
+                FeedSettings.NONE,
                 PrivacySettings.DEFAULT);
         return new NodeSettings(
                 0,

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Stream;
 import larkspur.storage.FileDisk;
 import larkspur.transport.HttpResponse;
 import org.junit.jupiter.api.Test;
@@ -71,6 +72,15 @@ class SettingsEditorTest {
         'backup': 'relative'                | backup must be an absolute path
         'backup': 's3://bucket'             | needs backup_endpoint
         'backup_wait': true                 | backup_wait needs backup
+        'archive': 'relative'               | archive must be an absolute path
+        'archive': '/no/such/folder'        | archive is refused: /no/such/folder is not a folder
+        'archive_region': 'eu-west-1'       | archive_region needs archive s3://
+        'archive_after': '0s'               | archive_after must be more than zero
+        'feed': 'kafka'                     | feed must be `off`, or like
+        'feed_topic': 'two words'           | feed_topic must be up to
+        'feed_properties': 'config.providers=file' | feed_properties may name config.providers only
+        'cluster_version': 3                | can't be lowered
+        'cluster_version': 99               | cluster_version can't be 99, since node 0 runs
         'shards': 12                        | shards is not a known field
         """)
     void aBadValueIsRefusedAndChangesNothing(String field, String cause) {
@@ -132,6 +142,38 @@ class SettingsEditorTest {
 
         assertThat(json(answer).path("allowed_origins").asString())
                 .isEqualTo("http://localhost:3000,https://shop.example");
+    }
+
+    @Test
+    void anArchiveIsTurnedOnWithoutARestartAndThenOnlyMovedToACopy(@TempDir Path first, @TempDir Path second)
+            throws IOException {
+        cluster.join(3);
+        assertThat(cluster.changeSettings(0, "{'archive': '" + first + "'}").status())
+                .isEqualTo(200);
+        cluster.run(5);
+        assertThat(usableArchives()).containsOnly(true);
+
+        assertThat(cluster.changeSettings(1, "{'archive': 'off'}").text()).contains("the only copy");
+        assertThat(cluster.changeSettings(1, "{'archive': '" + second + "'}").text())
+                .contains("Copy that there first");
+
+        String id = first.toFile().list()[0];
+        Path label = Files.copy(
+                first.resolve(id, "label"),
+                Files.createDirectory(second.resolve(id)).resolve("label"));
+        assertThat(cluster.changeSettings(1, "{'archive': '" + second + "'}").status())
+                .isEqualTo(200);
+        cluster.run(5);
+        assertThat(usableArchives()).containsOnly(false);
+        Files.createFile(label.resolveSibling("move-1-to-" + Files.getAttribute(label, "unix:ino")));
+        cluster.run(5);
+        assertThat(usableArchives()).containsOnly(true);
+    }
+
+    private List<Boolean> usableArchives() {
+        return Stream.of(0, 1, 2, 3)
+                .map(node -> cluster.node(node).archive().status().usable())
+                .toList();
     }
 
     private JsonNode read(int node, String path) {

@@ -17,6 +17,7 @@ import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import larkspur.api.HttpApi;
 import larkspur.api.Keys;
+import larkspur.archive.ArchiveSettings;
 import larkspur.backup.BackupSettings;
 import larkspur.directory.ClusterMap;
 import larkspur.directory.Founding;
@@ -26,6 +27,7 @@ import larkspur.directory.v1.News;
 import larkspur.directory.v1.NodeRecord;
 import larkspur.directory.v1.Profile;
 import larkspur.engine.transactions.NodeContext;
+import larkspur.feed.FeedSettings;
 import larkspur.load.history.Micros;
 import larkspur.node.ClusterSettings;
 import larkspur.node.LoadSignals;
@@ -369,7 +371,13 @@ final class Fleet {
                         "unused",
                         CLUSTER_SECRET,
                         Optional.of(POISONED_CUSTOMER).filter(_ -> host.poisoned),
-                        settings),
+                        settings(
+                                plan,
+                                settings.backlogLimit(),
+                                settings.keyWindow(),
+                                settings.backup(),
+                                vaults.settings(),
+                                plant.feed(node))),
                 new NodeContext(node, loop, process.ticker(), network, clock, random).with(poison),
                 leaders.watch(process, plant.stores(stores)),
                 cluster.disk(node),
@@ -378,7 +386,7 @@ final class Fleet {
                 // A real node's floor is above the rates here, so with it no order would be turned away.
                 new LoadSignals(1, () -> host.shortOfDisk, () -> host.shortOfDisk),
                 vaults.setup(node, loop),
-                plant.feed(node, loop),
+                feed -> plant.sink(node, loop, feed),
                 backupStore.setup(loop));
         host.node.directory().onAbandoned(reason -> simulation.loop().execute(() -> leaveOut(node, reason)));
         HttpApi api = new HttpApi(
@@ -434,6 +442,16 @@ final class Fleet {
 
     /** The addresses are only labels here: nothing opens them. */
     private static ClusterSettings settings(Plan plan, long backlogLimit, Duration keyWindow, BackupSettings backup) {
+        return settings(plan, backlogLimit, keyWindow, backup, ArchiveSettings.NONE, FeedSettings.NONE);
+    }
+
+    private static ClusterSettings settings(
+            Plan plan,
+            long backlogLimit,
+            Duration keyWindow,
+            BackupSettings backup,
+            ArchiveSettings archive,
+            FeedSettings feed) {
         List<URI> urls = plan.founders().stream()
                 .map(number -> URI.create("http://node" + number + ".invalid:8080"))
                 .toList();
@@ -454,6 +472,8 @@ final class Fleet {
                 plan.repairAfter(),
                 false,
                 backup,
+                archive,
+                feed,
                 PrivacySettings.DEFAULT);
     }
 

@@ -14,14 +14,18 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.Executor;
 import larkspur.archive.Archive;
+import larkspur.archive.ArchiveSettings;
 import larkspur.archive.ObjectStore;
 import larkspur.archive.Sizes;
+import larkspur.archive.StoreAddress;
 import larkspur.platform.Loop;
 
 /** The archive that the nodes share, and what each of them sees of it. */
 final class ObjectStores {
     /** A few orders reach merges, splits and trees of several levels. */
-    private static final Sizes TINY = new Sizes(1500, 300, 3, 12);
+    static final Duration BETWEEN_CHECKS = Duration.ofSeconds(40);
+
+    private static final Sizes TINY = new Sizes(1500, 300, 3, 12, BETWEEN_CHECKS);
 
     enum Trouble {
         DOWN,
@@ -42,6 +46,7 @@ final class ObjectStores {
     private Map<String, byte[]> copiedFiles = Map.of();
     private Optional<Duration> age;
     private boolean stalls = true;
+    private long reads;
 
     /** A plan without faults of the archive has none. */
     ObjectStores(Plan plan, Plant plant, Story story, Dice dice) {
@@ -61,6 +66,11 @@ final class ObjectStores {
     /** For a script that counts rows at set times, which a run of stalled writes would miss by chance. */
     void neverStall() {
         stalls = false;
+    }
+
+    /** Of orders and indexes. */
+    long reads() {
+        return reads;
     }
 
     boolean isInUse() {
@@ -100,12 +110,17 @@ final class ObjectStores {
     }
 
     /** Work on the vault takes long enough for a leader to be deposed meanwhile. */
-    Optional<Archive.Setup> setup(int node, Loop loop) {
+    Archive.Setup setup(int node, Loop loop) {
         Executor slowly =
                 task -> loop.schedule(stalls && dice.chance(0.1) ? dice.millis(50, 3000) : dice.millis(1, 50), task);
         Executor soon = task -> loop.schedule(
                 troubles.get(node) == Trouble.SLOW ? dice.millis(2100, 2500) : dice.millis(0.1, 200), task);
-        return age.map(after -> new Archive.Setup(plant.vault(new View(node)), after, TINY, slowly, soon));
+        return new Archive.Setup(_ -> plant.vault(new View(node)), TINY, slowly, soon);
+    }
+
+    ArchiveSettings settings() {
+        return age.map(after -> new ArchiveSettings(StoreAddress.ofFolder("/archive"), after))
+                .orElse(ArchiveSettings.NONE);
     }
 
     static List<String> childrenAmong(Collection<String> names, String folder) {
@@ -167,6 +182,7 @@ final class ObjectStores {
 
         @Override
         public byte[] read(String name, int offset, int length) throws IOException {
+            reads += name.endsWith("/label") ? 0 : 1;
             byte[] file = folder().get(name);
             if (file == null) {
                 throw new NoSuchFileException(name);

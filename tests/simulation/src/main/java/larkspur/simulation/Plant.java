@@ -1,7 +1,8 @@
 package larkspur.simulation;
 
 import larkspur.archive.ObjectStore;
-import larkspur.feed.Feed;
+import larkspur.feed.FeedSettings;
+import larkspur.feed.Sink;
 import larkspur.platform.Disk;
 import larkspur.platform.Loop;
 import larkspur.platform.Network;
@@ -45,8 +46,12 @@ interface Plant {
     }
 
     /** Asked at each start of a node. */
-    default Feed.Setup feed(int node, Loop loop) {
-        return Feed.Setup.NONE;
+    default FeedSettings feed(int node) {
+        return FeedSettings.NONE;
+    }
+
+    default Sink sink(int node, Loop loop, FeedSettings settings) {
+        throw new IllegalStateException("there are no brokers");
     }
 
     default HttpClient providerClient(HttpClient client, Loop loop) {

@@ -294,6 +294,21 @@ class ArchiveTest {
     }
 
     @Test
+    void theBackgroundCheckReadsEachFileOnceARoundAndThenRests() {
+        withArchivedOrder((shop, _) -> {
+            long before = shop.world.vaults.reads();
+            int rounds = 10;
+
+            shop.idle(rounds * (int) ObjectStores.BETWEEN_CHECKS.toSeconds());
+
+            long files = shop.world.vaults.files().keySet().stream()
+                    .filter(name -> name.endsWith(".zst"))
+                    .count();
+            assertThat(shop.world.vaults.reads() - before).isBetween((long) rounds, rounds * files);
+        });
+    }
+
+    @Test
     void aNodeThatLeavesAnswersAWaitOnAnArchivedOrder() {
         withArchivedOrder((shop, old) -> {
             SeenOrder order = shop.read(old.getOrders(0));

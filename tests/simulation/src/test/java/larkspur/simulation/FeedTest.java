@@ -9,8 +9,9 @@ import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
+import larkspur.api.Topology;
 import larkspur.engine.routing.Requests;
-import larkspur.feed.Feed;
+import larkspur.feed.FeedSettings;
 import larkspur.intake.v1.FeedEvent;
 import larkspur.intake.v1.ReadOrder;
 import larkspur.intake.v1.Request;
@@ -19,6 +20,7 @@ import larkspur.load.v1.SeenOrder;
 import larkspur.platform.Buckets;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
@@ -68,22 +70,21 @@ class FeedTest {
     }
 
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void oneNodeWithoutTheOptionOrWithOffKeepsItsShardsEventsAndSaysSo(boolean off) {
+    @CsvSource({"'', orders, --feed", "off, orders, --feed", "kafka:9092, mistyped, --feed-topic"})
+    void oneNodeWithOtherOptionsSendsByTheClustersAndIsNamed(String brokers, String name, String flag) {
         withFeed((shop, topic) -> {
-            topic.setups.put(1, _ -> off ? Feed.Setup.OFF : Feed.Setup.NONE);
+            Topic other = elsewhere(shop, 1);
+            topic.route = (_, settings) -> settings.equals(Topic.USUAL) ? topic : other;
+            topic.options.put(1, new FeedSettings(brokers, name, ""));
             restartInTurn(shop);
             shop.sell(1);
-            shop.awaitRest();
-            shop.idle(2);
 
-            JsonNode status = shop.get("/v1/cluster");
-            assertThat(status.at("/feed/events").asLong()).isPositive();
-            assertThat(status.at("/nodes/1/feed_trouble").asString()).contains("--feed");
-
-            topic.setups.clear();
-            restartInTurn(shop);
             assertThat(topic.differences(drain(shop))).isEmpty();
+            assertThat(other.isEmpty()).isTrue();
+            assertThat(shop.get("/v1/cluster")
+                            .at("/nodes/1/differing_options/0")
+                            .asString())
+                    .isEqualTo(flag);
         });
     }
 
@@ -127,20 +128,20 @@ class FeedTest {
     }
 
     @Test
-    void noEventLeavesWhileOneNodeHasAnotherTopic() {
+    void aChangeOfTheSettingsMovesTheBacklogToAnotherTopicWithoutARestart() {
         withFeed((shop, topic) -> {
-            Topic mistyped = elsewhere(shop, 1);
-            topic.setups.put(1, loop -> mistyped.setup(loop, "mistyped"));
-            restartInTurn(shop);
+            Topic other = elsewhere(shop, 2);
+            topic.route = (_, settings) -> settings.equals(Topic.USUAL) ? topic : other;
+            topic.failingShare = 1;
             shop.sell(1);
-            shop.awaitRest();
-            shop.idle(2);
-            assertThat(shop.get("/v1/cluster").at("/nodes/1/feed_trouble").asString())
-                    .contains("--feed-topic is not 'orders'");
 
-            topic.setups.clear();
-            restartInTurn(shop);
-            assertThat(topic.differences(drain(shop))).isEmpty();
+            assertThat(change(shop, Map.of("feed", "other:9092", "feed_topic", "new")))
+                    .isEqualTo(new Topology.Done());
+
+            shop.sell(1);
+            assertThat(other.differences(drain(shop))).isEmpty();
+            assertThat(change(shop, Map.of("feed", Topic.USUAL.brokers(), "feed_topic", Topic.USUAL.topic())))
+                    .isEqualTo(new Topology.Refused("feed is refused: the broker is away"));
         });
     }
 
@@ -380,7 +381,7 @@ class FeedTest {
         withFeed((shop, topic) -> {
             Topic other = elsewhere(shop, 2);
             topic.failingShare = onlyThatAnswers ? 1 : 0;
-            topic.setups.put(1, loop -> other.setup(loop, "orders"));
+            topic.route = (node, _) -> node == 1 ? other : topic;
             restartInTurn(shop);
             shop.sell(1);
             shop.idle(5);
@@ -389,7 +390,7 @@ class FeedTest {
                     .contains("Kafka cluster");
 
             topic.failingShare = 0;
-            topic.setups.clear();
+            topic.route = (_, _) -> topic;
             restartInTurn(shop);
             assertThat(topic.differences(drain(shop))).isEmpty();
         });
@@ -399,7 +400,11 @@ class FeedTest {
     void aRollingRestartMovesTheFeedToAnotherKafkaCluster() {
         withFeed((shop, topic) -> {
             Topic other = elsewhere(shop, 2);
-            shop.world.plan.founders().forEach(node -> topic.setups.put(node, loop -> other.feed(node, loop)));
+            topic.route = (_, settings) -> settings.equals(Topic.USUAL) ? topic : other;
+            shop.world
+                    .plan
+                    .founders()
+                    .forEach(node -> topic.options.put(node, new FeedSettings("other:9092", "orders", "")));
             restartInTurn(shop);
             shop.sell(1);
 
@@ -413,19 +418,13 @@ class FeedTest {
             topic.failingShare = 1;
             shop.sell(1);
             shop.awaitRest();
-            List.of(0, 1).forEach(node -> topic.setups.put(node, _ -> Feed.Setup.OFF));
-            restartInTurn(shop);
-            shop.world.fleet.setShortOfDisk(0, true);
-            shop.idle(10);
-            assertThat(shop.get("/v1/cluster").at("/feed/discarded").asLong()).isZero();
-
-            shop.world.fleet.setShortOfDisk(0, false);
-            shop.idle(5);
             shop.world.fleet.cluster().kill(2);
+            shop.world.fleet.setShortOfDisk(0, true);
             shop.idle(10);
             assertThat(shop.get("/v1/cluster").at("/feed/discarded").asLong()).isZero();
 
-            shop.world.fleet.setShortOfDisk(0, true);
+            change(shop, Map.of("feed", "off"));
+
             shop.idle(5);
             assertThat(shop.get("/v1/cluster").at("/feed/discarded").asLong()).isEqualTo(5 * Shop.ORDERS_A_SECOND);
             shop.world.fleet.setShortOfDisk(0, false);
@@ -440,8 +439,8 @@ class FeedTest {
             topic.failingShare = 1;
             shop.sell(1);
             shop.awaitRest();
-            shop.world.plan.founders().forEach(node -> topic.setups.put(node, _ -> Feed.Setup.OFF));
-            restartInTurn(shop);
+            change(shop, Map.of("feed", "off"));
+            shop.idle(5);
             shop.sell(1);
             shop.awaitRest();
 
@@ -452,8 +451,8 @@ class FeedTest {
 
             List<String> earlier = drain(shop).stream().map(SeenOrder::getId).toList();
             topic.failingShare = 0;
-            topic.setups.clear();
-            restartInTurn(shop);
+            change(shop, Map.of("feed", Topic.USUAL.brokers()));
+            shop.idle(1);
             shop.sell(1);
             List<SeenOrder> later = drain(shop).stream()
                     .filter(order -> !earlier.contains(order.getId()))
@@ -472,6 +471,13 @@ class FeedTest {
                 .node(0)
                 .requests()
                 .ask(shard, Request.newBuilder().setRead(read).build(), Duration.ofSeconds(60), _ -> {}, onFailure);
+    }
+
+    private static Topology.Result change(Shop shop, Map<String, String> settings) {
+        List<Topology.Result> results = new ArrayList<>();
+        shop.world.fleet.node(0).cluster().settingsAccess().change(settings, results::add);
+        shop.world.simulation.runUntil(() -> !results.isEmpty(), DRAINING);
+        return results.getFirst();
     }
 
     private static Topic elsewhere(Shop shop, int cluster) {

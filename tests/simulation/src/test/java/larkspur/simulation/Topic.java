@@ -9,12 +9,12 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.stream.Collectors;
 import larkspur.events.OrderRef;
 import larkspur.feed.Destination;
-import larkspur.feed.Feed;
+import larkspur.feed.FeedSettings;
 import larkspur.feed.Sink;
 import larkspur.intake.v1.FeedEvent;
 import larkspur.load.v1.SeenOrder;
@@ -30,8 +30,13 @@ final class Topic implements Plant {
     private static final String AUTHORIZED = WAITS + " payment_authorized";
     private static final String RESERVED = AUTHORIZED + WAITS + " stock_reserved";
 
-    /** What nodes that start from now on are told, if not to send here. */
-    final Map<Integer, Function<Loop, Feed.Setup>> setups = new HashMap<>();
+    static final FeedSettings USUAL = new FeedSettings("kafka:9092", "orders", "");
+
+    /** The options of nodes that start from now on, if not the usual ones. */
+    final Map<Integer, FeedSettings> options = new HashMap<>();
+
+    /** Where a node's settings lead it. */
+    BiFunction<Integer, FeedSettings, Topic> route = (_, _) -> this;
 
     double failingShare;
     /** One of its events is too large for the topic. */
@@ -72,12 +77,13 @@ final class Topic implements Plant {
     }
 
     @Override
-    public Feed.Setup feed(int node, Loop loop) {
-        return setups.getOrDefault(node, own -> setup(own, "orders")).apply(loop);
+    public FeedSettings feed(int node) {
+        return options.getOrDefault(node, USUAL);
     }
 
-    Feed.Setup setup(Loop sender, String name) {
-        return Feed.Setup.to(new Connection(sender, name), name);
+    @Override
+    public Sink sink(int node, Loop loop, FeedSettings settings) {
+        return route.apply(node, settings).new Connection(loop, settings.topic());
     }
 
     boolean isEmpty() {

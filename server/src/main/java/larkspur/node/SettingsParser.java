@@ -1,0 +1,132 @@
+package larkspur.node;
+
+import static larkspur.node.ClusterOption.BACKLOG_LIMIT;
+import static larkspur.node.ClusterOption.BACKUP_KEEP;
+import static larkspur.node.ClusterOption.BACKUP_WAIT;
+import static larkspur.node.ClusterOption.CALL_TIMEOUT;
+import static larkspur.node.ClusterOption.KEY_WINDOW;
+import static larkspur.node.ClusterOption.OPERATOR_KEY;
+import static larkspur.node.ClusterOption.REPAIR_AFTER;
+import static larkspur.node.ClusterOption.REQUIRE_FENCING_TOKEN;
+import static larkspur.node.ClusterOption.RETRY_BUDGET;
+import static larkspur.node.ClusterOption.STOREFRONT_KEY;
+import static larkspur.node.ClusterOption.TOKEN_KEY;
+
+import java.net.URI;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import larkspur.api.Keys;
+import larkspur.archive.StoreAddress;
+import larkspur.feed.FeedSettings;
+import larkspur.feed.ProducerSettings;
+import larkspur.platform.Durations;
+
+/**
+ * Turns an operator's values into the cluster's next settings. They must pass the same checks as a starting node's options.
+ *
+ * @param text each option's new value, or its present one
+ */
+record SettingsParser(NodeSettings own, LiveSettings live, Function<ClusterOption, String> text) {
+    /** Too many to guess over a network, even if they are only hexadecimal digits. */
+    private static final int SHORTEST_NEW_KEY = 16;
+
+    /** Throws {@link IllegalArgumentException}, whose message begins with the option at fault if there is one. */
+    ClusterSettings parse() {
+        Function<ClusterOption, List<String>> keys =
+                option -> !isChanged(option) || text.apply(option).isEmpty()
+                        ? ClusterOption.keysIn(text.apply(option))
+                        : List.of(text.apply(option).split(FounderOptions.COMMA, -1));
+        Function<ClusterOption, Duration> time = option -> {
+            try {
+                return Durations.parse(text.apply(option));
+            } catch (IllegalArgumentException e) {
+                throw new IllegalArgumentException(
+                        option.flag + " must be a duration, like 500ms, 60s, 5m or 1h30m", e);
+            }
+        };
+        ClusterSettings fixed = own.cluster();
+        ClusterSettings next = new ClusterSettings(
+                fixed.nodes(),
+                fixed.peers(),
+                fixed.shards(),
+                fixed.serviceNodes(),
+                fixed.paymentUrls(),
+                fixed.warehouseUrls(),
+                new Keys(keys.apply(STOREFRONT_KEY), keys.apply(OPERATOR_KEY), keys.apply(TOKEN_KEY)),
+                Long.parseLong(text.apply(BACKLOG_LIMIT)),
+                time.apply(RETRY_BUDGET),
+                time.apply(KEY_WINDOW),
+                time.apply(CALL_TIMEOUT),
+                time.apply(REPAIR_AFTER),
+                Boolean.parseBoolean(text.apply(REQUIRE_FENCING_TOKEN)),
+                BackupOptions.checked(
+                        store(ClusterOption.BACKUP_STORE),
+                        time.apply(BACKUP_KEEP),
+                        Boolean.parseBoolean(text.apply(BACKUP_WAIT))),
+                ArchiveOptions.checked(store(ClusterOption.ARCHIVE_STORE), time.apply(ClusterOption.ARCHIVE_AFTER)),
+                feed(),
+                new PrivacySettings(
+                        time.apply(ClusterOption.ERASE_WITHIN),
+                        List.of(text.apply(ClusterOption.ALLOWED_ORIGINS).split(",", -1))));
+        NodeSettings.requireOtherThanKeys(own.clusterSecret(), next.keys());
+        requireNewKeysLong(STOREFRONT_KEY, next.keys().storefront());
+        requireNewKeysLong(OPERATOR_KEY, next.keys().operator());
+        return next;
+    }
+
+    /** A short key that the cluster was started with may stay, so that its callers can move to a new one. */
+    private void requireNewKeysLong(ClusterOption option, List<String> keys) {
+        List<String> present = ClusterOption.keysIn(live.text(option));
+        Checks.require(
+                keys.stream().allMatch(key -> key.length() >= SHORTEST_NEW_KEY || present.contains(key)),
+                "%s must have at least %d characters; `openssl rand -hex 24` makes one",
+                option.flag,
+                SHORTEST_NEW_KEY);
+    }
+
+    private FeedSettings feed() {
+        Checks.require(
+                !isChanged(ClusterOption.FEED_PROPERTIES)
+                        || !ProducerSettings.hasConfigProviders(text.apply(ClusterOption.FEED_PROPERTIES)),
+                "--feed-properties may name config.providers only in the founders' options, since those can read any file of a node");
+        return FeedOptions.checked(
+                text.apply(ClusterOption.FEED),
+                text.apply(ClusterOption.FEED_TOPIC),
+                text.apply(ClusterOption.FEED_PROPERTIES));
+    }
+
+    /** A bucket's other settings go when the store leaves it for a folder. */
+    private StoreAddress store(ClusterOption.Store options) {
+        String flag = options.place().flag;
+        String place = text.apply(options.place());
+        boolean isBucket = place.contains("://");
+        Stream.of(options.endpoint(), options.region(), options.accessKey(), options.secretKey())
+                .filter(option -> !text.apply(option).isEmpty() && isChanged(option))
+                .forEach(option -> Checks.require(isBucket, "%s needs %s s3://BUCKET/PREFIX", option.flag, flag));
+        if (place.isEmpty() || place.equals("off")) {
+            return StoreAddress.NONE;
+        }
+        Checks.require(
+                isBucket || Path.of(place).isAbsolute(),
+                "%s must be an absolute path, s3://BUCKET/PREFIX or off",
+                flag);
+        Function<ClusterOption, Optional<String>> given =
+                option -> Optional.of(text.apply(option)).filter(value -> !value.isEmpty());
+        StoreFlags flags = new StoreFlags(
+                flag,
+                given.apply(options.endpoint()).map(URI::create).orElse(null),
+                given.apply(options.region()).orElse(StoreFlags.DEFAULT_REGION),
+                text.apply(options.accessKey()),
+                text.apply(options.secretKey()));
+        // A place that another node has accepted must not make this one refuse every other change.
+        return isChanged(options.place()) ? flags.addressOutside(own.dataDir(), place) : flags.addressOf(place);
+    }
+
+    private boolean isChanged(ClusterOption option) {
+        return !text.apply(option).equals(live.text(option));
+    }
+}
