@@ -29,6 +29,8 @@ Each bug that was fixed has its story in [bugs](bugs/).
 - [Show attempts without writing them](waiting-without-writes.md)
 - [The gate](gate.md)
 - [Connections to providers](provider-connections.md)
+- [The reference adapter](reference-adapter.md)
+- [Checking an adapter from outside](check-provider.md)
 - [Settling orders under overload](overload.md)
 - [One measure of a node's load](load-monitor.md)
 - [Work leaves a sick or hot node](leaving-a-sick-node.md)

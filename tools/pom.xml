@@ -7,7 +7,7 @@
     <version>0.4.0</version>
   </parent>
   <artifactId>tools</artifactId>
-  <description>The providers' simulators, the load and the checker of its histories</description>
+  <description>The providers' simulators, the load, and the checkers of histories and adapters</description>
   <dependencies>
     <dependency>
       <groupId>larkspur</groupId>

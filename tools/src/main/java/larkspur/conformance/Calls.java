@@ -9,7 +9,8 @@ import java.util.concurrent.ThreadLocalRandom;
 record Calls(Role role, SampleOrder sample) {
     /** The first call of a new order. */
     Call first(Operation operation) {
-        return call(operation, "check_" + randomHex()).with("client_key_digest", randomHex() + randomHex());
+        return call(operation, CheckProviderCommand.ORDER_PREFIX + randomHex())
+                .with("client_key_digest", randomHex() + randomHex());
     }
 
     Call undo(Call made) {

@@ -31,6 +31,9 @@ import picocli.CommandLine.Spec;
             "It makes about 100 small orders and takes them back, so put the provider's test account behind the adapter."
         })
 public final class CheckProviderCommand implements Callable<Integer> {
+    /** Begins the id of each order that the check makes up. A cluster's ids begin with "ord_". */
+    public static final String ORDER_PREFIX = "check_";
+
     @Spec
     private CommandSpec spec;
 

@@ -10,7 +10,7 @@ import tools.jackson.databind.JsonNode;
 
 /** Installing fences, and refusing the calls of an old copy of a cluster. */
 final class FenceChecks {
-    /** A race is lost only now and then, so it is run often. The journal has what this number finds. */
+    /** On PostgreSQL a missing lock showed within 7 rounds (journal/check-provider.md). The rest is for narrower races. */
     private static final int ROUNDS = 100;
 
     private static final int ROUNDS_PER_REAL_CALL = 10;

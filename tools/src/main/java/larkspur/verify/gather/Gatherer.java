@@ -19,6 +19,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import larkspur.conformance.CheckProviderCommand;
 import larkspur.load.BudgetProbe;
 import larkspur.load.ClockProbe;
 import larkspur.load.Part;
@@ -297,11 +298,18 @@ public final class Gatherer implements AutoCloseable {
         for (String customer : customers) {
             List<Exchange> history = histories.get(customer);
             List<Exchange> audit = audits.get(customer);
-            CustomerEvidence evidence = timeline.evidence(customer, history, audit, calls.get(customer));
+            CustomerEvidence evidence = timeline.evidence(customer, history, audit, ofClusters(calls.get(customer)));
             if (!followUp.takes(evidence, history, audit)) {
                 judge.judge(evidence);
             }
         }
         followUp.run().forEach(judge::judge);
+    }
+
+    /** Leaves out the orders that check-provider has made up. */
+    private static List<Call> ofClusters(List<Call> calls) {
+        return calls.stream()
+                .filter(call -> !call.getOrder().startsWith(CheckProviderCommand.ORDER_PREFIX))
+                .toList();
     }
 }
