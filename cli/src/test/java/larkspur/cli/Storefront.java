@@ -60,21 +60,19 @@ final class Storefront {
     }
 
     HttpResponse<String> place(String customer, String idempotencyKey, Basket basket) {
-        return send(request("/v1/customers/" + customer + "/orders")
-                .header("Idempotency-Key", idempotencyKey)
-                .header("Content-Type", "application/json")
-                .POST(BodyPublishers.ofString(basket.json())));
+        return post("/v1/customers/" + customer + "/orders", idempotencyKey, basket.json());
     }
 
     /** Cancels or refunds, always under the same key. */
     void change(JsonNode order, String route, String json) {
         body(
-                send(request(path(order) + "/" + route)
-                        .header("Idempotency-Key", route)
-                        .header("Content-Type", "application/json")
-                        .POST(BodyPublishers.ofString(json))),
+                post(path(order) + "/" + route, route, json),
                 202);
     }
+
+HttpResponse<String> post(String path, String idempotencyKey, String json) {
+return send(request(path).header("Idempotency-Key", idempotencyKey).header("Content-Type", "application/json").POST(BodyPublishers.ofString(json)));
+}
 
     JsonNode read(JsonNode order) {
         return get(path(order));
@@ -125,7 +123,7 @@ final class Storefront {
                 || Json.MAPPER.readTree(answer.body()).path("code").asString().endsWith("_full");
     }
 
-    private static String path(JsonNode order) {
+    static String path(JsonNode order) {
         return "/v1/customers/%s/orders/%s"
                 .formatted(order.path("customer").asString(), order.path("id").asString());
     }

@@ -128,6 +128,8 @@ public final class PackedBasket {
         return this;
     }
 
+public boolean hasAddress() { return has(Text.NAME); }
+
     public int lines() {
         return lines;
     }

@@ -1,5 +1,6 @@
 package larkspur.intake;
 
+import larkspur.intake.operator.Erasures;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.protobuf.Parser;
@@ -210,7 +211,8 @@ public final class Intake implements RequestHandler<Request, Reply> {
             case DISMISS -> OrderActions.answer(tx, Verb.DISMISS, request.getDismiss(), request);
             case REFUND -> Refunds.answer(tx, request.getRefund(), request.getWished());
             case ADD_SHIPMENT -> Shipments.answer(tx, request.getAddShipment());
-            case READ_DEAD_LETTERS ->
+            case ERASE -> Erasures.answer(tx, request, hasArchive);
+case READ_DEAD_LETTERS ->
                 Reply.newBuilder().setDeadLetters(DeadLetters.page(tx, request.getReadDeadLetters()));
             case COUNT_DEAD_LETTERS ->
                 Reply.newBuilder().setCauses(DeadLetters.causes(tx, request.getCountDeadLetters()));
@@ -254,7 +256,8 @@ public final class Intake implements RequestHandler<Request, Reply> {
             case DISMISS -> Buckets.of(request.getDismiss().getCustomer());
             case REFUND -> Buckets.of(request.getRefund().getOrder().getCustomer());
             case ADD_SHIPMENT -> Buckets.of(request.getAddShipment().getOrder().getCustomer());
-            case SEARCH -> OrderSearches.bucketOf(request.getSearch().getFrom());
+            case ERASE -> Buckets.of(request.getErase().getCustomer());
+case SEARCH -> OrderSearches.bucketOf(request.getSearch().getFrom());
             case READ_DEAD_LETTERS ->
                 request.getReadDeadLetters().hasOrder()
                         ? Buckets.of(request.getReadDeadLetters().getOrder().getCustomer())
@@ -283,7 +286,7 @@ public final class Intake implements RequestHandler<Request, Reply> {
     @Override
     public boolean awaitsBackup(Request request) {
         return switch (request.getKindCase()) {
-            case PLACE, REPLAY, CANCEL, DISMISS, REFUND, ADD_SHIPMENT, START_JOB -> true;
+            case PLACE, REPLAY, CANCEL, DISMISS, REFUND, ADD_SHIPMENT, ERASE, START_JOB -> true;
             default -> false;
         };
     }

@@ -34,7 +34,7 @@ public final class Archive {
     /**
      * How a node reaches stores.
      *
-     * @param writers is given three tasks at a time at most
+     * @param writers is given four tasks at a time at most
      */
     public record Setup(Function<StoreAddress, ObjectStore> open, Sizes sizes, Executor writers, Executor readers) {
         /** It starts no thread until there is an archive. */
@@ -64,6 +64,7 @@ public final class Archive {
     private final RandomGenerator random;
     private final Intakes intakes;
     private final Setup setup;
+private final Supplier<Duration> eraseWithin;
     private final MovableStore vault;
     private ArchiveSettings settings = ArchiveSettings.NONE;
 
@@ -74,12 +75,12 @@ public final class Archive {
 
     /** Until the settings name a store it does nothing, but to say that any archived order is unavailable. */
     public Archive(
-            Loop loop, Network network, RandomGenerator random, MemoryBudget budget, Intakes intakes, Setup setup) {
+            Loop loop, Network network, RandomGenerator random, MemoryBudget budget, Intakes intakes, Setup setup, Supplier<Duration> eraseWithin) {
         this.loop = loop;
         this.network = network;
         this.random = random;
         this.intakes = intakes;
-        this.setup = setup;
+        this.setup = setup; this.eraseWithin = eraseWithin;
         this.vault = new MovableStore(setup.open());
         this.budget = budget;
         this.rate = new ReadRate(loop);
@@ -145,10 +146,12 @@ public final class Archive {
         Scrubber scrubber = new Scrubber(
                 loop, random, intakes, vault, labels, checks, setup.sizes().betweenChecks());
         loop.execute(scrubber::rest);
+StoreWorker erasures = new StoreWorker(loop, setup.writers(), "Erased data stays in the archive");
+loop.execute(new ErasureSweeper(loop, random, intakes, vault, labels, erasures, eraseWithin)::rest);
         status = () -> new Status(
                 labels.usable().isPresent(),
                 archivist.archived(),
-                writes.failures(),
+                writes.failures() + erasures.failures(),
                 reads.failures() + checks.failures());
     }
 
@@ -172,7 +175,7 @@ public final class Archive {
         String customer = Recalled.customerOf(request);
         // What the archive will return is unknown, so the most that it can is set aside.
         int mostBytes =
-                reply.getSerializedSize() + (reply.hasOrders() ? PageRoom.MOST_PAGE_BYTES : PageRoom.MOST_ORDER_BYTES);
+                reply.getSerializedSize() + (reply.hasOrders() || reply.hasErasing() ? PageRoom.MOST_PAGE_BYTES : PageRoom.MOST_ORDER_BYTES);
         if (!rate.allows(customer)) {
             then.accept(UNAVAILABLE);
             return;

@@ -1,5 +1,7 @@
 package larkspur.archive;
 
+import java.util.Arrays;
+import larkspur.archive.v1.Move;
 import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdCompressCtx;
 import com.github.luben.zstd.ZstdDecompressCtx;
@@ -41,12 +43,30 @@ final class Blocks implements AutoCloseable {
         return file.toByteArray();
     }
 
+/** The file, with a block before it that says where its blocks were in the file that it replaces. */
+byte[] bytesAfter(List<Move> moves) {
+return ByteString.copyFrom(frameOf(Block.newBuilder().addAllMoves(moves))).concat(ByteString.copyFrom(bytes())).toByteArray();
+}
+
     @Override
     public void close() {
         zstd.close();
     }
 
-    static List<Entry> decode(String file, byte[] frame) throws IOException {
+    /** The frame that begins at this offset. */
+static byte[] frameAt(String file, byte[] bytes, int offset) throws IOException {
+try {
+return Arrays.copyOfRange(bytes, offset, offset + (int) Zstd.findFrameCompressedSize(bytes, offset));
+} catch (ZstdException | IndexOutOfBoundsException e) {
+throw new IOException(file + " is damaged: " + e.getMessage(), e);
+}
+}
+
+static List<Entry> decode(String file, byte[] frame) throws IOException {
+return parse(file, frame).getEntriesList();
+}
+
+static Block parse(String file, byte[] frame) throws IOException {
         Block block;
         try {
             int size = Math.clamp(Zstd.getFrameContentSize(frame), 0, MOST_BYTES);
@@ -58,7 +78,7 @@ final class Blocks implements AutoCloseable {
             throw new IOException("%s is in archive format %d, and this release reads only %d"
                     .formatted(file, block.getVersion(), VERSION));
         }
-        return block.getEntriesList();
+        return block;
     }
 
     /** A whole file's entries. Messages that follow one another parse as one, which has all their entries. */
@@ -69,7 +89,7 @@ final class Blocks implements AutoCloseable {
     }
 
     private Place append(Block.Builder block) {
-        byte[] frame = zstd.compress(block.setVersion(VERSION).build().toByteArray());
+        byte[] frame = frameOf(block);
         Place place = Place.newBuilder()
                 .setOffset(file.size())
                 .setLength(frame.length)
@@ -77,4 +97,6 @@ final class Blocks implements AutoCloseable {
         file.writeBytes(frame);
         return place;
     }
+
+private byte[] frameOf(Block.Builder block) { return zstd.compress(block.setVersion(VERSION).build().toByteArray()); }
 }

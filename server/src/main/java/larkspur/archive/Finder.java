@@ -28,6 +28,7 @@ final class Finder {
     private static final int REMEMBERED_BLOCKS = 512;
 
     private final ObjectStore vault;
+private final OrderFiles orderFiles = new OrderFiles();
 
     /** Blocks above the leaves, the least recently used first. */
     private final LinkedHashMap<Place, List<Entry>> branches = new LinkedHashMap<>(REMEMBERED_BLOCKS, 0.75f, true);
@@ -64,7 +65,7 @@ final class Finder {
                     if (!found.isEmpty() && hurried.getAsBoolean()) {
                         return new Found(found, false);
                     }
-                    block = orders.read(place.getFile(), place);
+                    block = orderFiles.read(orders, place);
                     blocks.put(place, block);
                 }
                 ByteString key = entry.getKey();
@@ -88,8 +89,7 @@ final class Finder {
         return new ArchiveSearch(
                         search,
                         lookup,
-                        ShardFiles.orders(vault, lookup.getArchive(), shard),
-                        place -> read(indexes, place))
+                        ShardFiles.orders(vault, lookup.getArchive(), shard), orderFiles, place -> read(indexes, place))
                 .run(hurried);
     }
 

@@ -1,5 +1,6 @@
 package larkspur.archive;
 
+import java.util.Optional;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.util.Iterator;
@@ -89,7 +90,7 @@ final class LostOrderSearch {
         }
         File file = files.next();
         ShardFiles orders = ShardFiles.orders(vault, file.archive, shard);
-        worker.run(() -> orders.readOrders(file.name), read -> {
+        worker.run(() -> ordersIn(orders, file.name), read -> {
             if (read.isEmpty()) {
                 then.accept(false);
             } else if (read.get().isEmpty()) {
@@ -101,6 +102,11 @@ final class LostOrderSearch {
             }
         });
     }
+
+private static Optional<List<Entry>> ordersIn(ShardFiles orders, ByteString file) throws IOException {
+Optional<byte[]> bytes = OrderFiles.readAll(orders, file);
+return bytes.isPresent() ? Optional.of(Blocks.decodeAll(bytes.get())) : Optional.empty();
+}
 
     private void sendAll(File file, Iterator<Entry> orders, Runnable next) {
         Reattach.Builder some = Reattach.newBuilder().setOtherArchive(!file.archive.equals(label.getId()));

@@ -25,6 +25,9 @@ public interface ObjectStore {
     /** The sorted last parts of the names of the files and folders that are directly in a folder, or in the store for "". It throws if the store itself is missing. */
     List<String> children(String folder) throws IOException;
 
-    /** Deletes those of these files that exist. The archive never does. */
+    /** Deletes those of these files that exist. */
     void delete(List<String> names) throws IOException;
+
+/** Deletes what writes that were cut short have left in and below a folder. A write that is under way may fail for it. */
+default void deleteUnfinished(String folder) throws IOException {}
 }

@@ -16,7 +16,7 @@ import larkspur.archive.v1.Place;
 /** One shard's files of one kind. Each is named by its own checksum, so no write can replace another. */
 record ShardFiles(ObjectStore vault, String folder) {
     private static final int NAME_BYTES = 16;
-    private static final Pattern NAME = Pattern.compile("/([0-9a-f]{32})\\.zst$");
+    private static final Pattern NAME = Pattern.compile("^/../([0-9a-f]{32})(/.*)?\\.zst$");
     /** A batch ends with the gathering that passes its size, and one gathering is far smaller. */
     private static final int MOST_ORDERS_BYTES = 2 * Sizes.PRODUCTION.batchBytes();
 
@@ -33,7 +33,9 @@ record ShardFiles(ObjectStore vault, String folder) {
         ByteString file = checksum(bytes);
         vault.put(pathOf(file), bytes);
         if (!Arrays.equals(bytes, vault.read(pathOf(file), 0, bytes.length))) {
-            throw new IOException(pathOf(file) + " read back otherwise than it was written");
+            // Nothing names it, and no erasure could read it.
+vault.delete(List.of(pathOf(file)));
+throw new IOException(pathOf(file) + " read back otherwise than it was written");
         }
         return file;
     }
@@ -50,27 +52,26 @@ record ShardFiles(ObjectStore vault, String folder) {
                 path, Arrays.copyOfRange(bytes, block.getOffset(), block.getOffset() + block.getLength()));
     }
 
-    /** For a file of orders, whose length no index tells. */
-    void requireIntact(ByteString file) throws IOException {
-        var _ = readIntact(file, MOST_ORDERS_BYTES);
-    }
+/** Where the files that replace this one are kept. */
+ShardFiles replacementsOf(ByteString file) {
+return new ShardFiles(vault, pathOf(file).replace(".zst", ""));
+}
 
-    /** Every file that is there, whether or not a slice names it. */
+    /** Every file that is there or has been replaced, whether or not a slice names it. */
     List<ByteString> list() throws IOException {
         return vault.list(folder).stream()
-                .map(NAME::matcher)
+                .map(path -> NAME.matcher(path.substring(folder.length())))
                 .filter(Matcher::find)
                 .map(name -> name.group(1))
-                .sorted()
+                .distinct().sorted()
                 .map(ByteString::fromHex)
                 .toList();
     }
 
-    /** All that a file of orders holds, or nothing if it is damaged. */
-    Optional<List<Entry>> readOrders(ByteString file) throws IOException {
-        byte[] bytes = vault.read(pathOf(file), 0, MOST_ORDERS_BYTES);
-        return checksum(bytes).equals(file) ? Optional.of(Blocks.decodeAll(bytes)) : Optional.empty();
-    }
+/** A whole file of orders, whose length no index tells, or nothing if it is damaged. */
+Optional<byte[]> readIfIntact(ByteString file) throws IOException {
+return Optional.of(vault.read(pathOf(file), 0, MOST_ORDERS_BYTES)).filter(bytes -> checksum(bytes).equals(file));
+}
 
     private byte[] readIntact(ByteString file, int length) throws IOException {
         byte[] bytes = vault.read(pathOf(file), 0, length);

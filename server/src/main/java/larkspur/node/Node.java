@@ -147,7 +147,9 @@ public record Node(
             warehouse.setCallTimeout(tuning.callTimeout());
         });
 
-        Supplier<Duration> retryBudget = () -> live.tuning().retryBudget();
+        Supplier<Duration> eraseWithin = () -> live.privacy().eraseWithin();
+stores.purgeWithin(eraseWithin, world.wallClock());
+Supplier<Duration> retryBudget = () -> live.tuning().retryBudget();
         ClusterShape shape = Restore.shapeOf(settings.founding());
         Backup backup = new Backup(
                 world,
@@ -180,7 +182,7 @@ public record Node(
         IntakesView intakes =
                 new IntakesView(own.id(), settings.nodes().size() == 1, placement, saga, requests, filling);
         Archive archive =
-                new Archive(world.loop(), world.network(), world.random(), world.budget(), intakes, archiveSetup);
+                new Archive(world.loop(), world.network(), world.random(), world.budget(), intakes, archiveSetup, eraseWithin);
         Feed feed = new Feed(world.loop(), intakes, openSink, feedAgreement);
         live.follow(() -> {
             intake.setHasArchive(live.archive().isOn());

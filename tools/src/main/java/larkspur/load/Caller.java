@@ -17,13 +17,14 @@ final class Caller {
     final Meter meter;
 
     private final ApiRequests api;
+private final ApiRequests operators;
     private final Consumer<Exchange> history;
     private @Nullable Topology mapOfLeaders;
     private List<String> leaders = List.of();
 
-    Caller(Lane lane, ApiRequests api, RunClock clock, Consumer<Exchange> history, Meter meter) {
+    Caller(Lane lane, ApiRequests api, ApiRequests operators, RunClock clock, Consumer<Exchange> history, Meter meter) {
         this.lane = lane;
-        this.api = api;
+        this.api = api; this.operators = operators;
         this.clock = clock;
         this.history = history;
         this.meter = meter;
@@ -32,7 +33,7 @@ final class Caller {
     /** Hands over the last try. */
     void call(Exchange.Builder request, boolean throughOtherNode, Consumer<Exchange> done) {
         String customer = request.getCustomer();
-        HttpRequest http = Requests.toHttp(request, api);
+        HttpRequest http = Requests.toHttp(request, request.hasErase() ? operators : api);
         Consumer<Try> listener = ended -> {
             Exchange exchange = record(ended.last() ? request : request.clone(), ended);
             if (ended.last()) {

@@ -34,7 +34,8 @@ final class Meter {
         Kind kind = switch (lastTry.getRead().getChangeCase()) {
             case CANCEL -> Kind.CANCEL;
             case REFUND -> Kind.REFUND;
-            case CHANGE_NOT_SET -> lastTry.hasPlace() ? Kind.ACCEPT : lastTry.hasRead() ? Kind.READ : Kind.LIST;
+            case SHIPMENT -> Kind.SHIPMENT;
+case CHANGE_NOT_SET -> switch (lastTry.getRequestCase()) { case PLACE -> Kind.ACCEPT; case READ -> Kind.READ; case ERASE -> Kind.ERASE; case LIST, REQUEST_NOT_SET -> Kind.LIST; };
         };
         long took = lastTry.getAnsweredMicros() - lastTry.getDueMicros();
         tally.took(kind, took);

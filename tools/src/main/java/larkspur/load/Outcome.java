@@ -16,8 +16,8 @@ enum Outcome {
     /** An answer that a correct cluster doesn't give to this load, such as a 400, 404 or 500. */
     ERROR;
 
-    /** These are right answers to a shopper who cancels too late, or has nothing to get back. */
-    private static final Set<String> NOT_IN_THIS_STATE = Set.of("not_cancellable", "not_charged", "refund_too_large");
+    /** These are right answers to a request that comes too early or too late for its order. */
+    private static final Set<String> NOT_IN_THIS_STATE = Set.of("not_cancellable", "not_charged", "refund_too_large", "not_confirmed", "not_erasable");
 
     static Outcome of(Exchange exchange) {
         if (exchange.getHttpStatus() / 100 == 2

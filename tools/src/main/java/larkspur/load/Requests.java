@@ -1,5 +1,6 @@
 package larkspur.load;
 
+import larkspur.client.Shipment;
 import java.util.OptionalLong;
 import larkspur.client.ApiRequests;
 import larkspur.load.history.OrderJson;
@@ -40,7 +41,8 @@ public final class Requests {
                                 read.getRefund().getAmount() == 0
                                         ? OptionalLong.empty()
                                         : OptionalLong.of(read.getRefund().getAmount()));
-                    case CHANGE_NOT_SET -> read(customer, read, api);
+                    case SHIPMENT -> api.addShipment(customer, read.getOrderId(), read.getShipment().getKey(), new Shipment(read.getShipment().getParcel().getCarrier(), read.getShipment().getParcel().getTrackingNumber()));
+case CHANGE_NOT_SET -> read(customer, read, api);
                 };
             }
             case LIST ->
@@ -48,7 +50,8 @@ public final class Requests {
                         customer,
                         exchange.getList().getLimit(),
                         exchange.getList().getCursor());
-            case REQUEST_NOT_SET -> throw new IllegalArgumentException("an exchange without a request");
+            case ERASE -> api.erase(customer);
+case REQUEST_NOT_SET -> throw new IllegalArgumentException("an exchange without a request");
         };
     }
 
@@ -85,8 +88,8 @@ public final class Requests {
             exchange.setRefund(OrderJson.refund(response.body()));
         } else if (exchange.hasList()) {
             OrderJson.page(response.body(), exchange);
-        } else {
-            exchange.addOrders(OrderJson.order(response.body()));
+        } else if (!exchange.hasErase()) {
+exchange.addOrders(OrderJson.order(response.body()));
         }
     }
 }

@@ -39,7 +39,7 @@ final class Tally {
         READ,
         LIST,
         CANCEL,
-        REFUND,
+        REFUND, SHIPMENT, ERASE,
         SETTLE_OVERHEAD,
         SEND_LAG;
 

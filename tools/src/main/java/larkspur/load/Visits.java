@@ -187,6 +187,15 @@ final class Visits {
                 looks.add(new Visit.Look(Visit.Kind.REFUND, LOOKING, true));
             }
         }
+        // A workload without these draws no number, so its visits stay as they were.
+        if (workload.shippedShare() > 0 && random.nextDouble() < workload.shippedShare()) {
+            for (int report = random.nextInt(1, 4); report > 0; report--) {
+                looks.add(new Visit.Look(Visit.Kind.SHIPMENT, LOOKING, report > 1));
+            }
+        }
+        if (workload.erasedShare() > 0 && random.nextDouble() < workload.erasedShare()) {
+            looks.add(new Visit.Look(Visit.Kind.ERASE, LOOKING, false));
+        }
         return looks;
     }
 

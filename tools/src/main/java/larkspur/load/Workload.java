@@ -24,7 +24,7 @@ record Workload(
         boolean marketplace,
         double duplicateShare,
         double cancelledShare,
-        double refundedShare,
+        double refundedShare, double shippedShare, double erasedShare,
         double declinedShare,
         double undeliverableShare,
         Reads reads,

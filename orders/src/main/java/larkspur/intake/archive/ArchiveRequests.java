@@ -56,7 +56,8 @@ public final class ArchiveRequests {
                         ArchiveLookups.sliceWith(tx, chore.getFindSlice()).ifPresent(reply::setLookup);
                         yield result.setDone(true);
                     }
-                    case RESTORE -> result.setDone(ArchivedOrderEvents.restore(tx, chore.getRestore()));
+                    case SWEEP -> result.setSweep(ErasureQueue.answer(tx, chore.getSweep()));
+case RESTORE -> result.setDone(ArchivedOrderEvents.restore(tx, chore.getRestore()));
                     case KIND_NOT_SET -> throw new IllegalArgumentException("a chore that this version doesn't know");
                 });
     }

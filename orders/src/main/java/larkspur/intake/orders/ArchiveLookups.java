@@ -54,7 +54,7 @@ public final class ArchiveLookups {
         return lookup(tx, ByteString.EMPTY, OrderKeys.END, 0);
     }
 
-    static Lookup lookup(Transaction tx, ByteString from, ByteString to, int limit) {
+    public static Lookup lookup(Transaction tx, ByteString from, ByteString to, int limit) {
         Catalog catalog = Tables.CATALOG.get(tx);
         return Lookup.newBuilder()
                 .setArchive(catalog.getArchive())

@@ -53,7 +53,7 @@ public final class PageRoom {
         return !overflowed;
     }
 
-    boolean hasOverflowed() {
+    public boolean hasOverflowed() {
         return overflowed;
     }
 }

@@ -111,7 +111,7 @@ public final class StoredOrder {
     }
 
     /** Those that the page takes, and the one beyond it. */
-    static List<StoredOrder> newest(Transaction tx, String customer, ByteString from, PageRoom room) {
+    public static List<StoredOrder> newest(Transaction tx, String customer, ByteString from, PageRoom room) {
         List<StoredOrder> orders = new ArrayList<>();
         Tables.ORDERS.scan(tx, OrderRef.prefixOf(customer), from, (key, row) -> {
             orders.add(scanned(tx, key, row));
@@ -145,7 +145,7 @@ public final class StoredOrder {
         return state.stamp != 0 ? state.stamp : ref().stamp();
     }
 
-    OrderRef ref() {
+    public OrderRef ref() {
         return new OrderRef(subject.key());
     }
 

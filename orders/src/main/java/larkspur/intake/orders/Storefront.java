@@ -121,10 +121,9 @@ public final class Storefront {
                 .setShardsBacklogFull(backlogs.isFull(tx) ? 1 : 0);
     }
 
-    /** An order whose basket a restore has lost is returned whatever the content, since a refusal would invite a new key. */
+    /** An order that is erased, or whose basket a restore has lost, is returned whatever the content, since a refusal would invite a new key. */
     public static Reply.Builder repeat(PlaceOrder request, Order earlier) {
-        return !PackedBasket.hasLines(earlier.getBasket())
-                        || earlier.getBasket().equals(request.getBasket())
+        return earlier.getBasket().equals(request.getBasket()) || !PackedBasket.of(earlier.getBasket()).hasAddress()
                 ? Reply.newBuilder().setOrder(earlier).setRepeated(true)
                 : refuse(Refusal.KEY_REUSED);
     }

@@ -1,5 +1,7 @@
 package larkspur.replication;
 
+import java.time.Duration;
+import java.time.InstantSource;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
@@ -304,6 +306,11 @@ public final class RaftStores implements Stores {
     public boolean refusesNewStores() {
         return fetcher.refusesNewStores();
     }
+
+@Override
+public void purgeWithin(Supplier<Duration> time, InstantSource wallClock) {
+new Purger(host, replicas.values(), time, wallClock).start();
+}
 
     @Override
     public Worker newWorker(String name) {

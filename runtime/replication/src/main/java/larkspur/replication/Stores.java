@@ -1,5 +1,7 @@
 package larkspur.replication;
 
+import java.time.Duration;
+import java.time.InstantSource;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.List;
@@ -80,6 +82,9 @@ public interface Stores {
 
     /** Whether this node's links to all its peers are gravely slow, while theirs to each other are fast. */
     boolean isRemote();
+
+/** From now on, what has been replaced or deleted in any store leaves this node's log and files within this time. */
+void purgeWithin(Supplier<Duration> time, InstantSource wallClock);
 
     /** Hands on every leadership that it can within a few seconds, takes no more, and then runs the task. */
     void handOver(Runnable done);

@@ -24,6 +24,12 @@ record LostDatabase(Position checkpoint) implements Database {
         throw used();
     }
 
+@Override
+public void mergeAll() { throw used(); }
+
+@Override
+public boolean hasMergedAll() { throw used(); }
+
     @Override
     public void retryMerges() {
         throw used();

@@ -1,5 +1,6 @@
 package larkspur.storage;
 
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -51,6 +52,11 @@ final class Merger {
      */
     private volatile long underestimateBytes;
 
+/** How often a merge of all files has been asked for, and that count when the last one to succeed chose its inputs. */
+private final AtomicLong wholeAsked = new AtomicLong();
+
+private volatile long wholeDone;
+
     private volatile boolean stopped;
     private volatile @Nullable StorageFailure failure;
 
@@ -67,10 +73,19 @@ final class Merger {
         consider();
     }
 
+void mergeAll() {
+if (files.files().size() > 1) {
+wholeAsked.incrementAndGet();
+consider();
+}
+}
+
+boolean hasMergedAll() { return wholeDone == wholeAsked.get(); }
+
     /** It does not touch the disk. */
     void consider() {
         List<SortedFile> all = files.files();
-        if (MergePolicy.due(all, 0, Long.MAX_VALUE, true) > 0) {
+        if (!hasMergedAll() || MergePolicy.due(all, 0, Long.MAX_VALUE, true) > 0) {
             usual.ask();
         }
         if (all.size() >= FILES_FOR_RELIEF) {
@@ -121,7 +136,7 @@ final class Merger {
     private List<SortedFile> usualInputs() {
         List<SortedFile> all = files.files();
         boolean shortOfDisk = merges.isShortWith(0);
-        int count = MergePolicy.due(all, liveBytes(all), files.spareBytes(), shortOfDisk);
+        int count = !hasMergedAll() && liveBytes(all) < files.spareBytes() ? all.size() : MergePolicy.due(all, liveBytes(all), files.spareBytes(), shortOfDisk);
         if (count < MergePolicy.due(all, 0, Long.MAX_VALUE, shortOfDisk)) {
             warnOnce("the disk has no room for it");
         }
@@ -177,11 +192,14 @@ final class Merger {
             if (stopped || failure != null) {
                 return;
             }
-            List<SortedFile> inputs = claim(choice);
+            long askedBefore = wholeAsked.get();
+List<SortedFile> all = files.files();
+List<SortedFile> inputs = claim(choice);
             try {
                 SortedFile merged = inputs.isEmpty() ? null : tryToWrite(inputs);
                 if (merged != null) {
                     files.replace(inputs, merged);
+if (inputs.containsAll(all)) { wholeDone = askedBefore; }
                 }
             } catch (Corruption damage) {
                 failure = damage;

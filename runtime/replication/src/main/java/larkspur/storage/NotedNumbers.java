@@ -5,8 +5,8 @@ import java.util.List;
 import larkspur.platform.Disk;
 
 /** Numbers that are kept as the names of empty files, so that they take no room and can't be torn. All methods block. */
-record NotedNumbers(Disk disk, String folder, String prefix) {
-    List<Long> list() {
+public record NotedNumbers(Disk disk, String folder, String prefix) {
+    public List<Long> list() {
         return disk.list(folder).stream()
                 .filter(name -> name.matches(prefix + "\\p{XDigit}{16}"))
                 .map(name -> HexFormat.fromHexDigitsToLong(name.substring(prefix.length())))
@@ -24,7 +24,7 @@ record NotedNumbers(Disk disk, String folder, String prefix) {
     }
 
     /** Returns false, and leaves the others, if the disk has no room. */
-    boolean replaceAll(long number) {
+    public boolean replaceAll(long number) {
         boolean added = add(number);
         if (added) {
             keepOnly(number);

@@ -1,5 +1,6 @@
 package larkspur.storage;
 
+import java.util.function.BooleanSupplier;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -62,6 +63,10 @@ public final class SharedLog implements AutoCloseable {
     private boolean sealed;
     private boolean stretched;
     private boolean squeezed;
+/** The segments before this one are not written to for longer than need be, and their files are not reused. */
+private long retiredBefore;
+
+private long idleAtFrame;
 
     /** Recovers the log, or starts one. It cuts off a torn last frame, and keeps what it can of a log that has {@link #damage}. */
     public SharedLog(Disk disk, Worker worker, int segmentBytes, int keptSegments) {
@@ -149,8 +154,12 @@ public final class SharedLog implements AutoCloseable {
 
     /** The groups that keep segments from being freed. */
     public List<String> groupsWithEntries() {
+return groupsWithEntriesBefore(Long.MAX_VALUE);
+}
+
+private List<String> groupsWithEntriesBefore(long segment) {
         return groups.entrySet().stream()
-                .filter(group -> group.getValue().oldestSegmentNeeded() != Long.MAX_VALUE)
+                .filter(group -> group.getValue().oldestSegmentNeeded() < segment)
                 .map(Map.Entry::getKey)
                 .toList();
     }
@@ -214,7 +223,7 @@ public final class SharedLog implements AutoCloseable {
         sealed = false;
         List<Runnable> steps = new ArrayList<>(List.of(current.append(closed)));
         // With no spare yet the file just grows, which is slower but stalls nothing.
-        if (spare != null && current.end() >= segmentBytes - segmentBytes / 32) {
+        if (spare != null && (current.end() >= segmentBytes - segmentBytes / 32 || isLeavingRetired())) {
             // A record without a name says that the log goes on, so that the loss of the next segment is noticed.
             ByteBuffer last = ByteBuffer.allocate(2 * Segment.PAGE_BYTES)
                     .position(Segment.HEADER_BYTES)
@@ -242,7 +251,7 @@ public final class SharedLog implements AutoCloseable {
         while (!waiting.isEmpty() && waiting.element().frame <= syncedFrame) {
             waiting.remove().task.run();
         }
-        if (spare == null && !preparingSpare && !sparePutOff && current().end() >= segmentBytes / 2) {
+        if (spare == null && !preparingSpare && !sparePutOff && (current().end() >= segmentBytes / 2 || isLeavingRetired())) {
             prepareSpare(current().number() + 1);
         }
     }
@@ -274,6 +283,35 @@ public final class SharedLog implements AutoCloseable {
             whenSynced(() -> worker.run(() -> delete(obsolete), () -> {}));
         }
     }
+
+/** Begins to get rid of every byte that has been logged so far. That includes the next segment, which may be an old file. */
+public void retireSegments() { retiredBefore = current().number() + 2; }
+
+/** Returns whether the log has moved past the retired segments. An idle one writes an empty frame to do so. */
+public boolean leaveRetiredSegments() {
+if (isLeavingRetired() && !preparingSpare && lastFrame() == idleAtFrame) {
+startFrame();
+sync();
+}
+idleAtFrame = lastFrame();
+return !isLeavingRetired();
+}
+
+/** Those that have entries there which no checkpoint covers. */
+public List<String> groupsInRetiredSegments() {
+return groupsWithEntriesBefore(retiredBefore);
+}
+
+public boolean isStretched() { return stretched; }
+
+/** Call it once the log has left them, and no group needs them. Files of zeros take their place, so that a sale need not write those. */
+public void deleteRetiredSegments(Runnable then) {
+List<Segment> retired = takeCovered(() -> segments.getFirst().number() < retiredBefore);
+whenSynced(() -> worker.run(() -> delete(retired), () -> {
+then.run();
+addSpares(retired.size());
+}));
+}
 
     @Override
     public void close() {
@@ -348,10 +386,22 @@ public final class SharedLog implements AutoCloseable {
         return disk.spareBytes(Segment.FOLDER);
     }
 
+/** The log always keeps two segments, so it goes one beyond the first that is not retired. */
+private boolean isLeavingRetired() { return current().number() <= retiredBefore; }
+
+/** One at a time, since the next segment is prepared on the same thread. */
+private void addSpares(int count) {
+if (count > 0 && !squeezed) {
+int wanted = keptSegments - segments.size();
+worker.run(() -> SpareSegments.addOne(disk, segmentBytes, wanted), () -> addSpares(count - 1));
+}
+}
+
     private void prepareSpare(long number) {
         preparingSpare = true;
         List<Segment> obsolete = takeCovered(wantedSegments() - 1);
-        whenSynced(() -> worker.call(() -> recycle(obsolete, number), segment -> {
+boolean reusable = !obsolete.isEmpty() && obsolete.getLast().number() >= retiredBefore;
+        whenSynced(() -> worker.call(() -> recycle(obsolete, reusable, number), segment -> {
             spare = segment.orElse(null);
             sparePutOff = segment.isEmpty();
             preparingSpare = false;
@@ -392,8 +442,12 @@ public final class SharedLog implements AutoCloseable {
      * that let them go, such as a reset, is durable.
      */
     private List<Segment> takeCovered(int left) {
+return takeCovered(() -> takenSegments() > left);
+}
+
+private List<Segment> takeCovered(BooleanSupplier goOn) {
         List<Segment> obsolete = new ArrayList<>();
-        while (segments.size() >= FEWEST_SEGMENTS && takenSegments() > left && isCovered(segments.getFirst())) {
+        while (segments.size() >= FEWEST_SEGMENTS && goOn.getAsBoolean() && isCovered(segments.getFirst())) {
             Segment oldest = segments.removeFirst();
             groups.values().forEach(group -> group.forget(oldest));
             obsolete.add(oldest);
@@ -414,8 +468,8 @@ public final class SharedLog implements AutoCloseable {
         }
     }
 
-    private Optional<Segment> recycle(List<Segment> obsolete, long number) {
-        if (obsolete.isEmpty() || inSegments(obsolete.getLast().sizeBytes()) > 1) {
+    private Optional<Segment> recycle(List<Segment> obsolete, boolean reusable, long number) {
+        if (!reusable || inSegments(obsolete.getLast().sizeBytes()) > 1) {
             delete(obsolete);
             return allocate(number);
         }

@@ -188,6 +188,12 @@ public final class MemoryEngine implements Database.Engine {
         @Override
         public void retryMerges() {}
 
+@Override
+public void mergeAll() {}
+
+@Override
+public boolean hasMergedAll() { return true; }
+
         @Override
         public boolean scrub(int bytes) {
             tables(folder).forEach(name -> readTable(folder + "/" + name));

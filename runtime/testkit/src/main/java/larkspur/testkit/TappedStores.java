@@ -1,5 +1,7 @@
 package larkspur.testkit;
 
+import java.time.Duration;
+import java.time.InstantSource;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.function.IntPredicate;
@@ -111,4 +113,7 @@ public abstract class TappedStores implements Stores {
     public boolean holds(GroupId id) {
         return real.holds(id);
     }
+
+@Override
+public void purgeWithin(Supplier<Duration> time, InstantSource wallClock) { real.purgeWithin(time, wallClock); }
 }

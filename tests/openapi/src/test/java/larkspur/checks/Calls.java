@@ -109,7 +109,8 @@ final class Calls {
                         confirmed,
                         "parcel",
                         new Shipment().carrier("DHL").trackingNumber("JD01")));
-        add("cancelOrder", api -> api.cancelOrder(CUSTOMER, toCancel, "cancel"));
+        add("eraseCustomer", api -> api.eraseCustomer("nobody"));
+add("cancelOrder", api -> api.cancelOrder(CUSTOMER, toCancel, "cancel"));
         calls.add(new Call("dismissOrder", "not_dismissible", api -> api.dismissOrder(CUSTOMER, confirmed, null)));
     }
 

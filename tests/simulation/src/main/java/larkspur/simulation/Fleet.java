@@ -474,7 +474,8 @@ final class Fleet {
                 backup,
                 archive,
                 feed,
-                PrivacySettings.DEFAULT);
+                // Seeds reach purges and sweeps of the archive under faults.
+plan.orders() == 0 ? PrivacySettings.DEFAULT : new PrivacySettings(Duration.ofMinutes(1), List.of()));
     }
 
     private static List<URI> addresses(String provider, int regions) {

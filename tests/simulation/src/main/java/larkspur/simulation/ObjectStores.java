@@ -176,8 +176,9 @@ final class ObjectStores {
         }
 
         @Override
-        public void delete(List<String> names) {
-            throw new AssertionError("the archive has deleted " + names);
+        public void delete(List<String> names) throws IOException {
+names.forEach(folder()::remove);
+story.count("archive files deleted", names.size());
         }
 
         @Override

@@ -10,7 +10,7 @@ import larkspur.load.v1.Exchange;
 import larkspur.load.v1.SeenOrder;
 import larkspur.platform.Loop;
 
-/** Shoppers who cancel their orders or want their money back, at any moment from the first call to long after the last. */
+/** Shoppers who cancel their orders, want their money back, get parcels or have themselves erased, at any moment from the first call to long after the last. */
 final class SecondThoughts {
     private static final int MOST_RESENDS = 3;
 
@@ -19,8 +19,8 @@ final class SecondThoughts {
     private final BooleanSupplier shopping;
     private final Dice dice;
     private final double cancellingShare;
-    private final double refundingShare;
-    private final List<Exchange.Builder> refunds = new ArrayList<>();
+    private final double refundingShare; private final double shippingShare; private final double erasingShare;
+    private final List<Exchange.Builder> repeatable = new ArrayList<>();
 
     SecondThoughts(Plan plan, Loop loop, Clients clients, BooleanSupplier shopping) {
         this.loop = loop;
@@ -30,6 +30,8 @@ final class SecondThoughts {
                 Objects.hash(plan.orders(), plan.customers(), plan.storm(), plan.callTimeout(), plan.backlogLimit())));
         this.cancellingShare = plan.orders() == 0 ? 0 : dice.oneOf(0.0, 0.1, 0.4);
         this.refundingShare = plan.orders() == 0 ? 0 : dice.oneOf(0.0, 0.2, 0.7);
+this.shippingShare = plan.orders() == 0 ? 0 : dice.oneOf(0.0, 0.3);
+this.erasingShare = plan.orders() == 0 ? 0 : dice.oneOf(0.0, 0.3);
     }
 
     void about(SeenOrder order) {
@@ -39,28 +41,28 @@ final class SecondThoughts {
         if (dice.chance(refundingShare)) {
             for (int key = dice.between(1, 3); key > 0; key--) {
                 long amount = dice.chance(0.3) ? 0 : 1 + order.getTotal() * dice.below(70) / 100;
-                Exchange.Builder request = Clients.refunding(order, "refund-" + key, amount);
-                refunds.add(request);
-                refund(request, 0);
-            }
-        }
+                begin(Clients.refunding(order, "refund-" + key, amount)); } }
+if (dice.chance(shippingShare)) { for (int key = dice.between(1, 3); key > 0; key--) { begin(Clients.shipping(order, "parcel-" + key)); } }
+if (dice.chance(erasingShare)) { begin(Clients.erasing(order.getCustomer())); }
     }
 
-    /** Within this time they ask for half of their refunds again. */
+    /** Within this time they ask for half of their refunds, parcels and erasures again. */
     void comeBack(Duration time) {
-        for (Exchange.Builder request : refunds) {
+        for (Exchange.Builder request : repeatable) {
             if (dice.chance(0.5)) {
-                loop.schedule(dice.upTo(time), () -> refund(request, 0));
+                loop.schedule(dice.upTo(time), () -> send(request, 0));
             }
         }
     }
 
-    private void refund(Exchange.Builder request, int resends) {
+private void begin(Exchange.Builder request) { repeatable.add(request); send(request, 0); }
+
+    private void send(Exchange.Builder request, int resends) {
         loop.schedule(
                 dice.upTo(Duration.ofSeconds(3)),
                 () -> later(() -> clients.shop(request, answered -> {
                     if (asksAgain(answered, resends)) {
-                        refund(request, resends + 1);
+                        send(request, resends + 1);
                     }
                 })));
     }

@@ -1,5 +1,6 @@
 package larkspur.simulation;
 
+import larkspur.verify.evidence.ErasedContents;
 import static java.util.stream.Collectors.toMap;
 
 import java.time.Duration;
@@ -37,7 +38,10 @@ final class Verdict {
     }
 
     /** Returns what is broken, in words. */
-    List<String> on(List<Exchange> history, List<Exchange> audit) {
+    List<String> on(List<Exchange> recorded, List<Exchange> audited) {
+List<Exchange> all = ErasedContents.putBack(Stream.concat(recorded.stream(), audited.stream()).toList());
+List<Exchange> history = all.subList(0, recorded.size());
+List<Exchange> audit = all.subList(recorded.size(), all.size());
         List<Call> calls = world.providers.calls();
         Terms terms = terms(null);
         forks.replacements()

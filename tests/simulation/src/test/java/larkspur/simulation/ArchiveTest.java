@@ -732,7 +732,7 @@ class ArchiveTest {
                 .toList();
     }
 
-    private static void archiveAfter(Shop shop, Optional<Duration> age) {
+    static void archiveAfter(Shop shop, Optional<Duration> age) {
         shop.world.vaults.archiveAfter(age);
         shop.world.fleet.restartAll();
         shop.awaitNodes();
@@ -771,7 +771,7 @@ class ArchiveTest {
         return shop.world.fleet.leaders().rows().getOrDefault(ORDERS, 0);
     }
 
-    private static void awaitOrdersOnNodes(Shop shop, int orders) {
+    static void awaitOrdersOnNodes(Shop shop, int orders) {
         for (int seconds = 0; seconds < 120 && ordersOnNodes(shop) != orders; seconds++) {
             shop.idle(1);
         }

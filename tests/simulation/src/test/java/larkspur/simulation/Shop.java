@@ -204,10 +204,12 @@ final class Shop {
 
     /** Asks for a refund until that is decided. An amount of 0 is all that is left. */
     Exchange refund(SeenOrder order, String key, long amount) {
-        return world.insist(
-                "a refund",
-                then -> world.clients.shop(
-                        Clients.refunding(order, key, amount),
+return decide(Clients.refunding(order, key, amount));
+}
+
+/** Sends a request until it is accepted or refused. */
+Exchange decide(Exchange.Builder request) {
+return world.insist("a request", then -> world.clients.shop(request,
                         answer -> then.accept(
                                 answer.getHttpStatus() == 0 || answer.getHttpStatus() == 503 ? null : answer)));
     }

@@ -1,5 +1,6 @@
 package larkspur.simulation;
 
+import larkspur.load.v1.SeenShipment;
 import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -126,7 +127,7 @@ final class Topic implements Plant {
         for (SeenOrder order : orders) {
             List<FeedEvent> events = eventsOf(order);
             String story = events.stream()
-                    .filter(event -> !event.hasRefund())
+                    .filter(event -> !event.hasRefund() && !event.hasShipment() && event.getKind() != FeedEvent.Kind.ORDER_ERASED)
                     .map(event -> event.getKind().name().toLowerCase(Locale.ROOT))
                     .collect(Collectors.joining(" "));
             long replays = events.stream()
@@ -139,7 +140,7 @@ final class Topic implements Plant {
                     || (captureMayHaveParked
                             && story.matches(".*order_stuck (payment_authorized|stock_reserved|order_confirmed).*"))
                     || (captureMayHaveParked ? replays > order.getReplays() : replays != order.getReplays())
-                    || !tellsRefunds(events, order)
+                    || !tellsRefunds(events, order) || !tellsShipmentsAndErasure(events, order)
                     || events.getFirst().getTotal() != order.getTotal()
                     || events.getLast().getVersion() > order.getVersion()) {
                 differences.add("The topic tells '" + story + "' of " + order);
@@ -164,6 +165,11 @@ final class Topic implements Plant {
                                         ? FeedEvent.Kind.REFUND_PAID
                                         : FeedEvent.Kind.REFUND_FAILED))));
     }
+
+private static boolean tellsShipmentsAndErasure(List<FeedEvent> events, SeenOrder order) {
+return events.stream().anyMatch(event -> event.getKind() == FeedEvent.Kind.ORDER_ERASED) == order.getErased()
+&& events.stream().filter(FeedEvent::hasShipment).map(event -> event.getShipment().getTrackingNumber()).toList().equals(order.getShipmentsList().stream().map(SeenShipment::getTrackingNumber).toList());
+}
 
     private static String withoutPayment(String story) {
         return story.replaceAll(" payment_\\w+", "");
@@ -231,7 +237,7 @@ final class Topic implements Plant {
         if (RECURRING.contains(event.getKind())
                 || had.stream()
                         .noneMatch(each -> each.getKind() == event.getKind()
-                                && each.getRefund().equals(event.getRefund()))) {
+                                && each.getRefund().equals(event.getRefund()) && each.getShipment().equals(event.getShipment()))) {
             had.add(event);
         } else if (!allowsJumps) {
             flaws.add("After " + had + " came another " + event);

@@ -1,5 +1,6 @@
 package larkspur.load.history;
 
+import larkspur.load.v1.SeenShipment;
 import java.time.DateTimeException;
 import java.util.Map;
 import java.util.Set;
@@ -38,6 +39,13 @@ public final class OrderJson {
         low.update(bytes);
         return high.getValue() << 32 | low.getValue();
     }
+
+/** What an erasure leaves of them. */
+public static Contents erased(Contents contents) {
+Contents.Builder rest = contents.toBuilder().clearShipTo().clearMetadata();
+rest.getLinesBuilderList().forEach(Contents.Line.Builder::clearMetadata);
+return rest.build();
+}
 
     public static SeenOrder order(byte[] json) {
         try (JsonParser in = open(json)) {
@@ -115,7 +123,8 @@ public final class OrderJson {
                         order.addRefunds(refund(in));
                     }
                 }
-                case "accepted_at" -> order.setAcceptedMicros(micros(in, text(in)));
+                case "shipments" -> { while (in.nextToken() == JsonToken.START_OBJECT) { order.addShipments(shipment(in)); } }
+case "accepted_at" -> order.setAcceptedMicros(micros(in, text(in)));
                 case "history" -> order.setFinalMicros(finalMicros(in));
                 case "currency" -> contents.setCurrency(text(in));
                 case "ship_to" -> contents.setShipTo(address(in));
@@ -133,10 +142,22 @@ public final class OrderJson {
                 default -> in.skipChildren();
             }
         }
-        return order.setBasketLost(contents.getLinesCount() == 0)
-                .setContentsDigest(digest(contents.build()))
+        Contents shown = contents.build();
+return order.setBasketLost(shown.getLinesCount() == 0).setErased(!shown.hasShipTo() && shown.getLinesCount() > 0 && shown.equals(erased(shown))).setContentsDigest(digest(shown))
                 .build();
     }
+
+private static SeenShipment shipment(JsonParser in) {
+SeenShipment.Builder shipment = SeenShipment.newBuilder();
+while (nextField(in)) {
+switch (in.currentName()) {
+case "carrier" -> shipment.setCarrier(text(in));
+case "tracking_number" -> shipment.setTrackingNumber(text(in));
+default -> in.skipChildren();
+}
+}
+return shipment.build();
+}
 
     private static Contents.Line line(JsonParser in) {
         Contents.Line.Builder line = Contents.Line.newBuilder();

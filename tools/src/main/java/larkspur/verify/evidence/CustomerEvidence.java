@@ -1,5 +1,7 @@
 package larkspur.verify.evidence;
 
+import larkspur.load.v1.Read;
+import java.util.stream.Stream;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -40,8 +42,7 @@ public record CustomerEvidence(
             List<Exchange> audit,
             List<Call> calls,
             Map<String, Long> ledgerErrorMicros) {
-        List<Exchange> exchanges = new ArrayList<>(history);
-        exchanges.addAll(audit);
+        List<Exchange> exchanges = ErasedContents.putBack(Stream.concat(history.stream(), audit.stream()).toList());
 
         Map<String, Intent> intents = new LinkedHashMap<>();
         Map<String, List<Sighting>> sightings = new LinkedHashMap<>();
@@ -85,7 +86,7 @@ public record CustomerEvidence(
         Map<String, Origin> origins = Origins.trace(intents.values(), orders);
         Map<String, List<Exchange>> changes = history.stream()
                 .filter(exchange ->
-                        exchange.getRead().hasCancel() || exchange.getRead().hasRefund())
+                        exchange.getRead().getChangeCase() != Read.ChangeCase.CHANGE_NOT_SET)
                 .collect(Collectors.groupingBy(exchange -> exchange.getRead().getOrderId()));
         orders.replaceAll(order -> order.from(origins.get(order.id()), changes.getOrDefault(order.id(), List.of())));
         return new CustomerEvidence(customer, exchanges, history.size(), List.copyOf(intents.values()), orders);

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param origin null if it resembles no request in the history, as when someone placed it by hand
  * @param end how the audit last saw it; null if the audit couldn't find it
- * @param changes the requests to cancel or refund it
+ * @param changes the requests to cancel or refund it, or to add a shipment
  * @param calls its lines in both ledgers, each provider's in the order of execution
  * @param ledgerErrorMicros how far off the times of those lines may be
  */

@@ -1,0 +1,110 @@
+package larkspur.cli;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.github.luben.zstd.ZstdInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.awaitility.core.ThrowingRunnable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+
+/** Reads every file of a real cluster for what a customer has sent. The texts share no four letters, so LZ4 leaves each whole in a block. */
+class ErasureIT {
+    /** The name, the order's metadata, a line's metadata and the token. */
+    private static final List<String> ADAS = List.of("qZxJvKwYpB", "hGfMtRnWcD", "uLsXeVaQoI", "yPbNkFzTjH");
+
+    private static final List<String> BOBS = List.of("mCwEiSgUrA", "dOlYqKxBvZ", "tJhRpGnXfL", "aWzDsMyVeT");
+
+    @TempDir
+    private Path dir;
+
+    @Test
+    void anErasedCustomersDataLeavesTheLogsTheRowsAndTheArchiveAndNobodyElsesDoes() throws Exception {
+        try (var cluster = TestCluster.up(dir, "--shards=1", "--warm-up=0s", "--erase-within=1m", "--archive-after=1s", "--archive=" + dir.resolve("archive"))) {
+            Storefront storefront = cluster.storefront(0);
+            List<JsonNode> adas = new ArrayList<>(List.of(place(storefront, "ada", "old", ADAS)));
+            JsonNode bobs = place(storefront, "bob", "old", BOBS);
+            eventually(() -> assertThat(filesWith(BOBS)).anyMatch(name -> name.endsWith(".zst")));
+            cluster.run("down").succeeded();
+            cluster.run("up", "--archive-after=1h").succeeded();
+            adas.add(place(storefront, "ada", "new", ADAS));
+            eventually(() -> assertThat(filesWith(ADAS)).map(name -> name.replaceFirst(".*\\.", "")).contains("sst", "zst"));
+// A purge may have just emptied the log.
+eventually(() -> {
+adas.add(place(storefront, "ada", "key-" + adas.size(), ADAS));
+assertThat(filesWith(ADAS)).anyMatch(name -> name.contains("/log/"));
+});
+
+            Storefront operator = new Storefront(cluster.url(1), cluster.file().path("operator_key").asString(), cluster.trust());
+            Storefront.body(storefront.post("/v1/customers/ada/erase", "any", ""), 403);
+            Storefront.body(operator.post("/v1/customers/ada/erase", "any", ""), 202);
+
+            for (JsonNode before : adas) {
+                JsonNode after = storefront.read(before);
+                assertThat(after.toString()).doesNotContain(ADAS).contains("TEAPOT");
+                assertThat(after.path("ship_to").isNull()).isTrue();
+                assertThat(after.path("version").asLong()).isEqualTo(before.path("version").asLong() + 1);
+            }
+            eventually(() -> assertThat(filesWith(ADAS)).isEmpty());
+            assertThat(filesWith(BOBS)).anyMatch(name -> name.endsWith(".zst"));
+            assertThat(storefront.read(bobs)).isEqualTo(bobs);
+            String parcel = "{\"carrier\":\"DHL\",\"tracking_number\":\"JD01\"}";
+            JsonNode shipped = Storefront.body(storefront.post(Storefront.path(bobs) + "/shipments", "parcel", parcel), 202);
+            assertThat(shipped.path("shipments").toString()).isEqualTo("[" + parcel + "]");
+
+            List.of(0, 1, 2).forEach(cluster::kill);
+            cluster.run("up").succeeded();
+            assertThat(storefront.read(bobs)).isEqualTo(shipped);
+            assertThat(storefront.list("ada")).hasSameSizeAs(adas).allMatch(order -> order.path("ship_to").isNull());
+        }
+    }
+
+    private static JsonNode place(Storefront storefront, String customer, String key, List<String> texts) {
+        String body = """
+                {"ship_to": {"name": "%s", "line1": "1 High Street", "city": "Springfield", "country": "US"}, "metadata": {"note": "%s"},
+                 "lines": [{"sku": "TEAPOT", "quantity": 1, "unit_price": 1999, "metadata": {"engraving": "%s"}}],
+                 "currency": "USD", "payment_token": "tok_%s"}""".formatted(texts.toArray());
+        JsonNode placed = Storefront.body(storefront.post("/v1/customers/" + customer + "/orders", key, body), 202);
+        return storefront.awaitField(placed, "charge", "charged");
+    }
+
+    /** A file may go while the folders are read. They are then read again, since its data may have moved. */
+    private static void eventually(ThrowingRunnable assertion) {
+        await().atMost(Duration.ofMinutes(5)).pollInterval(Duration.ofSeconds(2))
+                .ignoreExceptionsMatching(e -> e instanceof NoSuchFileException || e instanceof UncheckedIOException)
+                .untilAsserted(assertion);
+    }
+
+    /** The providers keep their own records, so only the nodes' folders and output and the archive count. */
+    private List<String> filesWith(List<String> texts) throws IOException {
+        List<String> found = new ArrayList<>();
+        try (Stream<Path> paths = Files.walk(dir)) {
+            for (Path file : paths.filter(Files::isRegularFile).toList()) {
+                String name = dir.relativize(file).toString();
+                if (name.matches("archive/.*|.*node-\\d.*") && texts.stream().anyMatch(textOf(file)::contains)) {
+                    found.add(name);
+                }
+            }
+        }
+        return found;
+    }
+
+    private static String textOf(Path file) throws IOException {
+        try (InputStream stored = Files.newInputStream(file);
+                InputStream plain = file.toString().endsWith(".zst") ? new ZstdInputStream(stored) : stored) {
+            return new String(plain.readAllBytes(), ISO_8859_1);
+        }
+    }
+}

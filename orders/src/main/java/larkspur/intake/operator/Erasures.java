@@ -1,0 +1,118 @@
+package larkspur.intake.operator;
+
+import larkspur.intake.v1.Verb;
+import com.google.protobuf.ByteString;
+import java.util.List;
+import java.util.Optional;
+import larkspur.events.OrderRef;
+import larkspur.intake.archive.ArchivedOrderEvents;
+import larkspur.intake.archive.ErasureQueue;
+import larkspur.intake.orders.ArchiveLookups;
+import larkspur.intake.orders.LostOrders;
+import larkspur.intake.orders.PageRoom;
+import larkspur.intake.orders.PersonalData;
+import larkspur.intake.orders.StoredOrder;
+import larkspur.intake.orders.Storefront;
+import larkspur.intake.tables.Tables;
+import larkspur.intake.backlog.Backlogs;
+import larkspur.intake.v1.Action;
+import larkspur.intake.v1.Copy;
+import larkspur.intake.v1.ErasureStep;
+import larkspur.intake.v1.ErasureStep.Stage;
+import larkspur.intake.v1.OrderName;
+import larkspur.intake.v1.Refusal;
+import larkspur.intake.v1.Reply;
+import larkspur.intake.v1.Request;
+import larkspur.intake.v1.Restore;
+import larkspur.spi.Bytes;
+import larkspur.spi.Transaction;
+
+/**
+ * Erases a customer in short steps, each of which takes one page of orders. An archived order comes back to the nodes to be erased, and
+ * its row then hides the archive's copy, so no read needs to know of erasures.
+ *
+ * <p>The archive is walked last. So an order that leaves the nodes meanwhile is met there, and one that comes back still has its copy there.
+ */
+public final class Erasures {
+    /** A step runs between two customers' requests. */
+    private static final int ORDERS_IN_A_STEP = 100;
+
+    private Erasures() {}
+
+    public static Reply.Builder answer(Transaction tx, Request request, boolean hasArchive) {
+        if (hasArchive && LostOrders.awaitSearch(tx)) {
+            return Storefront.refuse(Refusal.ARCHIVE_UNAVAILABLE);
+        }
+        ErasureStep.Builder step = request.getErase().toBuilder();
+        if (step.getStage() == Stage.BEGIN) {
+            enter(Stage.CHECK, step.setThroughStamp(Backlogs.lastStamp(tx)));
+        }
+        if (step.getStage() == Stage.CHECK) {
+            Optional<Refusal> refusal = nextPage(tx, step, Stage.ERASE_ON_NODES).stream()
+                    .flatMap(order -> PersonalData.whyStillNeeded(order).stream())
+                    .findFirst();
+            if (refusal.isPresent()) {
+                return Storefront.refuse(refusal.get());
+            }
+        }
+        if (step.getStage() == Stage.ERASE_ON_NODES) {
+            nextPage(tx, step, Stage.ERASE_ARCHIVED).forEach(PersonalData::erase);
+        }
+        if (step.getStage() == Stage.ERASE_ARCHIVED) {
+            eraseArchived(tx, step);
+        }
+        Reply.Builder reply = Reply.newBuilder().setErasing(step);
+        if (step.getStage() == Stage.ERASE_ARCHIVED) {
+            reply.setLookup(ArchiveLookups.lookup(tx, step.getFrom(), Bytes.after(OrderRef.prefixOf(step.getCustomer())), ORDERS_IN_A_STEP));
+        } else if (step.getStage() == Stage.DONE) {
+            record(tx, step, request.getAfterAction());
+        }
+        return reply;
+    }
+
+    /** Moves the step past the orders that it returns. */
+    private static List<StoredOrder> nextPage(Transaction tx, ErasureStep.Builder step, Stage afterLastPage) {
+        PageRoom room = new PageRoom(ORDERS_IN_A_STEP);
+        List<StoredOrder> orders = StoredOrder.newest(tx, step.getCustomer(), step.getFrom(), room);
+        step.setHasOrders(step.getHasOrders() || !orders.isEmpty());
+        if (room.hasOverflowed()) {
+            step.setFrom(Bytes.next(orders.getLast().ref().key()));
+        } else {
+            enter(afterLastPage, step);
+        }
+        return orders;
+    }
+
+    /** A step that has not read the archive has edition 0, as an empty archive does. Copies of an outdated edition are read again. */
+    private static void eraseArchived(Transaction tx, ErasureStep.Builder step) {
+        if (step.getEdition() == Tables.CATALOG.get(tx).getEdition()) {
+            for (Copy copy : step.getArchivedList()) {
+                if (!PersonalData.isErased(copy)) {
+                    ArchivedOrderEvents.recall(tx, Restore.newBuilder().setEdition(step.getEdition()).setCopy(copy).build());
+                    PersonalData.erase(StoredOrder.get(tx, new OrderRef(copy.getKey())));
+                }
+                step.setFrom(Bytes.next(copy.getKey())).setHasOrders(true);
+            }
+            if (step.getArchivedCount() == 0) {
+                step.setStage(Stage.DONE);
+            }
+        }
+        step.clearEdition().clearArchived();
+    }
+
+    private static void record(Transaction tx, ErasureStep.Builder step, long afterAction) {
+        if (step.getHasOrders()) {
+            ErasureQueue.add(tx, newestOf(step));
+        }
+        OrderName.Builder customer = OrderName.newBuilder().setCustomer(step.getCustomer());
+        ActionLog.record(tx, Action.newBuilder().setVerb(Verb.ERASE).setOrder(customer).setSequence(afterAction));
+    }
+
+    private static void enter(Stage stage, ErasureStep.Builder step) {
+        step.setStage(stage).setFrom(newestOf(step).key());
+    }
+
+    private static OrderRef newestOf(ErasureStep.Builder step) {
+        return OrderRef.of(step.getCustomer(), step.getThroughStamp());
+    }
+}

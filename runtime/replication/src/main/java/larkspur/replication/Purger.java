@@ -1,0 +1,120 @@
+package larkspur.replication;
+
+import java.time.Duration;
+import java.time.Instant;
+import java.time.InstantSource;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import larkspur.platform.LoadMonitor;
+import larkspur.storage.Database;
+import larkspur.storage.NotedNumbers;
+import larkspur.storage.Rows;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps replaced and deleted rows from lingering in a node's files. A purge moves the log to fresh segments, checkpoints what the old
+ * ones hold, merges each store's files into one, and deletes the old segments. It runs by the clock and not when a row is erased, since
+ * a node that has given a replica away still has its entries, and would hear of no erasure. See journal/erasure.md.
+ */
+final class Purger {
+    private static final Logger LOG = LoggerFactory.getLogger(Purger.class);
+    private static final Duration POLL = Duration.ofSeconds(1);
+    /** A node that has just started has more pressing work. */
+    private static final Duration FIRST_LOOK = Duration.ofSeconds(10);
+    /** A purge begins when this much of the time has passed since the last one began, which leaves it as long again. */
+    private static final double DUE_SHARE = 0.5;
+    /** A node that has no CPU to spare, as in a sale, waits until this much has. */
+    private static final double URGENT_SHARE = 0.65;
+    /** The old segments stay for this much of the time, so that a peer or a backup that is a little behind needs no snapshot. */
+    private static final double GRACE_SHARE = 0.01;
+
+    private final Host host;
+    private final Collection<Replica> replicas;
+    private final Supplier<Duration> within;
+    private final InstantSource clock;
+    /** Only the time of day outlasts a restart. A clock that jumps either way brings a purge forward, or delays it by one period. */
+    private final NotedNumbers note;
+
+    private long lastBeganMillis;
+    private boolean warned;
+
+    Purger(Host host, Collection<Replica> replicas, Supplier<Duration> within, InstantSource clock) {
+        this.host = host;
+        this.replicas = replicas;
+        this.within = within;
+        this.clock = clock;
+        this.note = new NotedNumbers(host.machine.disk(), "purged", "at-");
+    }
+
+    void start() {
+        long startMillis = clock.millis();
+        host.machine.loop().schedule(FIRST_LOOK, () -> host.rowsWorker.call(() -> note.list().stream().min(Long::compare).orElse(startMillis), this::restAfter));
+    }
+
+    private void restAfter(long beganMillis) {
+        lastBeganMillis = beganMillis;
+        warned = false;
+        host.rowsWorker.call(() -> note.replaceAll(beganMillis), _ -> await(this::isDue, this::purge));
+    }
+
+    private boolean isDue() {
+        double share = shareSince(lastBeganMillis);
+        return share >= URGENT_SHARE || (share >= DUE_SHARE && host.machine.loop().load().headroom(LoadMonitor.Priority.UPKEEP) > 1);
+    }
+
+    private void purge() {
+        long beganMillis = clock.millis();
+        Set<Database> asked = new HashSet<>();
+        host.log.retireSegments();
+        await(() -> !host.pressure.stallsWrites() && host.log.leaveRetiredSegments() && areCheckpointed(), () -> await(
+                () -> areMerged(asked) && shareSince(beganMillis) >= GRACE_SHARE && !host.log.isStretched(),
+                () -> host.log.deleteRetiredSegments(() -> {
+                    LOG.info("Purged the log and the rows of all that was erased before {}", Instant.ofEpochMilli(beganMillis));
+                    restAfter(beganMillis);
+                })));
+    }
+
+    private boolean areCheckpointed() {
+        for (Replica replica : replicas) {
+            Rows rows = replica.rows();
+            if (rows != null && host.log.groupsInRetiredSegments().contains(replica.name())) {
+                replica.checkpointer().demand(rows.applied().index());
+            }
+        }
+        return host.log.groupsInRetiredSegments().isEmpty();
+    }
+
+    /** A snapshot that is installed meanwhile brings a peer's dead rows, and is merged too. */
+    private boolean areMerged(Set<Database> asked) {
+        boolean merged = true;
+        for (Replica replica : replicas) {
+            Rows rows = replica.rows();
+            if (rows != null && asked.add(rows.database())) {
+                rows.database().mergeAll();
+            }
+            merged &= rows != null && rows.database().hasMergedAll();
+        }
+        return merged;
+    }
+
+    private void await(BooleanSupplier condition, Runnable next) {
+        if (condition.getAsBoolean()) {
+            next.run();
+            return;
+        }
+        if (!warned && shareSince(lastBeganMillis) > 1) {
+            warned = true;
+            LOG.warn("This node's files may still hold what was erased after {}, which is past --erase-within. A purge is under way."
+                    + " It needs sound rows, a leader for each group, and room on the disk", Instant.ofEpochMilli(lastBeganMillis));
+        }
+        host.machine.loop().schedule(POLL, () -> await(condition, next));
+    }
+
+    private double shareSince(long millis) {
+        return (double) Math.abs(clock.millis() - millis) / within.get().toMillis();
+    }
+}

@@ -1,0 +1,218 @@
+package larkspur.simulation;
+
+import tools.jackson.databind.JsonNode;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.github.luben.zstd.ZstdInputStream;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import larkspur.load.v1.Contents;
+import larkspur.load.v1.Exchange;
+import larkspur.load.v1.SeenOrder;
+import larkspur.platform.Disk;
+import larkspur.testkit.SimulatedDisk;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Erasure in the API, the logs and the archive. The simulated rows have no files, so {@code ErasureIT} reads those. */
+class ErasureTest {
+    private static final String ERASED = "customer-1";
+    private static final String KEPT = "customer-2";
+    private static final Plan PLAN = Shop.small(Duration.ofSeconds(5), Duration.ofSeconds(1), 3);
+    private static final int WITHIN_SECONDS = 60;
+
+    @Test
+    void anUnfinishedOrderOnALaterPageOrAPendingRefundLeavesEveryOrderAsItIs() {
+        run(shop -> {
+            shop.fail("refuse book");
+            SeenOrder oldest = place(shop, ERASED, 1).getFirst().getOrders(0);
+            shop.idle(15);
+            shop.heal();
+            shop.idle(15);
+            List<Exchange> later = place(shop, ERASED, 120);
+            shop.awaitRest();
+            assertThat(erase(shop, ERASED).getProblem()).isEqualTo("not_erasable");
+
+            shop.intervene("replay", oldest);
+            shop.awaitRest();
+            shop.fail("refuse refund");
+            shop.refund(oldest, "return", 1);
+            assertThat(erase(shop, ERASED).getProblem()).isEqualTo("not_erasable");
+            assertThat(shop.read(later)).noneMatch(SeenOrder::getErased);
+
+            shop.heal();
+            shop.idle(60);
+            assertThat(erase(shop, ERASED).getHttpStatus()).isEqualTo(202);
+            assertThat(shop.read(later)).allMatch(SeenOrder::getErased);
+            assertThat(shop.read(oldest).getErased()).isTrue();
+        });
+    }
+
+    @Test
+    void anErasedOrderKeepsItsKeyAndTakesRefundsAndShipmentsWhileALaterOrderIsWhole() {
+        run(shop -> {
+            Exchange placed = archiveOrdersOfBoth(shop, 1).getFirst();
+            SeenOrder order = placed.getOrders(0);
+            erase(shop, ERASED);
+            awaitArchived(shop);
+            Exchange.Builder otherContent = shop.world.shoppers.newOrder(ERASED);
+            otherContent.getPlaceBuilder().setKey(placed.getPlace().getKey());
+
+            assertThat(shop.decide(otherContent).getOrdersList()).containsExactly(shop.read(order));
+            assertThat(shop.decide(Clients.shipping(order, "a")).getOrders(0).getErased()).isTrue();
+            assertThat(shop.refund(order, "return", 0).getHttpStatus()).isEqualTo(202);
+            List<Exchange> later = place(shop, ERASED, 1);
+            shop.idle(WITHIN_SECONDS);
+            assertThat(shop.read(later)).noneMatch(SeenOrder::getErased);
+            assertThat(shop.decide(Clients.shipping(order, "a")).getReplayed()).isTrue();
+            assertThat(shop.get("/v1/actions").at("/actions/0/verb").asString()).isEqualTo("erase");
+        });
+    }
+
+    @ParameterizedTest
+    @EnumSource(ObjectStores.Trouble.class)
+    void everyCopyLeavesTheFilesThroughAPowerCutAndTroubleWithTheArchive(ObjectStores.Trouble trouble) {
+        run(shop -> {
+            List<Exchange> placed = archiveOrdersOfBoth(shop, 110);
+            // This leaves an outdated copy, which no index names for long.
+            shop.decide(Clients.shipping(placed.getFirst().getOrders(0), "a"));
+            awaitArchived(shop);
+            place(shop, ERASED, 1);
+shop.awaitRest();
+assertThat(List.of(archiveText(shop), logText(shop))).map(text -> text.contains(secretOf(ERASED))).containsOnly(true);
+
+            erase(shop, ERASED);
+            shop.idle(17);
+            PLAN.founders().forEach(node -> shop.world.vaults.begin(node, trouble));
+            shop.idle(15);
+            shop.cutPower(() -> PLAN.founders().forEach(shop.world.vaults::end));
+            shop.idle(WITHIN_SECONDS);
+
+            assertThat(archiveText(shop).contains(secretOf(KEPT))).isTrue();
+            assertThat(archiveText(shop).contains(secretOf(ERASED))).as("in the archive").isFalse();
+            assertThat(logText(shop).contains(secretOf(ERASED))).as("in a log").isFalse();
+        });
+    }
+
+    @Test
+    void aBackupFromBeforeTwoErasuresStillFindsEveryOrderInTheReplacedFiles() {
+        run(shop -> {
+            List<Exchange> placed = archiveOrdersOfBoth(shop, 20);
+            Backups.Copy copy = shop.world.backups.take();
+            for (String customer : List.of(ERASED, KEPT)) {
+                erase(shop, customer);
+                shop.idle(WITHIN_SECONDS);
+            }
+
+            shop.restore(copy);
+            List.of(ERASED, KEPT).forEach(customer -> erase(shop, customer));
+
+            assertThat(shop.read(placed)).hasSize(20).allMatch(SeenOrder::getErased);
+        });
+    }
+
+    @Test
+    void aListOfErasedOrdersGoesOnPastAPageOfTheirLargerCopies() {
+        run(shop -> {
+            for (int order = 0; order < 16; order++) {
+                Exchange.Builder large = shop.world.shoppers.newOrder(ERASED);
+                for (int key = 0; key < 50; key++) {
+                    large.getPlaceBuilder().getContentsBuilder().putMetadata("note-" + (10 + key), "x".repeat(500));
+                }
+                shop.ask(large);
+            }
+            archiveAfter(shop, Duration.ofSeconds(2));
+            awaitArchived(shop);
+            archiveAfter(shop, Duration.ofHours(1));
+
+            shop.world.clients.shop(Clients.erasing(ERASED), _ -> {});
+            // The judge finds any walk that ends early while only the newest orders have been erased.
+            for (int walk = 0; walk < 10; walk++) {
+                shop.world.shoppers.walk(ERASED, 100, _ -> {});
+                shop.world.simulation.runFor(Duration.ofMillis(100));
+            }
+        });
+    }
+
+    private static void run(Consumer<Shop> script) {
+        Shop.run(PLAN, Plant.NONE, shop -> {
+            shop.world.vaults.neverStall();
+            shop.world.<JsonNode>insist("a setting", then -> shop.world.clients.operate("PATCH", "/v1/settings", "{\"erase_within\": \"1m\"}", then));
+            script.accept(shop);
+        });
+    }
+
+    /** Returns those of {@link #ERASED}. */
+    private static List<Exchange> archiveOrdersOfBoth(Shop shop, int each) {
+        List<Exchange> placed = place(shop, ERASED, each);
+        place(shop, KEPT, each);
+        archiveAfter(shop, Duration.ofSeconds(2));
+        awaitArchived(shop);
+        return placed;
+    }
+
+    private static List<Exchange> place(Shop shop, String customer, int orders) {
+        List<Exchange> placed = new ArrayList<>();
+        while (placed.size() < orders) {
+            Exchange.Builder order = shop.world.shoppers.newOrder(customer);
+            Contents.Builder contents = order.getPlaceBuilder().getContentsBuilder();
+            contents.putMetadata("note", secretOf(customer)).getShipToBuilder().setLine2(secretOf(customer));
+            contents.getLinesBuilder(0).putMetadata("engraving", secretOf(customer));
+            order.getPlaceBuilder().setPaymentToken("tok_" + secretOf(customer) + order.getPlace().getKey());
+            placed.add(shop.ask(order));
+        }
+        return placed;
+    }
+
+    private static String secretOf(String customer) {
+        return "secret-of-" + customer;
+    }
+
+    private static Exchange erase(Shop shop, String customer) {
+        return shop.decide(Clients.erasing(customer));
+    }
+
+    private static void archiveAfter(Shop shop, Duration age) {
+        ArchiveTest.archiveAfter(shop, Optional.of(age));
+    }
+
+    private static void awaitArchived(Shop shop) {
+        ArchiveTest.awaitOrdersOnNodes(shop, 0);
+    }
+
+    private static String archiveText(Shop shop) {
+        return shop.world.vaults.files().entrySet().stream()
+                .filter(file -> file.getKey().endsWith(".zst"))
+                .map(file -> {
+                    try (InputStream plain = new ZstdInputStream(new ByteArrayInputStream(file.getValue()))) {
+                        return new String(plain.readAllBytes(), ISO_8859_1);
+                    } catch (IOException e) {
+                        throw new UncheckedIOException(e);
+                    }
+                })
+                .collect(Collectors.joining());
+    }
+
+    private static String logText(Shop shop) {
+        StringBuilder text = new StringBuilder();
+        for (int node : PLAN.founders()) {
+            SimulatedDisk disk = shop.world.fleet.cluster().disk(node);
+            for (String segment : disk.segments()) {
+                try (Disk.File file = disk.open("log/" + segment)) {
+                    text.append(new String(file.read(0, (int) file.size()), ISO_8859_1));
+                }
+            }
+        }
+        return text.toString();
+    }
+}
