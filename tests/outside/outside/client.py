@@ -66,6 +66,19 @@ class Client:
         facts = {"order": order, "refund_key": key, "amount": amount}
         return await self._call("refund", "POST", customer, f"/{order}/refunds", headers, body, **facts)
 
+    async def ship(self, customer: str, order: str, tracking_number: str) -> Call:
+        body = json.dumps({"carrier": "Pøst", "tracking_number": tracking_number}).encode()
+        headers = self._storefront | {"Idempotency-Key": tracking_number}
+        facts = {"order": order, "shipment": f"Pøst {tracking_number}"}
+        return await self._call("ship", "POST", customer, f"/{order}/shipments", headers, body, **facts)
+
+    async def erase(self, customer: str) -> Call:
+        node, start = await self._any_node(), time.time()
+        reply = await self._nodes[node].send("POST", f"/v1/customers/{quote(customer, safe='')}/erase", self._operator)
+        call = Call("erase", node, start, time.time(), reply.status, _code(reply), customer, [])
+        self._recorder.add(call)
+        return call
+
     async def walk(self, customer: str, limit: int, pages: int, kind: str = "list") -> list[View]:
         """Lists up to that many pages, each through any node. A try that fails counts as a page."""
         walk, cursor, listed = next(self._walks), "", []

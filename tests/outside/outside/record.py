@@ -51,6 +51,13 @@ def digest(body: dict[str, Any]) -> int:
     return zlib.crc32(_canonical([body["lines"], body["currency"], body["ship_to"], *details(body).values()]).encode())
 
 
+def after_erasure(body: dict[str, Any]) -> dict[str, Any]:
+    def bare(owner: dict[str, Any]) -> dict[str, Any]:
+        return {name: value for name, value in owner.items() if name != "metadata"}
+
+    return bare(body) | {"lines": [*map(bare, body["lines"])], "ship_to": None}
+
+
 class Refund(NamedTuple):
     id: str
     amount: int
@@ -80,19 +87,23 @@ class View(NamedTuple):
     decline_code: str | None = NOT_RECORDED
     refunds: tuple[Refund, ...] = ()
     amount_refunded: int = 0
+    shipments: tuple[str, ...] = ()  # each is its carrier, a space and its tracking number
+    erased: bool = False
 
     @classmethod
     def of(cls, order: dict[str, Any]) -> Self:
         intent = int(order["ship_to"]["line1"].split()[0]) if order["ship_to"] else NO_INTENT
         refunds = tuple(Refund(**refund) for refund in order["refunds"])
         order = order | {"intent": intent, "digest": digest(order), "refunds": refunds}
+        order["shipments"] = tuple(f"{each['carrier']} {each['tracking_number']}" for each in order["shipments"])
+        order["erased"] = bool(order["lines"]) and not order["ship_to"]
         return cls(*(order[name] for name in cls._fields))
 
 
 class Call(NamedTuple):
     """One request and its answer. `status` is 0 if none came."""
 
-    kind: str  # place, read, wait, foreign, forbidden, list, audit, replay, cancel, refund or replay_all
+    kind: str  # place, read, wait, foreign, forbidden, list, audit, replay, cancel, refund, ship, erase or replay_all
     node: int
     start: float
     end: float
@@ -110,6 +121,7 @@ class Call(NamedTuple):
     refund_key: str | None = None
     amount: int | None = None  # None for all that is left
     refund: Refund | None = None
+    shipment: str | None = None  # as in a view. It is its own key
 
 
 class Fault(NamedTuple):
@@ -280,6 +292,7 @@ def read_facts(folder: Path) -> Iterator[Fact]:
         fact = KINDS[kind](*_shared(values))
         if kind == "Call":
             views = (View(*_shared(view)) for view in fact.views)
+            views = (view._replace(shipments=tuple(view.shipments)) for view in views)
             fact.views[:] = (view._replace(refunds=tuple(map(Refund._make, view.refunds))) for view in views)
             fact = fact._replace(refund=Refund._make(fact.refund)) if fact.refund else fact
         yield fact

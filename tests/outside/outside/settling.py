@@ -53,7 +53,13 @@ async def settle(
         elif quiet_s and (await providers.balanced() if balances else quiet_s > STATUS_LAG_S):
             break
     letters = await client.ask("/v1/dead-letters/causes")
-    recorder.add(Probe("P13", bool(letters) and not letters["total"] and not letters.get("unanswered_shards"), f"dead letters at the end: {letters}"))
+    recorder.add(
+        Probe(
+            "P13",
+            bool(letters) and not letters["total"] and not letters.get("unanswered_shards"),
+            f"dead letters at the end: {letters}",
+        )
+    )
     replays = await client.ask("/v1/replays")
     running = [job for job in replays["jobs"] if job["state"] == "running"] if replays else "no answer"
     recorder.add(Probe("P13", not running, f"bulk replays that never ended: {running}"))

@@ -45,7 +45,7 @@ class Shoppers:
                     due += late_s  # a starved client offers less, rather than falling ever further behind
                 if self.closed.is_set():
                     return
-                tasks.create_task(self._shop(number, tasks))
+                tasks.create_task(self._shop_and_leave(number) if number % 40 == 39 else self._shop(number, tasks))
 
     async def _shop(self, number: int, tasks: asyncio.TaskGroup) -> None:
         dice = random.Random(f"{self._seed}/{number}")
@@ -69,6 +69,17 @@ class Shoppers:
             self.accepted.append(intent)
             tasks.create_task(self._regret(random.Random(f"{self._seed}/{number}/regret"), view))
             await self._look(dice, view)
+
+    async def _shop_and_leave(self, number: int) -> None:
+        """A new customer orders once. Reports of parcels, some of them repeated, then race that customer's erasure."""
+        dice, customer = random.Random(f"{self._seed}/{number}"), f"leaver|{number}"
+        self.customers.add(customer)
+        if view := await self._place(self._intent(dice, 2 * number, customer, "only")):
+            for _ in range(2):
+                await self._pause(dice.uniform(0, self._linger_s))
+                parcels = (self._client.ship(customer, view.id, f"JD{dice.randrange(3)}") for _ in range(2))
+                await asyncio.gather(*parcels, *(self._client.erase(customer) for _ in range(dice.randrange(2))))
+                await self._client.read(customer, view.id)
 
     async def await_refunds(self, limit_s: float) -> None:
         """The cluster's counts don't show a pending refund, so this reads the orders that may have one."""

@@ -4,12 +4,13 @@
 """
 
 from ..record import Record
-from . import answers, effects, feed, holds, outages, refunds, service
+from . import after_sales, answers, effects, feed, holds, outages, refunds, service
 from .evidence import Evidence
 from .restores import cut_short
 from .verdicts import Verdicts
 
-CHECKS = tuple(check for part in (answers, effects, feed, holds, outages, refunds, service) for check in part.CHECKS)
+PARTS = (after_sales, answers, effects, feed, holds, outages, refunds, service)
+CHECKS = tuple(check for part in PARTS for check in part.CHECKS)
 NEEDING_NO_AUDIT = (
     answers.no_read_denies_an_order,
     answers.status_moves_forward,

@@ -21,6 +21,8 @@ DOCUMENTED = {
     "replay_all": {(202, None)},
     "cancel": {(202, None), (409, "not_cancellable")},
     "refund": {(202, None), (409, "not_charged"), (409, "refund_too_large")},
+    "ship": {(202, None), (409, "not_confirmed")},
+    "erase": {(202, None), (409, "not_erasable")},
 }
 UNDECIDED = {(0, None), (503, "unavailable"), (503, "overloaded")}
 LACKING = "a listing lacks an order that was shown before it began"

@@ -6,7 +6,7 @@ from collections.abc import Callable, Hashable, Iterable
 from dataclasses import dataclass, field
 from typing import NamedTuple, TypeVar
 
-from ..record import Call, Entry, Fault, Intent, Record, View, mark, total
+from ..record import Call, Entry, Fault, Intent, Record, View, after_erasure, digest, mark, total
 from .restores import forgotten
 
 T = TypeVar("T")
@@ -136,6 +136,9 @@ class Evidence:
         if not order.sightings:
             order.known, order.intent = call.end, self.intents.get(view.intent)
             order.sent = self._first_sent(view.intent)
+        if view.erased and order.intent and view.digest == digest(after_erasure(order.intent.body)):
+            # It has lost exactly what an erasure takes. Whether it should have is for `after_sales` to say.
+            view = view._replace(intent=order.intent.number, digest=digest(order.intent.body))
         order.sightings.append(Sighting(call.start, call.end, call.kind, call.node, view))
         if call.kind == "place":
             order.accepted = min(order.accepted, call.end)

@@ -10,6 +10,7 @@ from .verdicts import Verdicts
 
 STEPS = ["order.placed", "payment.authorized", "stock.reserved"]
 PAUSES = ("order.stuck", "order.replayed")
+AFTER_SALES = ("refund.", "shipment.added", "order.erased")
 REACHED = {"payment_declined": 1, "out_of_stock": 2, "undeliverable": 3}
 REFUND_COURSES = {
     "pending": ["refund.accepted"],
@@ -44,6 +45,8 @@ def _type(event: dict[str, Any]) -> str:
 def _id(order: str, event: dict[str, Any]) -> str:
     if "refund" in event["data"]:
         return f"{order}.{_type(event).replace('.', '_')}.{event['data']['refund']}"
+    if "carrier" in event["data"]:
+        return f"{order}.shipment_added.{event['id'].rpartition('.')[2]}"
     repeatable = _type(event) in (*PAUSES, "payment.capture_failed")
     return f"{order}.{event['ordersequence'] if repeatable else _type(event).replace('.', '_')}"
 
@@ -55,6 +58,7 @@ def _flaws_of_delivery(order: str, events: list[Event]) -> list[str]:
         one_partition=len({event.partition for event in events}) == 1,
         in_order=[event["ordersequence"] for event in firsts] == [*numbers] and versions == sorted(versions),
         named=[(event["id"], event["subject"]) for event in firsts] == [(_id(order, event), order) for event in firsts],
+        distinct=len({event["id"] for event in firsts}) == len(firsts),
         private=not any(
             secret in event.value for event in events for secret in ("tok_", "High Street", "+1 555", "key-")
         ),
@@ -66,11 +70,14 @@ def _flaws_of_content(order: Order, final: View, events: list[Event]) -> list[st
     types = [_type(event) for event in firsts]
     data = dict(zip(types, (event["data"] for event in firsts), strict=True))
     placed = {"customer": final.customer, "lines": body["lines"], "total": total(body), "currency": body["currency"]}
+    parcels = [event["data"] for event in firsts if _type(event) == "shipment.added"]
     courses = _courses(order, final)
     if order.is_free():
         courses = [[kind for kind in course if not kind.startswith("payment.")] for course in courses]
     return _failed(
-        course=[kind for kind in types if kind not in PAUSES and not kind.startswith("refund.")] in courses,
+        course=[kind for kind in types if kind not in PAUSES and not kind.startswith(AFTER_SALES)] in courses,
+        shipments=[f"{each['carrier']} {each['tracking_number']}" for each in parcels] == [*final.shipments],
+        erased=types.count("order.erased") == final.erased,
         refunds=_refunds_told(firsts)
         == {(each.id, each.amount): REFUND_COURSES[each.status] for each in final.refunds},
         replays=0 <= final.replays - types.count("order.replayed") <= types.count("payment.capture_failed"),

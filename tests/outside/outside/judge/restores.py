@@ -108,7 +108,7 @@ def _lost_unheard(record: Record, newer: set[str]) -> set[str]:
 def _returned(record: Record, newer: set[str]) -> dict[str, Intent]:
     """The orders that may be and are without a basket. An earlier answer or the card tells what was sent."""
     views = [view for call in record.calls for view in call.views]
-    bare = newer & {view.id for view in views if view.intent == NO_INTENT}
+    bare = newer & {view.id for view in views if view.intent == NO_INTENT and not view.erased}
     by_number = {intent.number: intent for intent in record.intents}
     by_card = {mark(intent.body): intent for intent in record.intents}
     traces = [(entry.order, by_card.get(mark(entry.contents))) for entry in record.ledger]

@@ -50,11 +50,22 @@ PROMISES = {
     "D17": "A shard that was put back to a copy stays closed until `recover` opens it",
     "D18": "An export has each listed order once, and an id alone finds it",
     "D19": "One key makes one refund, which is paid once and within the total",
+    "D20": "One key adds one shipment to a confirmed order, and it stays",
+    "D21": "An erasure takes its customer's addresses and metadata out of all later answers, and nothing else",
     "C1": "The check's own client kept up, so its times can be trusted",
     "C2": "Between a copy and its restore, orders ended in every way, and lost keys were sent again",
 }
 # A busy machine can't break these, since they hold however long anything takes.
-UNTIMED_PROMISES = (*(f"P{number}" for number in (*range(1, 8), *range(14, 21))), "D2", "D4", "D6", "D18", "D19")
+UNTIMED_PROMISES = (
+    *(f"P{number}" for number in (*range(1, 8), *range(14, 21))),
+    "D2",
+    "D4",
+    "D6",
+    "D18",
+    "D19",
+    "D20",
+    "D21",
+)
 STORIES_KEPT = 5
 
 
