@@ -41,6 +41,8 @@ Each bug that was fixed has its story in [bugs](bugs/).
 - [Cancelling an order that is still moving](cancelling.md)
 - [Withdrawing a call that waits](withdrawing-a-call.md)
 - [Refunds](refunds.md)
+- [Tracking that comes later](shipments.md)
+- [Erasing a customer](erasure.md)
 
 ## Restarts and restores
 

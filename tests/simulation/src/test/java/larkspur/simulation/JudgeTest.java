@@ -1,5 +1,6 @@
 package larkspur.simulation;
 
+import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -58,6 +59,27 @@ class JudgeTest {
         });
     }
 
+@Test
+void aShipmentMayNeitherVanishNorDouble() {
+for (UnaryOperator<SeenOrder.Builder> lie : List.<UnaryOperator<SeenOrder.Builder>>of(SeenOrder.Builder::clearShipments, seen -> seen.addShipments(seen.getShipments(0)))) {
+assertFails("P30 ", shop -> {
+SeenOrder order = shop.placeHeldUpBy();
+shop.decide(Clients.shipping(order, "parcel"));
+falsify(shop, readLater(shop, order), lie);
+});
+}
+}
+
+@Test
+void anErasedOrderMayNeitherShowItsAddressNorLoseItsLines() {
+Map.<String, UnaryOperator<SeenOrder.Builder>>of("P31 ", seen -> seen.setErased(false), "P1 ", seen -> seen.setContentsDigest(1))
+.forEach((finding, lie) -> assertFails(finding, shop -> {
+SeenOrder order = shop.placeHeldUpBy();
+shop.decide(Clients.erasing(order.getCustomer()));
+falsify(shop, readLater(shop, order), lie);
+}));
+}
+
     @Test
     void noOrderMayReadAnUnknownCharge() {
         assertFails("charge unknown", shop -> {
@@ -96,6 +118,8 @@ class JudgeTest {
         falsify(shop, shop.ask(Clients.reading(order)), change);
         shop.restore(copy);
     }
+
+private static Exchange readLater(Shop shop, SeenOrder order) { shop.idle(1); return shop.ask(Clients.reading(order)); }
 
     private static void falsify(Shop shop, Exchange answer, UnaryOperator<SeenOrder.Builder> change) {
         List<Exchange> history = shop.world.clients.history();

@@ -1,0 +1,62 @@
+# Erasing a customer
+
+`grep` found names and payment tokens in a node's log, in its sorted files and, after `zstd -d`, in the archive. Nothing could remove them. We wrote the promise first: after the 202 no answer
+shows the address or metadata of the customer's earlier orders, and within `--erase-within` no file of a node or of the archive holds them or the token.
+
+## Rewriting, or a key for each customer
+
+The usual advice is to encrypt personal fields under a key for each customer, and to erase the key. We did not build it, so its figures are estimates.
+
+| | A key for each customer | **Rewriting** |
+|---|---|---|
+| A healthy order pays | A look-up of the key, and in a sale nearly always a new row of about 50 bytes that can never be archived. One encryption, and a decryption for each call and each of three reads. Ciphertext doesn't compress | One flag that is tested |
+| The nodes' files | The key lies in the same log and files as the address did, so they need the same purge | A purge |
+| Backups | They have the key, unless keys live in a second store with backups of its own | They expire |
+| The archive | Nothing to do, which is the one real gain | A sweep |
+| Orders of earlier releases | They are plain, so they need rewriting anyway | Covered |
+
+## In the API
+
+The first design kept a tombstone for each customer, and masked archived orders as they were read. Every look-up and every step of an export would have carried tombstones, for ever. Archived orders would have had no event in the feed,
+and a waiting read would not have woken. Instead an archived order comes back to the nodes, as for a refund, and is erased by an ordinary change. Reads know nothing of erasures.
+
+The order keeps a flag, and does not just lose the bytes. A slot's basket never changes, and a step whose undo waits out an outage has its own copy. Its next event would have written the address back.
+
+Lists had relied on a basket being as large on the nodes as in the archive. With erased orders over large copies, the archive's page was full while the merged one was not, and the list ended early. It now goes on whenever the archive may have more.
+
+The interface refuses a customer with a failed capture. A dismissed capture reads `failed` for good, so that customer could never be erased. A dismissal therefore lifts the refusal.
+
+## On the nodes
+
+A purge that an erasure triggers would cost a cluster without erasures nothing. But the trigger misses too much: a node that gave the replica away and still has its entries, services with groups of their own, and
+a feed event or an undo that is deleted days later. So each node purges by the clock. That also takes every finished order's payment token out of the log within a day, where a quiet cluster kept it for months.
+
+The price is a merge of every store twice a day, at the merges' low priority, which a node without spare CPU puts off for 3.6 hours. It has not been timed on a large store.
+
+The log reuses its files, and a reused file keeps old bytes past its end. So deleting the old segments is not enough. The purge also leaves the current segment and the one that is prepared, and reuses none of them.
+
+## In the archive
+
+Indexes name a file by its checksum and a block by its offset.
+
+| Option | Why not |
+|---|---|
+| Write new files and indexes, and delete the old | A backup's rows name the old files. A restore would lose every other customer's orders in them |
+| Overwrite the file in place, padded to the same offsets | One damaged write destroys the only copy, and a deposed leader's late write brings erased data back |
+| **Put a replacement in a folder under the old name, with a table of where its blocks were** | A first read of it takes four requests and not one |
+
+Each sweeper deletes only the file that it read, after reading back its replacement. Two at once leave two replacements, and never none.
+
+An index names only an order's latest copy, and nothing names what a crash has left. So a sweep reads all of a shard's files, at 121 bytes an order. At its pace of 8 MB a second, twelve nodes would sweep a billion orders in
+21 minutes. Erasures wait for up to a quarter of the time, so that one sweep takes up to 4,096 of them.
+
+## How it is checked
+
+`ErasureIT` finds a customer's texts in the log, the rows and the archive of three real nodes, erases, and reads every file until none has them. `ErasureTest` does the same for logs and the archive through a power cut and
+each of the archive's faults, and restores a backup from before two erasures. Half of the seeds erase, and all purge and sweep with a time of one minute.
+
+## Limits
+
+- A snapshot from a peer that has not purged yet brings dead rows along, and they stay until this node's next purge.
+- A leader that is frozen for over an eighth of the time, between copying orders and writing their file, leaves a file that the sweep has missed. No read shows it, and a repeated erasure removes it.
+- A cluster that was restored from before its archive had a label has drawn a new id. Files under the old id are not swept.
