@@ -109,6 +109,16 @@ export class Cluster {
     }
   }
 
+  async addShipment({ customer, id }, shipment) {
+    const headers = { authorization: `Bearer ${this.file.storefront_key}`, "idempotency-key": randomUUID() };
+    const response = await fetch(`${this.url(1)}/v1/customers/${customer}/orders/${id}/shipments`, {
+      method: "POST",
+      headers: { ...headers, "content-type": "application/json" },
+      body: JSON.stringify(shipment),
+    });
+    assert.equal(response.status, 202, await response.text());
+  }
+
   async setFaults(provider, rules) {
     assert.ok(
       (await fetch(`${this.file[`${provider}_url`]}/sim/faults`, { method: "PUT", body: JSON.stringify(rules) })).ok,

@@ -2,7 +2,7 @@
 import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { after, afterEach, before, test } from "node:test";
-import { Browser, button, DESKTOP, inspect, link, openConsole, PHONE, sees, showing, until } from "./browser.js";
+import { Browser, button, DESKTOP, inspect, link, openConsole, PHONE, press, sees, showing, until } from "./browser.js";
 import { Cluster } from "./cluster.js";
 
 const FAILED = "That didn't work";
@@ -252,6 +252,22 @@ test("every reason for a dead letter has a metric and an alert", async () => {
     assert.ok(scrapes.join().includes(`larkspur_dead_letters{reason="${reason}"`), reason);
     assert.match(reason, new RegExp(`^(${selectors.join("|")})$`));
   }
+});
+
+test("the focus stays near after the last Show more, and after a bulk replay", async () => {
+  await park(21);
+  const page = await openLetters();
+  const focusIsIn = (selector) => page.evaluate((it) => document.activeElement.closest(it) !== null, selector);
+  await press(page, button(page, "Preview"));
+  await press(page, button(page, "Show more"));
+  await sees(page, "21 shown");
+  assert.ok(await focusIsIn("#preview tbody tr:last-child"));
+
+  await cluster.setFaults("payment", []);
+  await button(page, "Replay…").press("Enter");
+  await press(page, button(page, "Replay 21 orders"));
+  await sees(page, "No dead letters.");
+  assert.ok(await focusIsIn("#jobs"));
 });
 
 test("no page failed", () => assert.deepEqual(browser.errors, []));

@@ -312,6 +312,36 @@ test("a new guest is not shown the last guest's orders", async () => {
   await sees(listOf(shop), "No orders yet.");
 });
 
+test("on the narrowest phones the shop fits, and no name breaks inside a word", async () => {
+  for (const width of [320, 360, 390]) {
+    const { shop } = await openShop({ ...PHONE, viewport: { width, height: 740 } });
+    await inspect(shop, `shop-${width}`);
+    const broken = await shop.locator(".goods strong").evaluateAll((names) =>
+      names.flatMap(({ lastChild: text }) =>
+        [...text.data.matchAll(/\w+/g)].filter(({ 0: word, index }) => {
+          const range = new Range();
+          range.setStart(text, index);
+          range.setEnd(text, index + word.length);
+          return range.getClientRects().length !== 1;
+        }),
+      ),
+    );
+    assert.deepEqual(broken, []);
+  }
+});
+
+test("a switch goes back if its simulator is down", async () => {
+  const { shop } = await openShop();
+  const payment = shop.getByRole("radiogroup", { name: "Payment" });
+  await payment.getByRole("radio", { name: "Working", checked: true }).waitFor();
+  await shop.route("**/api/switches", (route) => route.fulfill({ status: 502, json: { detail: "It is down." } }));
+
+  await payment.getByLabel("Slow").click();
+
+  await sees(shop, "It is down.");
+  await payment.getByRole("radio", { name: "Working", checked: true }).waitFor();
+});
+
 test("two tabs of a first visit are one guest", async () => {
   const first = await browser.open("about:blank");
   const guests = new Set();

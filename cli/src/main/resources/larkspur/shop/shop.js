@@ -144,10 +144,20 @@ function receipt({ key, state, orphaned }) {
 }
 
 function flip(name, position) {
+  const before = switches[name];
   flips++;
   switches[name] = position;
   draw();
-  return attempt(() => request("/api/switches", { method: "PUT", body: { name, position } }).finally(() => flips++));
+  return attempt(async () => {
+    try {
+      await request("/api/switches", { method: "PUT", body: { name, position } });
+    } catch (failure) {
+      switches[name] = before;
+      throw failure;
+    } finally {
+      flips++;
+    }
+  });
 }
 
 function product({ sku, name, price }) {

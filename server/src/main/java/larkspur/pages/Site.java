@@ -49,7 +49,10 @@ public final class Site {
     /** The further directives of its Content-Security-Policy say what it may frame, and what may frame it. */
     public Site page(String path, String resource, String directives) {
         files.put(path, load(resource, POLICY + "; " + directives));
-        files.put(path + "/", files.get(path));
+        if (!path.endsWith("/")) {
+// A page names its files relative to itself, so that it works under any prefix. So does this.
+files.put(path + "/", new HttpResponse(308, Headers.of("location", ".." + path), new byte[0]));
+}
         return this;
     }
 
@@ -59,7 +62,7 @@ public final class Site {
         if (file == null || !(request.method().equals("GET") || request.method().equals("HEAD"))) {
             return null;
         }
-        return Objects.equals(file.headers().get("etag"), request.headers().get("if-none-match"))
+        return file.status() == 200 && Objects.equals(file.headers().get("etag"), request.headers().get("if-none-match"))
                 ? new HttpResponse(304, file.headers(), new byte[0])
                 : file;
     }

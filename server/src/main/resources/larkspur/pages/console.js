@@ -118,7 +118,7 @@ async function submitKey(event) {
   draw();
 }
 
-const brand = html`<span class="brand"><img src="/assets/icon.svg" alt="" width="26" height="26">Larkspur</span>`;
+const brand = html`<span class="brand"><img src="assets/icon.svg" alt="" width="26" height="26">Larkspur</span>`;
 
 function signInPage() {
   return html`<main class="sign-in">
@@ -134,11 +134,11 @@ function signInPage() {
   </main>`;
 }
 
-/** Any node serves the console, so the others are a way out when this one is down. */
+/** Any node serves the console, so the others are a way out when this one is down. Behind a proxy they are out of reach. */
 function silence() {
-  const others = (state.cluster?.nodes ?? [])
-    .filter((node) => node.up && node.id !== state.cluster.answered_by)
-    .slice(0, 3);
+  const all = state.cluster?.nodes ?? [];
+  const direct = all.some((node) => new URL(node.url).port === location.port);
+  const others = all.filter((node) => direct && node.up && node.id !== state.cluster.answered_by).slice(0, 3);
   return notice(
     "bad",
     state.silence,
@@ -164,7 +164,7 @@ function consolePage() {
     </header>
     <main class="console stack">
       <header>
-        <h1>${view.title}</h1>
+        <h1 tabindex="-1">${view.title}</h1>
         <div class="announcement" role="status">${state.silence ? silence() : state.viewTrouble && notice("warn", state.viewTrouble)}</div>
       </header>
       <div class="stack ${state.silence ? "stale" : ""}">${state.cluster && view.draw(state, address)}</div>

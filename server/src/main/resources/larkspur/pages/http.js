@@ -2,6 +2,9 @@
 
 const TIMEOUT_MS = 30_000;
 const NOT_MODIFIED = 304;
+/** Where the server's own "/" is. A proxy may have put it at any path. */
+const ROOT = new URL("..", import.meta.url);
+
 let skewMs = 0;
 
 /** A request that did not succeed. The status is 0 if nothing came back. */
@@ -24,7 +27,7 @@ export async function request(path, { method = "GET", bearer, body, key, known }
   let response;
   let json;
   try {
-    response = await fetch(path, {
+    response = await fetch(new URL(`.${path}`, ROOT), {
       method,
       headers,
       body: JSON.stringify(body),
@@ -74,7 +77,9 @@ export async function pause(ms) {
 }
 
 /** Keeps a secret across reloads of this tab alone. A browser may deny storage to an embedded page, which then does without. */
-export function tabSecret(name) {
+export function tabSecret(kind) {
+  // Two clusters behind one proxy share the storage, and must not be sent each other's keys.
+  const name = kind + ROOT.pathname;
   let value = null;
   const attempt = (use) => {
     try {

@@ -14,7 +14,7 @@ class SiteTest {
 
     @Test
     void aPageComesWithItsPolicy() {
-        for (String target : List.of("/console", "/console/", "/console?from=mail")) {
+        for (String target : List.of("/console", "/console?from=mail")) {
             HttpResponse page = site.answer(HttpRequest.get(target, Headers.NONE));
 
             assertThat(page.text()).contains("<title>Larkspur console");
@@ -24,6 +24,14 @@ class SiteTest {
                     .doesNotContain("unsafe");
         }
     }
+
+@Test
+void aTrailingSlashLeadsToThePageUnderAnyPrefix() {
+HttpResponse answer = site.answer(HttpRequest.get("/console/", Headers.NONE));
+
+assertThat(answer.status()).isEqualTo(308);
+assertThat(answer.headers().get("location")).isEqualTo("../console");
+}
 
     @Test
     void aBrowsersCopyIsConfirmedOnlyIfItIsTheSame() {

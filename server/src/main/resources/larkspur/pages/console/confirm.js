@@ -1,4 +1,4 @@
-// The question that comes before every replay, cancellation, dismissal and refund.
+// The question that comes before every replay, cancellation, dismissal, refund and erasure.
 import { html, render } from "../lit-html.js";
 import { notice } from "./parts.js";
 import { acted } from "./session.js";
@@ -35,6 +35,12 @@ export const VERBS = {
     word: "Refund",
     tone: "bad",
     effect: "The money goes back to the card, and the delivery goes ahead. This can't be undone.",
+  },
+  erase: {
+    word: "Erase",
+    tone: "bad",
+    effect:
+      "All of this customer's orders lose their addresses and metadata, and keep their items, money and status. This can't be undone.",
   },
 };
 
@@ -74,6 +80,8 @@ export async function confirm(verb, title, prepare) {
   const goAhead = async () => {
     await offer.act().finally(acted);
     dialog.close();
+    // The button that opened the dialog may go with the action, and would take the focus with it.
+    (document.querySelector("#jobs") ?? document.querySelector("h1")).focus();
   };
   const draw = () =>
     render(

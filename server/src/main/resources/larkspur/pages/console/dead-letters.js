@@ -63,6 +63,13 @@ async function open({ service, reason, count }) {
   document.querySelector("#preview")?.focus();
 }
 
+/** The button goes with the last page, and would take the focus with it. */
+async function showMore(filter, letters, cursor) {
+  await list(filter, letters, cursor);
+  const links = [...document.querySelectorAll("#preview tbody a")];
+  (links[letters.length] ?? links.at(-1))?.focus();
+}
+
 function propose(verb, filter) {
   const { word, jobs: path } = VERBS[verb];
   // One key for the dialog, so that pressing again after a failure completes the same job.
@@ -113,7 +120,7 @@ function causeTable() {
 
 function preview({ filter, letters, cursor }) {
   const content = html`${letterTable(letters, (letter) => orderLink(letter.customer, letter.order))}
-    ${cursor ? html`<p><button @click=${() => list(filter, letters, cursor)}>Show more</button></p>` : ""}`;
+    ${cursor ? html`<p><button @click=${() => showMore(filter, letters, cursor)}>Show more</button></p>` : ""}`;
   return html`<div id="preview" tabindex="-1">${section(describeFilter(filter), content, `${number(letters.length)} shown`)}</div>`;
 }
 

@@ -43,8 +43,17 @@ function list(customer, page) {
   });
   return section(
     `Orders of ${customer}, newest first`,
-    html`${rows}${page.next_cursor && html`<p><a href=${url`#/orders/${customer}//${page.next_cursor}`}>Older orders</a></p>`}`,
+    html`${rows}${page.next_cursor && html`<p><a href=${url`#/orders/${customer}//${page.next_cursor}`}>Older orders</a></p>`}
+    <p><button @click=${() => proposeErasure(customer)}>Erase customer…</button></p>`,
   );
+}
+
+function proposeErasure(customer) {
+  return confirm("erase", "Erase this customer?", () => ({
+    content: html`<p><strong><bdi>${customer}</bdi></strong></p>`,
+    button: "Erase for good",
+    act: () => api(url`/v1/customers/${customer}/erase`, { method: "POST" }),
+  }));
 }
 
 /** The dialog has one key, so an amount that is changed after a lost answer is refused, and not refunded as well. */
