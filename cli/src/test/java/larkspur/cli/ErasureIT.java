@@ -32,7 +32,13 @@ class ErasureIT {
 
     @Test
     void anErasedCustomersDataLeavesTheLogsTheRowsAndTheArchiveAndNobodyElsesDoes() throws Exception {
-        try (var cluster = TestCluster.up(dir, "--shards=1", "--warm-up=0s", "--erase-within=1m", "--archive-after=1s", "--archive=" + dir.resolve("archive"))) {
+        try (var cluster = TestCluster.up(
+                dir,
+                "--shards=1",
+                "--warm-up=0s",
+                "--erase-within=1m",
+                "--archive-after=1s",
+                "--archive=" + dir.resolve("archive"))) {
             Storefront storefront = cluster.storefront(0);
             List<JsonNode> adas = new ArrayList<>(List.of(place(storefront, "ada", "old", ADAS)));
             JsonNode bobs = place(storefront, "bob", "old", BOBS);
@@ -40,14 +46,17 @@ class ErasureIT {
             cluster.run("down").succeeded();
             cluster.run("up", "--archive-after=1h").succeeded();
             adas.add(place(storefront, "ada", "new", ADAS));
-            eventually(() -> assertThat(filesWith(ADAS)).map(name -> name.replaceFirst(".*\\.", "")).contains("sst", "zst"));
-// A purge may have just emptied the log.
-eventually(() -> {
-adas.add(place(storefront, "ada", "key-" + adas.size(), ADAS));
-assertThat(filesWith(ADAS)).anyMatch(name -> name.contains("/log/"));
-});
+            eventually(() -> assertThat(filesWith(ADAS))
+                    .map(name -> name.replaceFirst(".*\\.", ""))
+                    .contains("sst", "zst"));
+            // A purge may have just emptied the log.
+            eventually(() -> {
+                adas.add(place(storefront, "ada", "key-" + adas.size(), ADAS));
+                assertThat(filesWith(ADAS)).anyMatch(name -> name.contains("/log/"));
+            });
 
-            Storefront operator = new Storefront(cluster.url(1), cluster.file().path("operator_key").asString(), cluster.trust());
+            Storefront operator = new Storefront(
+                    cluster.url(1), cluster.file().path("operator_key").asString(), cluster.trust());
             Storefront.body(storefront.post("/v1/customers/ada/erase", "any", ""), 403);
             Storefront.body(operator.post("/v1/customers/ada/erase", "any", ""), 202);
 
@@ -55,19 +64,23 @@ assertThat(filesWith(ADAS)).anyMatch(name -> name.contains("/log/"));
                 JsonNode after = storefront.read(before);
                 assertThat(after.toString()).doesNotContain(ADAS).contains("TEAPOT");
                 assertThat(after.path("ship_to").isNull()).isTrue();
-                assertThat(after.path("version").asLong()).isEqualTo(before.path("version").asLong() + 1);
+                assertThat(after.path("version").asLong())
+                        .isEqualTo(before.path("version").asLong() + 1);
             }
             eventually(() -> assertThat(filesWith(ADAS)).isEmpty());
             assertThat(filesWith(BOBS)).anyMatch(name -> name.endsWith(".zst"));
             assertThat(storefront.read(bobs)).isEqualTo(bobs);
             String parcel = "{\"carrier\":\"DHL\",\"tracking_number\":\"JD01\"}";
-            JsonNode shipped = Storefront.body(storefront.post(Storefront.path(bobs) + "/shipments", "parcel", parcel), 202);
+            JsonNode shipped =
+                    Storefront.body(storefront.post(Storefront.path(bobs) + "/shipments", "parcel", parcel), 202);
             assertThat(shipped.path("shipments").toString()).isEqualTo("[" + parcel + "]");
 
             List.of(0, 1, 2).forEach(cluster::kill);
             cluster.run("up").succeeded();
             assertThat(storefront.read(bobs)).isEqualTo(shipped);
-            assertThat(storefront.list("ada")).hasSameSizeAs(adas).allMatch(order -> order.path("ship_to").isNull());
+            assertThat(storefront.list("ada"))
+                    .hasSameSizeAs(adas)
+                    .allMatch(order -> order.path("ship_to").isNull());
         }
     }
 
@@ -82,7 +95,8 @@ assertThat(filesWith(ADAS)).anyMatch(name -> name.contains("/log/"));
 
     /** A file may go while the folders are read. They are then read again, since its data may have moved. */
     private static void eventually(ThrowingRunnable assertion) {
-        await().atMost(Duration.ofMinutes(5)).pollInterval(Duration.ofSeconds(2))
+        await().atMost(Duration.ofMinutes(5))
+                .pollInterval(Duration.ofSeconds(2))
                 .ignoreExceptionsMatching(e -> e instanceof NoSuchFileException || e instanceof UncheckedIOException)
                 .untilAsserted(assertion);
     }

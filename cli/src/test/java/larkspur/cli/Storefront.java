@@ -65,14 +65,15 @@ final class Storefront {
 
     /** Cancels or refunds, always under the same key. */
     void change(JsonNode order, String route, String json) {
-        body(
-                post(path(order) + "/" + route, route, json),
-                202);
+        body(post(path(order) + "/" + route, route, json), 202);
     }
 
-HttpResponse<String> post(String path, String idempotencyKey, String json) {
-return send(request(path).header("Idempotency-Key", idempotencyKey).header("Content-Type", "application/json").POST(BodyPublishers.ofString(json)));
-}
+    HttpResponse<String> post(String path, String idempotencyKey, String json) {
+        return send(request(path)
+                .header("Idempotency-Key", idempotencyKey)
+                .header("Content-Type", "application/json")
+                .POST(BodyPublishers.ofString(json)));
+    }
 
     JsonNode read(JsonNode order) {
         return get(path(order));

@@ -61,10 +61,10 @@ public final class ApiRequests {
                 OrderClient.JSON.writeValueAsBytes(shipment));
     }
 
-/** It needs the operator's key in place of the storefront's. */
-public HttpRequest erase(String customer) {
-return HttpRequest.post("/v1/customers/" + segment("customer", customer) + "/erase", bearer, new byte[0]);
-}
+    /** It needs the operator's key in place of the storefront's. */
+    public HttpRequest erase(String customer) {
+        return HttpRequest.post("/v1/customers/" + segment("customer", customer) + "/erase", bearer, new byte[0]);
+    }
 
     public HttpRequest find(String id) {
         return HttpRequest.get("/v1/orders/" + segment("order id", id), bearer);

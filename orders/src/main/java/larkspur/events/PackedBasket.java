@@ -128,7 +128,9 @@ public final class PackedBasket {
         return this;
     }
 
-public boolean hasAddress() { return has(Text.NAME); }
+    public boolean hasAddress() {
+        return has(Text.NAME);
+    }
 
     public int lines() {
         return lines;

@@ -1,6 +1,5 @@
 package larkspur.intake;
 
-import larkspur.intake.operator.Erasures;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.protobuf.Parser;
@@ -25,6 +24,7 @@ import larkspur.intake.feed.FeedMode;
 import larkspur.intake.feed.FeedOutbox;
 import larkspur.intake.operator.ActionLog;
 import larkspur.intake.operator.BulkJobs;
+import larkspur.intake.operator.Erasures;
 import larkspur.intake.operator.OrderActions;
 import larkspur.intake.orders.DatedKeys;
 import larkspur.intake.orders.DeadLetters;
@@ -212,7 +212,7 @@ public final class Intake implements RequestHandler<Request, Reply> {
             case REFUND -> Refunds.answer(tx, request.getRefund(), request.getWished());
             case ADD_SHIPMENT -> Shipments.answer(tx, request.getAddShipment());
             case ERASE -> Erasures.answer(tx, request, hasArchive);
-case READ_DEAD_LETTERS ->
+            case READ_DEAD_LETTERS ->
                 Reply.newBuilder().setDeadLetters(DeadLetters.page(tx, request.getReadDeadLetters()));
             case COUNT_DEAD_LETTERS ->
                 Reply.newBuilder().setCauses(DeadLetters.causes(tx, request.getCountDeadLetters()));
@@ -257,7 +257,7 @@ case READ_DEAD_LETTERS ->
             case REFUND -> Buckets.of(request.getRefund().getOrder().getCustomer());
             case ADD_SHIPMENT -> Buckets.of(request.getAddShipment().getOrder().getCustomer());
             case ERASE -> Buckets.of(request.getErase().getCustomer());
-case SEARCH -> OrderSearches.bucketOf(request.getSearch().getFrom());
+            case SEARCH -> OrderSearches.bucketOf(request.getSearch().getFrom());
             case READ_DEAD_LETTERS ->
                 request.getReadDeadLetters().hasOrder()
                         ? Buckets.of(request.getReadDeadLetters().getOrder().getCustomer())

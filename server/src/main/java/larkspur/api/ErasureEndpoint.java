@@ -12,7 +12,8 @@ record ErasureEndpoint(Loop loop, Shards shards) {
     private static final long REST_NANOS_A_BYTE = 500;
 
     Runnable erase(Call call) {
-        ErasureStep first = ErasureStep.newBuilder().setCustomer(call.customer()).build();
+        ErasureStep first =
+                ErasureStep.newBuilder().setCustomer(call.customer()).build();
         if (call.hasFields()) {
             throw Problem.invalid("body", "must be empty, since an erasure takes all of the customer's orders");
         }
@@ -20,7 +21,8 @@ record ErasureEndpoint(Loop loop, Shards shards) {
     }
 
     private void send(Call call, ErasureStep step, long latestAction) {
-        Request request = Request.newBuilder().setErase(step).setAfterAction(latestAction).build();
+        Request request =
+                Request.newBuilder().setErase(step).setAfterAction(latestAction).build();
         shards.askShardOf(step.getCustomer(), request, Duration.ZERO, outcome -> {
             switch (outcome) {
                 case Cluster.Answered answered -> goOn(call, answered.reply(), latestAction);
@@ -34,9 +36,14 @@ record ErasureEndpoint(Loop loop, Shards shards) {
         if (reply.hasRefusal()) {
             call.fail(Problem.of(reply.getRefusal()));
         } else if (next.getStage() == ErasureStep.Stage.DONE) {
-            call.respond(Json.response(202, json -> json.writeStringProperty("customer", next.getCustomer()).writeBooleanProperty("has_orders", next.getHasOrders())));
+            call.respond(Json.response(
+                    202,
+                    json -> json.writeStringProperty("customer", next.getCustomer())
+                            .writeBooleanProperty("has_orders", next.getHasOrders())));
         } else {
-            loop.schedule(Duration.ofNanos(REST_NANOS_A_BYTE * next.getSerializedSize()), () -> send(call, next, latestAction));
+            loop.schedule(
+                    Duration.ofNanos(REST_NANOS_A_BYTE * next.getSerializedSize()),
+                    () -> send(call, next, latestAction));
         }
     }
 }

@@ -127,8 +127,12 @@ final class Problem extends RuntimeException {
                         409,
                         "too_many_shipments",
                         "An order can have at most " + Shipments.MOST_PER_ORDER + " shipments.");
-            case NOT_ERASABLE -> new Problem(409, "not_erasable", "One of the customer's orders is unfinished, or has a dead letter, a failed capture or a pending refund. This request has erased nothing.");
-case NOT_CANCELLABLE ->
+            case NOT_ERASABLE ->
+                new Problem(
+                        409,
+                        "not_erasable",
+                        "One of the customer's orders is unfinished, or has a dead letter, a failed capture or a pending refund. This request has erased nothing.");
+            case NOT_CANCELLABLE ->
                 new Problem(
                         409,
                         "not_cancellable",

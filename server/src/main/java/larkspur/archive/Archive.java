@@ -64,7 +64,7 @@ public final class Archive {
     private final RandomGenerator random;
     private final Intakes intakes;
     private final Setup setup;
-private final Supplier<Duration> eraseWithin;
+    private final Supplier<Duration> eraseWithin;
     private final MovableStore vault;
     private ArchiveSettings settings = ArchiveSettings.NONE;
 
@@ -75,12 +75,19 @@ private final Supplier<Duration> eraseWithin;
 
     /** Until the settings name a store it does nothing, but to say that any archived order is unavailable. */
     public Archive(
-            Loop loop, Network network, RandomGenerator random, MemoryBudget budget, Intakes intakes, Setup setup, Supplier<Duration> eraseWithin) {
+            Loop loop,
+            Network network,
+            RandomGenerator random,
+            MemoryBudget budget,
+            Intakes intakes,
+            Setup setup,
+            Supplier<Duration> eraseWithin) {
         this.loop = loop;
         this.network = network;
         this.random = random;
         this.intakes = intakes;
-        this.setup = setup; this.eraseWithin = eraseWithin;
+        this.setup = setup;
+        this.eraseWithin = eraseWithin;
         this.vault = new MovableStore(setup.open());
         this.budget = budget;
         this.rate = new ReadRate(loop);
@@ -146,8 +153,8 @@ private final Supplier<Duration> eraseWithin;
         Scrubber scrubber = new Scrubber(
                 loop, random, intakes, vault, labels, checks, setup.sizes().betweenChecks());
         loop.execute(scrubber::rest);
-StoreWorker erasures = new StoreWorker(loop, setup.writers(), "Erased data stays in the archive");
-loop.execute(new ErasureSweeper(loop, random, intakes, vault, labels, erasures, eraseWithin)::rest);
+        StoreWorker erasures = new StoreWorker(loop, setup.writers(), "Erased data stays in the archive");
+        loop.execute(new ErasureSweeper(loop, random, intakes, vault, labels, erasures, eraseWithin)::rest);
         status = () -> new Status(
                 labels.usable().isPresent(),
                 archivist.archived(),
@@ -174,8 +181,8 @@ loop.execute(new ErasureSweeper(loop, random, intakes, vault, labels, erasures, 
         }
         String customer = Recalled.customerOf(request);
         // What the archive will return is unknown, so the most that it can is set aside.
-        int mostBytes =
-                reply.getSerializedSize() + (reply.hasOrders() || reply.hasErasing() ? PageRoom.MOST_PAGE_BYTES : PageRoom.MOST_ORDER_BYTES);
+        int mostBytes = reply.getSerializedSize()
+                + (reply.hasOrders() || reply.hasErasing() ? PageRoom.MOST_PAGE_BYTES : PageRoom.MOST_ORDER_BYTES);
         if (!rate.allows(customer)) {
             then.accept(UNAVAILABLE);
             return;

@@ -35,12 +35,14 @@ final class ArchiveSearch {
     private final Map<ByteString, ByteString> rows = new HashMap<>();
     private int keptBytes;
 
-    ArchiveSearch(OrderSearch search, Lookup lookup, ShardFiles orders, OrderFiles files, ShardFiles.Source indexBlocks) {
+    ArchiveSearch(
+            OrderSearch search, Lookup lookup, ShardFiles orders, OrderFiles files, ShardFiles.Source indexBlocks) {
         this.search = search;
         this.lookup = lookup;
         this.orders = orders;
         Map<ShardFiles, ShardFiles.Source> windows = new HashMap<>();
-this.orderBlocks = block -> files.read(orders, block, folder -> windows.computeIfAbsent(folder, ReadAhead::new));
+        this.orderBlocks =
+                block -> files.read(orders, block, folder -> windows.computeIfAbsent(folder, ReadAhead::new));
         this.indexBlocks = indexBlocks;
     }
 

@@ -1,7 +1,5 @@
 package larkspur.archive;
 
-import java.util.Arrays;
-import larkspur.archive.v1.Move;
 import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdCompressCtx;
 import com.github.luben.zstd.ZstdDecompressCtx;
@@ -13,9 +11,11 @@ import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.Arrays;
 import java.util.List;
 import larkspur.archive.v1.Block;
 import larkspur.archive.v1.Entry;
+import larkspur.archive.v1.Move;
 import larkspur.archive.v1.Place;
 
 /** A file in the making: compressed blocks, one after another. */
@@ -43,10 +43,12 @@ final class Blocks implements AutoCloseable {
         return file.toByteArray();
     }
 
-/** The file, with a block before it that says where its blocks were in the file that it replaces. */
-byte[] bytesAfter(List<Move> moves) {
-return ByteString.copyFrom(frameOf(Block.newBuilder().addAllMoves(moves))).concat(ByteString.copyFrom(bytes())).toByteArray();
-}
+    /** The file, with a block before it that says where its blocks were in the file that it replaces. */
+    byte[] bytesAfter(List<Move> moves) {
+        return ByteString.copyFrom(frameOf(Block.newBuilder().addAllMoves(moves)))
+                .concat(ByteString.copyFrom(bytes()))
+                .toByteArray();
+    }
 
     @Override
     public void close() {
@@ -54,19 +56,19 @@ return ByteString.copyFrom(frameOf(Block.newBuilder().addAllMoves(moves))).conca
     }
 
     /** The frame that begins at this offset. */
-static byte[] frameAt(String file, byte[] bytes, int offset) throws IOException {
-try {
-return Arrays.copyOfRange(bytes, offset, offset + (int) Zstd.findFrameCompressedSize(bytes, offset));
-} catch (ZstdException | IndexOutOfBoundsException e) {
-throw new IOException(file + " is damaged: " + e.getMessage(), e);
-}
-}
+    static byte[] frameAt(String file, byte[] bytes, int offset) throws IOException {
+        try {
+            return Arrays.copyOfRange(bytes, offset, offset + (int) Zstd.findFrameCompressedSize(bytes, offset));
+        } catch (ZstdException | IndexOutOfBoundsException e) {
+            throw new IOException(file + " is damaged: " + e.getMessage(), e);
+        }
+    }
 
-static List<Entry> decode(String file, byte[] frame) throws IOException {
-return parse(file, frame).getEntriesList();
-}
+    static List<Entry> decode(String file, byte[] frame) throws IOException {
+        return parse(file, frame).getEntriesList();
+    }
 
-static Block parse(String file, byte[] frame) throws IOException {
+    static Block parse(String file, byte[] frame) throws IOException {
         Block block;
         try {
             int size = Math.clamp(Zstd.getFrameContentSize(frame), 0, MOST_BYTES);
@@ -98,5 +100,7 @@ static Block parse(String file, byte[] frame) throws IOException {
         return place;
     }
 
-private byte[] frameOf(Block.Builder block) { return zstd.compress(block.setVersion(VERSION).build().toByteArray()); }
+    private byte[] frameOf(Block.Builder block) {
+        return zstd.compress(block.setVersion(VERSION).build().toByteArray());
+    }
 }

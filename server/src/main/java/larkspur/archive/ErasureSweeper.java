@@ -20,7 +20,14 @@ import org.slf4j.LoggerFactory;
  * Removes erased customers' data from the files of the shards that this node leads. It reads every file of orders, since no index
  * names an outdated copy or what a crash has left behind. The shard keeps its place, so another node can go on from there.
  */
-record ErasureSweeper(Loop loop, RandomGenerator random, Intakes intakes, ObjectStore vault, Labels labels, StoreWorker worker, Supplier<Duration> eraseWithin) {
+record ErasureSweeper(
+        Loop loop,
+        RandomGenerator random,
+        Intakes intakes,
+        ObjectStore vault,
+        Labels labels,
+        StoreWorker worker,
+        Supplier<Duration> eraseWithin) {
     private static final Logger LOG = LoggerFactory.getLogger(ErasureSweeper.class);
     private static final int ROUNDS_IN_THE_TIME = 30;
     private static final Duration LONGEST_REST = Duration.ofSeconds(20);
@@ -46,11 +53,14 @@ record ErasureSweeper(Loop loop, RandomGenerator random, Intakes intakes, Object
     }
 
     private void visit(int shard, Label label) {
-        SweepProgress.Builder question = SweepProgress.newBuilder().setEraseWithinMillis(eraseWithin.get().toMillis());
-        intakes.ask(shard, ArchiveRequest.newBuilder().setSweep(question), reply -> reply
-                .map(answer -> answer.getChore().getSweep())
-                .filter(due -> due.getErasuresCount() > 0)
-                .ifPresentOrElse(due -> new Run(shard, label, due).start(), () -> visitFrom(shard + 1)));
+        SweepProgress.Builder question = SweepProgress.newBuilder()
+                .setEraseWithinMillis(eraseWithin.get().toMillis());
+        intakes.ask(
+                shard,
+                ArchiveRequest.newBuilder().setSweep(question),
+                reply -> reply.map(answer -> answer.getChore().getSweep())
+                        .filter(due -> due.getErasuresCount() > 0)
+                        .ifPresentOrElse(due -> new Run(shard, label, due).start(), () -> visitFrom(shard + 1)));
     }
 
     /** One shard's sweep, until it ends or anything fails. */
@@ -79,7 +89,9 @@ record ErasureSweeper(Loop loop, RandomGenerator random, Intakes intakes, Object
             vault.deleteUnfinished(orders.folder());
             List<ByteString> files = orders.list();
             Labels.requireHome(vault, label);
-            return files.stream().filter(file -> Bytes.compare(file, sweep.getLastFile()) > 0).toList();
+            return files.stream()
+                    .filter(file -> Bytes.compare(file, sweep.getLastFile()) > 0)
+                    .toList();
         }
 
         private void next(List<ByteString> files, int done) {
@@ -97,11 +109,19 @@ record ErasureSweeper(Loop loop, RandomGenerator random, Intakes intakes, Object
 
         private void erase(List<ByteString> files, int index) {
             ByteString nonce = Bytes.of(random.nextLong(), random.nextLong());
-            worker.run(() -> eraser.eraseFrom(files.get(index), nonce), outcome -> outcome.ifPresentOrElse(done -> {
-                // Such a file may never be mended, so it must not hold up the others.
-                done.damaged().forEach(path -> worker.complain(path + " is damaged. Repeat the erasures once you have put it back"));
-                loop.schedule(Duration.ofNanos(done.bytesRead() * REST_NANOS_A_BYTE), () -> next(files, index + 1));
-            }, this::leave));
+            worker.run(
+                    () -> eraser.eraseFrom(files.get(index), nonce),
+                    outcome -> outcome.ifPresentOrElse(
+                            done -> {
+                                // Such a file may never be mended, so it must not hold up the others.
+                                done.damaged()
+                                        .forEach(path -> worker.complain(
+                                                path + " is damaged. Repeat the erasures once you have put it back"));
+                                loop.schedule(
+                                        Duration.ofNanos(done.bytesRead() * REST_NANOS_A_BYTE),
+                                        () -> next(files, index + 1));
+                            },
+                            this::leave));
         }
 
         private void report(SweepProgress.Builder progress, Runnable goOn) {

@@ -63,7 +63,9 @@ final class FileEraser {
     }
 
     /** Returns the size of the file. */
-    private int replace(ShardFiles folder, ByteString file, ShardFiles replacements, ByteString nonce, List<String> damaged) throws IOException {
+    private int replace(
+            ShardFiles folder, ByteString file, ShardFiles replacements, ByteString nonce, List<String> damaged)
+            throws IOException {
         String path = folder.pathOf(file);
         Optional<byte[]> bytes = folder.readIfIntact(file);
         if (bytes.isEmpty()) {
@@ -87,7 +89,9 @@ final class FileEraser {
     private Entry erased(Entry entry) {
         OrderRef order = new OrderRef(entry.getKey());
         return order.stamp() <= newestStamps.getOrDefault(order.customer(), Long.MIN_VALUE)
-                ? entry.toBuilder().setRow(PersonalData.removedFromRow(entry.getRow())).build()
+                ? entry.toBuilder()
+                        .setRow(PersonalData.removedFromRow(entry.getRow()))
+                        .build()
                 : entry;
     }
 
@@ -100,7 +104,9 @@ final class FileEraser {
             Block block = Blocks.parse(path, frame);
             moves.addAll(block.getMovesList());
             if (block.getEntriesCount() > 0) {
-                blocks.put(moves.isEmpty() ? offset : moves.get(blocks.size()).getOriginalOffset(), block.getEntriesList());
+                blocks.put(
+                        moves.isEmpty() ? offset : moves.get(blocks.size()).getOriginalOffset(),
+                        block.getEntriesList());
             }
             offset += frame.length;
         }
@@ -110,7 +116,10 @@ final class FileEraser {
     private static byte[] encode(Map<Integer, List<Entry>> blocks, ByteString nonce) {
         try (Blocks file = new Blocks(nonce)) {
             List<Move> moves = new ArrayList<>();
-            blocks.forEach((offset, block) -> moves.add(Move.newBuilder().setOriginalOffset(offset).setPlace(file.add(block)).build()));
+            blocks.forEach((offset, block) -> moves.add(Move.newBuilder()
+                    .setOriginalOffset(offset)
+                    .setPlace(file.add(block))
+                    .build()));
             return file.bytesAfter(moves);
         }
     }

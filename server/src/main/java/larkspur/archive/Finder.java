@@ -28,7 +28,7 @@ final class Finder {
     private static final int REMEMBERED_BLOCKS = 512;
 
     private final ObjectStore vault;
-private final OrderFiles orderFiles = new OrderFiles();
+    private final OrderFiles orderFiles = new OrderFiles();
 
     /** Blocks above the leaves, the least recently used first. */
     private final LinkedHashMap<Place, List<Entry>> branches = new LinkedHashMap<>(REMEMBERED_BLOCKS, 0.75f, true);
@@ -89,7 +89,9 @@ private final OrderFiles orderFiles = new OrderFiles();
         return new ArchiveSearch(
                         search,
                         lookup,
-                        ShardFiles.orders(vault, lookup.getArchive(), shard), orderFiles, place -> read(indexes, place))
+                        ShardFiles.orders(vault, lookup.getArchive(), shard),
+                        orderFiles,
+                        place -> read(indexes, place))
                 .run(hurried);
     }
 

@@ -101,14 +101,17 @@ public record FolderObjectStore(Path root) implements ObjectStore {
         }
     }
 
-@Override
-public void deleteUnfinished(String folder) throws IOException {
-if (Files.isDirectory(root.resolve(folder))) {
-try (Stream<Path> paths = Files.walk(root.resolve(folder))) {
-for (Path partial : paths.filter(path -> path.toString().endsWith(PARTIAL)).toList()) { Files.deleteIfExists(partial); }
-}
-}
-}
+    @Override
+    public void deleteUnfinished(String folder) throws IOException {
+        if (Files.isDirectory(root.resolve(folder))) {
+            try (Stream<Path> paths = Files.walk(root.resolve(folder))) {
+                for (Path partial :
+                        paths.filter(path -> path.toString().endsWith(PARTIAL)).toList()) {
+                    Files.deleteIfExists(partial);
+                }
+            }
+        }
+    }
 
     /** Closes each archive's top folder to other users. That covers its files, which may be too many to visit at a start. */
     void makePrivate() throws IOException {

@@ -1,11 +1,11 @@
 package larkspur.archive;
 
-import java.util.Optional;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import larkspur.archive.v1.Entry;
@@ -103,10 +103,10 @@ final class LostOrderSearch {
         });
     }
 
-private static Optional<List<Entry>> ordersIn(ShardFiles orders, ByteString file) throws IOException {
-Optional<byte[]> bytes = OrderFiles.readAll(orders, file);
-return bytes.isPresent() ? Optional.of(Blocks.decodeAll(bytes.get())) : Optional.empty();
-}
+    private static Optional<List<Entry>> ordersIn(ShardFiles orders, ByteString file) throws IOException {
+        Optional<byte[]> bytes = OrderFiles.readAll(orders, file);
+        return bytes.isPresent() ? Optional.of(Blocks.decodeAll(bytes.get())) : Optional.empty();
+    }
 
     private void sendAll(File file, Iterator<Entry> orders, Runnable next) {
         Reattach.Builder some = Reattach.newBuilder().setOtherArchive(!file.archive.equals(label.getId()));

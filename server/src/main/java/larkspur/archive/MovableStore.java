@@ -64,8 +64,10 @@ final class MovableStore implements ObjectStore {
         return current().children(folder);
     }
 
-@Override
-public void deleteUnfinished(String folder) throws IOException { current().deleteUnfinished(folder); }
+    @Override
+    public void deleteUnfinished(String folder) throws IOException {
+        current().deleteUnfinished(folder);
+    }
 
     @Override
     public void delete(List<String> names) throws IOException {

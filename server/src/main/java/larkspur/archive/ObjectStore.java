@@ -28,6 +28,6 @@ public interface ObjectStore {
     /** Deletes those of these files that exist. */
     void delete(List<String> names) throws IOException;
 
-/** Deletes what writes that were cut short have left in and below a folder. A write that is under way may fail for it. */
-default void deleteUnfinished(String folder) throws IOException {}
+    /** Deletes what writes that were cut short have left in and below a folder. A write that is under way may fail for it. */
+    default void deleteUnfinished(String folder) throws IOException {}
 }

@@ -25,7 +25,8 @@ final class OrderFiles {
     private static final int REMEMBERED_REPLACEMENTS = 256;
 
     /** By the original's name, the least recently used first: where each of its blocks is now, by its offset. */
-    private final LinkedHashMap<ByteString, Map<Integer, Place>> replacements = new LinkedHashMap<>(REMEMBERED_REPLACEMENTS, 0.75f, true);
+    private final LinkedHashMap<ByteString, Map<Integer, Place>> replacements =
+            new LinkedHashMap<>(REMEMBERED_REPLACEMENTS, 0.75f, true);
 
     /** All that a file holds now, or nothing if it is damaged. */
     static Optional<byte[]> readAll(ShardFiles orders, ByteString file) throws IOException {
@@ -34,7 +35,6 @@ final class OrderFiles {
         } catch (NoSuchFileException missing) {
             return readReplacement(orders.replacementsOf(file), missing);
         }
-        
     }
 
     List<Entry> read(ShardFiles orders, Place block) throws IOException {
@@ -42,7 +42,8 @@ final class OrderFiles {
     }
 
     /** @param sources gives the way to read blocks from a folder */
-    List<Entry> read(ShardFiles orders, Place block, Function<ShardFiles, ShardFiles.Source> sources) throws IOException {
+    List<Entry> read(ShardFiles orders, Place block, Function<ShardFiles, ShardFiles.Source> sources)
+            throws IOException {
         Map<Integer, Place> known = remembered(block.getFile());
         try {
             return known == null
@@ -85,14 +86,20 @@ final class OrderFiles {
         byte[] first = Blocks.frameAt(path, folder.vault().read(path, 0, FIRST_BLOCK_BYTES), 0);
         Map<Integer, Place> places = new HashMap<>();
         for (Move move : Blocks.parse(path, first).getMovesList()) {
-            places.put(move.getOriginalOffset(), move.getPlace().toBuilder().setFile(replacement).setOffset(first.length + move.getPlace().getOffset()).build());
+            places.put(
+                    move.getOriginalOffset(),
+                    move.getPlace().toBuilder()
+                            .setFile(replacement)
+                            .setOffset(first.length + move.getPlace().getOffset())
+                            .build());
         }
         return places;
     }
 
     private static Place moved(Map<Integer, Place> places, Place block) throws IOException {
         return Optional.ofNullable(places.get(block.getOffset()))
-                .orElseThrow(() -> new IOException("a replaced file of orders lacks the block that was at " + block.getOffset()));
+                .orElseThrow(() ->
+                        new IOException("a replaced file of orders lacks the block that was at " + block.getOffset()));
     }
 
     private synchronized @Nullable Map<Integer, Place> remembered(ByteString file) {

@@ -46,7 +46,9 @@ final class Scrubber {
     private record OrdersCheck(ShardFiles orders, ByteString file) implements Check {
         @Override
         public List<Check> run() throws IOException {
-            if (OrderFiles.readAll(orders, file).isEmpty()) { throw new IOException(orders.pathOf(file) + " is damaged: its SHA-256 is not its name"); }
+            if (OrderFiles.readAll(orders, file).isEmpty()) {
+                throw new IOException(orders.pathOf(file) + " is damaged: its SHA-256 is not its name");
+            }
             return List.of();
         }
     }

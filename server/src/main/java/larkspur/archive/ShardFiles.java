@@ -34,8 +34,8 @@ record ShardFiles(ObjectStore vault, String folder) {
         vault.put(pathOf(file), bytes);
         if (!Arrays.equals(bytes, vault.read(pathOf(file), 0, bytes.length))) {
             // Nothing names it, and no erasure could read it.
-vault.delete(List.of(pathOf(file)));
-throw new IOException(pathOf(file) + " read back otherwise than it was written");
+            vault.delete(List.of(pathOf(file)));
+            throw new IOException(pathOf(file) + " read back otherwise than it was written");
         }
         return file;
     }
@@ -52,10 +52,10 @@ throw new IOException(pathOf(file) + " read back otherwise than it was written")
                 path, Arrays.copyOfRange(bytes, block.getOffset(), block.getOffset() + block.getLength()));
     }
 
-/** Where the files that replace this one are kept. */
-ShardFiles replacementsOf(ByteString file) {
-return new ShardFiles(vault, pathOf(file).replace(".zst", ""));
-}
+    /** Where the files that replace this one are kept. */
+    ShardFiles replacementsOf(ByteString file) {
+        return new ShardFiles(vault, pathOf(file).replace(".zst", ""));
+    }
 
     /** Every file that is there or has been replaced, whether or not a slice names it. */
     List<ByteString> list() throws IOException {
@@ -63,15 +63,17 @@ return new ShardFiles(vault, pathOf(file).replace(".zst", ""));
                 .map(path -> NAME.matcher(path.substring(folder.length())))
                 .filter(Matcher::find)
                 .map(name -> name.group(1))
-                .distinct().sorted()
+                .distinct()
+                .sorted()
                 .map(ByteString::fromHex)
                 .toList();
     }
 
-/** A whole file of orders, whose length no index tells, or nothing if it is damaged. */
-Optional<byte[]> readIfIntact(ByteString file) throws IOException {
-return Optional.of(vault.read(pathOf(file), 0, MOST_ORDERS_BYTES)).filter(bytes -> checksum(bytes).equals(file));
-}
+    /** A whole file of orders, whose length no index tells, or nothing if it is damaged. */
+    Optional<byte[]> readIfIntact(ByteString file) throws IOException {
+        return Optional.of(vault.read(pathOf(file), 0, MOST_ORDERS_BYTES))
+                .filter(bytes -> checksum(bytes).equals(file));
+    }
 
     private byte[] readIntact(ByteString file, int length) throws IOException {
         byte[] bytes = vault.read(pathOf(file), 0, length);

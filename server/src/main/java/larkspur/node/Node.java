@@ -148,8 +148,8 @@ public record Node(
         });
 
         Supplier<Duration> eraseWithin = () -> live.privacy().eraseWithin();
-stores.purgeWithin(eraseWithin, world.wallClock());
-Supplier<Duration> retryBudget = () -> live.tuning().retryBudget();
+        stores.purgeWithin(eraseWithin, world.wallClock());
+        Supplier<Duration> retryBudget = () -> live.tuning().retryBudget();
         ClusterShape shape = Restore.shapeOf(settings.founding());
         Backup backup = new Backup(
                 world,
@@ -181,8 +181,8 @@ Supplier<Duration> retryBudget = () -> live.tuning().retryBudget();
                 strain.diskFilling());
         IntakesView intakes =
                 new IntakesView(own.id(), settings.nodes().size() == 1, placement, saga, requests, filling);
-        Archive archive =
-                new Archive(world.loop(), world.network(), world.random(), world.budget(), intakes, archiveSetup, eraseWithin);
+        Archive archive = new Archive(
+                world.loop(), world.network(), world.random(), world.budget(), intakes, archiveSetup, eraseWithin);
         Feed feed = new Feed(world.loop(), intakes, openSink, feedAgreement);
         live.follow(() -> {
             intake.setHasArchive(live.archive().isOn());

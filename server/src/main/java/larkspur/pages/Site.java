@@ -50,9 +50,9 @@ public final class Site {
     public Site page(String path, String resource, String directives) {
         files.put(path, load(resource, POLICY + "; " + directives));
         if (!path.endsWith("/")) {
-// A page names its files relative to itself, so that it works under any prefix. So does this.
-files.put(path + "/", new HttpResponse(308, Headers.of("location", ".." + path), new byte[0]));
-}
+            // A page names its files relative to itself, so that it works under any prefix. So does this.
+            files.put(path + "/", new HttpResponse(308, Headers.of("location", ".." + path), new byte[0]));
+        }
         return this;
     }
 
@@ -62,7 +62,9 @@ files.put(path + "/", new HttpResponse(308, Headers.of("location", ".." + path),
         if (file == null || !(request.method().equals("GET") || request.method().equals("HEAD"))) {
             return null;
         }
-        return file.status() == 200 && Objects.equals(file.headers().get("etag"), request.headers().get("if-none-match"))
+        return file.status() == 200
+                        && Objects.equals(
+                                file.headers().get("etag"), request.headers().get("if-none-match"))
                 ? new HttpResponse(304, file.headers(), new byte[0])
                 : file;
     }

@@ -38,7 +38,9 @@ class ArchiveStartTest {
                 simulation.start(0).network(),
                 simulation.newRandom(),
                 new MemoryBudget(MemoryBudget.DEFAULT_HEAP_BYTES),
-                new Silent(), setup, PrivacySettings.DEFAULT::eraseWithin);
+                new Silent(),
+                setup,
+                PrivacySettings.DEFAULT::eraseWithin);
         archive.follow(new ArchiveSettings(StoreAddress.ofFolder(root.toString()), Duration.ofDays(1)));
         simulation.runFor(Duration.ofSeconds(1));
         assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(old)))

@@ -25,13 +25,13 @@ class SiteTest {
         }
     }
 
-@Test
-void aTrailingSlashLeadsToThePageUnderAnyPrefix() {
-HttpResponse answer = site.answer(HttpRequest.get("/console/", Headers.NONE));
+    @Test
+    void aTrailingSlashLeadsToThePageUnderAnyPrefix() {
+        HttpResponse answer = site.answer(HttpRequest.get("/console/", Headers.NONE));
 
-assertThat(answer.status()).isEqualTo(308);
-assertThat(answer.headers().get("location")).isEqualTo("../console");
-}
+        assertThat(answer.status()).isEqualTo(308);
+        assertThat(answer.headers().get("location")).isEqualTo("../console");
+    }
 
     @Test
     void aBrowsersCopyIsConfirmedOnlyIfItIsTheSame() {

@@ -17,14 +17,15 @@ final class Caller {
     final Meter meter;
 
     private final ApiRequests api;
-private final ApiRequests operators;
+    private final ApiRequests operators;
     private final Consumer<Exchange> history;
     private @Nullable Topology mapOfLeaders;
     private List<String> leaders = List.of();
 
     Caller(Lane lane, ApiRequests api, ApiRequests operators, RunClock clock, Consumer<Exchange> history, Meter meter) {
         this.lane = lane;
-        this.api = api; this.operators = operators;
+        this.api = api;
+        this.operators = operators;
         this.clock = clock;
         this.history = history;
         this.meter = meter;

@@ -35,7 +35,13 @@ final class Meter {
             case CANCEL -> Kind.CANCEL;
             case REFUND -> Kind.REFUND;
             case SHIPMENT -> Kind.SHIPMENT;
-case CHANGE_NOT_SET -> switch (lastTry.getRequestCase()) { case PLACE -> Kind.ACCEPT; case READ -> Kind.READ; case ERASE -> Kind.ERASE; case LIST, REQUEST_NOT_SET -> Kind.LIST; };
+            case CHANGE_NOT_SET ->
+                switch (lastTry.getRequestCase()) {
+                    case PLACE -> Kind.ACCEPT;
+                    case READ -> Kind.READ;
+                    case ERASE -> Kind.ERASE;
+                    case LIST, REQUEST_NOT_SET -> Kind.LIST;
+                };
         };
         long took = lastTry.getAnsweredMicros() - lastTry.getDueMicros();
         tally.took(kind, took);

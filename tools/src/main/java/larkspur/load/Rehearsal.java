@@ -65,7 +65,8 @@ final class Rehearsal {
         CompletableFuture<Void> done = new Shoppers(
                         new Caller(
                                 lane,
-                                api, api,
+                                api,
+                                api,
                                 clock,
                                 exchange -> {
                                     var _ = exchange.toByteArray();

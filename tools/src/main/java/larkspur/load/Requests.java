@@ -1,8 +1,8 @@
 package larkspur.load;
 
-import larkspur.client.Shipment;
 import java.util.OptionalLong;
 import larkspur.client.ApiRequests;
+import larkspur.client.Shipment;
 import larkspur.load.history.OrderJson;
 import larkspur.load.v1.Exchange;
 import larkspur.load.v1.ExchangeOrBuilder;
@@ -41,8 +41,15 @@ public final class Requests {
                                 read.getRefund().getAmount() == 0
                                         ? OptionalLong.empty()
                                         : OptionalLong.of(read.getRefund().getAmount()));
-                    case SHIPMENT -> api.addShipment(customer, read.getOrderId(), read.getShipment().getKey(), new Shipment(read.getShipment().getParcel().getCarrier(), read.getShipment().getParcel().getTrackingNumber()));
-case CHANGE_NOT_SET -> read(customer, read, api);
+                    case SHIPMENT ->
+                        api.addShipment(
+                                customer,
+                                read.getOrderId(),
+                                read.getShipment().getKey(),
+                                new Shipment(
+                                        read.getShipment().getParcel().getCarrier(),
+                                        read.getShipment().getParcel().getTrackingNumber()));
+                    case CHANGE_NOT_SET -> read(customer, read, api);
                 };
             }
             case LIST ->
@@ -51,7 +58,7 @@ case CHANGE_NOT_SET -> read(customer, read, api);
                         exchange.getList().getLimit(),
                         exchange.getList().getCursor());
             case ERASE -> api.erase(customer);
-case REQUEST_NOT_SET -> throw new IllegalArgumentException("an exchange without a request");
+            case REQUEST_NOT_SET -> throw new IllegalArgumentException("an exchange without a request");
         };
     }
 
@@ -89,7 +96,7 @@ case REQUEST_NOT_SET -> throw new IllegalArgumentException("an exchange without 
         } else if (exchange.hasList()) {
             OrderJson.page(response.body(), exchange);
         } else if (!exchange.hasErase()) {
-exchange.addOrders(OrderJson.order(response.body()));
+            exchange.addOrders(OrderJson.order(response.body()));
         }
     }
 }

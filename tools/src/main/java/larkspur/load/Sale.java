@@ -111,7 +111,8 @@ record Sale(
     private void sell(Visits visits, Controls controls, long start, Consumer<Progress> listener) throws IOException {
         ApiRequests api = new ApiRequests(target.storefrontKey());
         List<Caller> callers = lanes.stream()
-                .map(lane -> new Caller(lane, api, new ApiRequests(target.operatorKey()), clock, this::record, new Meter(start)))
+                .map(lane -> new Caller(
+                        lane, api, new ApiRequests(target.operatorKey()), clock, this::record, new Meter(start)))
                 .toList();
         Meter overheads = new Meter(start);
         Overhead overhead = new Overhead(control, target, overheads, schedule.orders(), workload.duration());

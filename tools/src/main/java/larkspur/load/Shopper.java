@@ -1,9 +1,9 @@
 package larkspur.load;
 
-import larkspur.load.v1.AskedShipment;
 import java.util.List;
 import java.util.function.Consumer;
 import larkspur.load.v1.AskedRefund;
+import larkspur.load.v1.AskedShipment;
 import larkspur.load.v1.Exchange;
 import larkspur.load.v1.ListPage;
 import larkspur.load.v1.OpenOrder;
@@ -97,8 +97,8 @@ final class Shopper {
                     case PARTIAL_REFUND -> refund(request, id, Math.max(1, total / 2), look);
                     case REFUND -> refund(request, id, 0, look);
                     case SHIPMENT -> addShipment(request, id, "parcel-" + walk % 2, look);
-case ERASE -> call(request.setErase(true), look.throughOtherNode(), _ -> {});
-case LIST ->
+                    case ERASE -> call(request.setErase(true), look.throughOtherNode(), _ -> {});
+                    case LIST ->
                         walk(request, ListPage.newBuilder().setLimit(PAGE).setWalk(walk), 1, look);
                     case WALK ->
                         walk(request, ListPage.newBuilder().setLimit(WALK_PAGE).setWalk(walk), WALK_PAGES, look);
@@ -117,11 +117,11 @@ case LIST ->
         call(request.setRead(Read.newBuilder().setOrderId(id).setRefund(refund)), look.throughOtherNode(), _ -> {});
     }
 
-private void addShipment(Exchange.Builder request, String id, String key, Visit.Look look) {
-AskedShipment.Builder shipment = request.getReadBuilder().setOrderId(id).getShipmentBuilder();
-shipment.setKey(key).getParcelBuilder().setCarrier("Post").setTrackingNumber(number + "-" + key);
-call(request, look.throughOtherNode(), _ -> {});
-}
+    private void addShipment(Exchange.Builder request, String id, String key, Visit.Look look) {
+        AskedShipment.Builder shipment = request.getReadBuilder().setOrderId(id).getShipmentBuilder();
+        shipment.setKey(key).getParcelBuilder().setCarrier("Post").setTrackingNumber(number + "-" + key);
+        call(request, look.throughOtherNode(), _ -> {});
+    }
 
     private void walk(Exchange.Builder request, ListPage.Builder page, int pages, Visit.Look look) {
         call(request.setList(page), look.throughOtherNode(), answer -> {

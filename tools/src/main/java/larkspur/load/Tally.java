@@ -39,7 +39,9 @@ final class Tally {
         READ,
         LIST,
         CANCEL,
-        REFUND, SHIPMENT, ERASE,
+        REFUND,
+        SHIPMENT,
+        ERASE,
         SETTLE_OVERHEAD,
         SEND_LAG;
 

@@ -28,10 +28,10 @@ record Visit(String customer, Place place, Optional<Duration> duplicateAfter, Li
         /** Half of the total. */
         PARTIAL_REFUND,
         /** All that is left. */
-REFUND,
-/** The warehouse reports a parcel. */
-SHIPMENT,
-/** An operator erases the customer. */
-ERASE
+        REFUND,
+        /** The warehouse reports a parcel. */
+        SHIPMENT,
+        /** An operator erases the customer. */
+        ERASE
     }
 }

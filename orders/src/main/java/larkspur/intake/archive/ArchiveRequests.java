@@ -57,7 +57,7 @@ public final class ArchiveRequests {
                         yield result.setDone(true);
                     }
                     case SWEEP -> result.setSweep(ErasureQueue.answer(tx, chore.getSweep()));
-case RESTORE -> result.setDone(ArchivedOrderEvents.restore(tx, chore.getRestore()));
+                    case RESTORE -> result.setDone(ArchivedOrderEvents.restore(tx, chore.getRestore()));
                     case KIND_NOT_SET -> throw new IllegalArgumentException("a chore that this version doesn't know");
                 });
     }

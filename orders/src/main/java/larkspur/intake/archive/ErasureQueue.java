@@ -25,7 +25,13 @@ public final class ErasureQueue {
     public static void add(Transaction tx, OrderRef newest) {
         ErasureBounds.Builder bounds = bounds(tx).toBuilder();
         bounds.setLast(bounds.getLast() + 1);
-        Tables.ERASURES.put(tx, Bytes.of(bounds.getLast()), Erasure.newBuilder().setNewestOrder(newest.key()).setElapsedMillis(tx.elapsedMillis()).build());
+        Tables.ERASURES.put(
+                tx,
+                Bytes.of(bounds.getLast()),
+                Erasure.newBuilder()
+                        .setNewestOrder(newest.key())
+                        .setElapsedMillis(tx.elapsedMillis())
+                        .build());
         Tables.ERASURE_BOUNDS.put(tx, ByteString.EMPTY, bounds.build());
     }
 
@@ -54,7 +60,9 @@ public final class ErasureQueue {
     }
 
     private static void takeReport(Transaction tx, ErasureBounds.Builder bounds, SweepProgress progress) {
-        if (progress.getTimeline() != tx.timeline() || progress.getThrough() != bounds.getSweeping() || bounds.getSwept() == bounds.getSweeping()) {
+        if (progress.getTimeline() != tx.timeline()
+                || progress.getThrough() != bounds.getSweeping()
+                || bounds.getSwept() == bounds.getSweeping()) {
             return;
         }
         bounds.setLastFile(progress.getLastFile());
@@ -67,7 +75,9 @@ public final class ErasureQueue {
     private static void beginIfDue(Transaction tx, ErasureBounds.Builder bounds, long withinMillis) {
         ByteString first = Bytes.of(bounds.getSwept() + 1);
         Erasure oldest = Tables.ERASURES.get(tx, first);
-        if (bounds.getSweeping() > bounds.getSwept() || oldest == null || ageOf(tx, oldest) < withinMillis / PARTS_UNTIL_DUE) {
+        if (bounds.getSweeping() > bounds.getSwept()
+                || oldest == null
+                || ageOf(tx, oldest) < withinMillis / PARTS_UNTIL_DUE) {
             return;
         }
         Tables.ERASURES.scan(tx, ByteString.EMPTY, first, (number, erasure) -> {

@@ -1,11 +1,11 @@
 package larkspur.intake.archive;
 
-import larkspur.intake.orders.PageRoom;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import larkspur.events.OrderRef;
 import larkspur.intake.orders.OrderSearches;
+import larkspur.intake.orders.PageRoom;
 import larkspur.intake.orders.StoredOrder;
 import larkspur.intake.orders.Storefront;
 import larkspur.intake.v1.Charge;
@@ -53,12 +53,17 @@ public final class Recalled {
     /** Takes all that the archive holds for the reply's lookup. */
     public static Reply complete(Request request, Reply reply, List<Copy> found) {
         if (request.hasErase()) {
-            return Reply.newBuilder().setErasing(reply.getErasing().toBuilder().setEdition(reply.getLookup().getEdition()).addAllArchived(found)).build();
+            return Reply.newBuilder()
+                    .setErasing(reply.getErasing().toBuilder()
+                            .setEdition(reply.getLookup().getEdition())
+                            .addAllArchived(found))
+                    .build();
         }
         if (request.hasList()) {
             PageRoom room = new PageRoom(request.getList().getLimit());
             if (!found.stream().allMatch(room::takes)) {
-                // The archive may have more. An erased order is smaller than its copy, so the page may not be full all the same.
+                // The archive may have more. An erased order is smaller than its copy, so the page may not be full all
+                // the same.
                 return beginning(request, reply, found).orElseThrow();
             }
             return Storefront.page(

@@ -1,12 +1,11 @@
 package larkspur.intake.operator;
 
-import larkspur.intake.v1.Verb;
-import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.Optional;
 import larkspur.events.OrderRef;
 import larkspur.intake.archive.ArchivedOrderEvents;
 import larkspur.intake.archive.ErasureQueue;
+import larkspur.intake.backlog.Backlogs;
 import larkspur.intake.orders.ArchiveLookups;
 import larkspur.intake.orders.LostOrders;
 import larkspur.intake.orders.PageRoom;
@@ -14,7 +13,6 @@ import larkspur.intake.orders.PersonalData;
 import larkspur.intake.orders.StoredOrder;
 import larkspur.intake.orders.Storefront;
 import larkspur.intake.tables.Tables;
-import larkspur.intake.backlog.Backlogs;
 import larkspur.intake.v1.Action;
 import larkspur.intake.v1.Copy;
 import larkspur.intake.v1.ErasureStep;
@@ -24,6 +22,7 @@ import larkspur.intake.v1.Refusal;
 import larkspur.intake.v1.Reply;
 import larkspur.intake.v1.Request;
 import larkspur.intake.v1.Restore;
+import larkspur.intake.v1.Verb;
 import larkspur.spi.Bytes;
 import larkspur.spi.Transaction;
 
@@ -63,7 +62,8 @@ public final class Erasures {
         }
         Reply.Builder reply = Reply.newBuilder().setErasing(step);
         if (step.getStage() == Stage.ERASE_ARCHIVED) {
-            reply.setLookup(ArchiveLookups.lookup(tx, step.getFrom(), Bytes.after(OrderRef.prefixOf(step.getCustomer())), ORDERS_IN_A_STEP));
+            reply.setLookup(ArchiveLookups.lookup(
+                    tx, step.getFrom(), Bytes.after(OrderRef.prefixOf(step.getCustomer())), ORDERS_IN_A_STEP));
         } else if (step.getStage() == Stage.DONE) {
             record(tx, step, request.getAfterAction());
         }
@@ -88,7 +88,12 @@ public final class Erasures {
         if (step.getEdition() == Tables.CATALOG.get(tx).getEdition()) {
             for (Copy copy : step.getArchivedList()) {
                 if (!PersonalData.isErased(copy)) {
-                    ArchivedOrderEvents.recall(tx, Restore.newBuilder().setEdition(step.getEdition()).setCopy(copy).build());
+                    ArchivedOrderEvents.recall(
+                            tx,
+                            Restore.newBuilder()
+                                    .setEdition(step.getEdition())
+                                    .setCopy(copy)
+                                    .build());
                     PersonalData.erase(StoredOrder.get(tx, new OrderRef(copy.getKey())));
                 }
                 step.setFrom(Bytes.next(copy.getKey())).setHasOrders(true);
@@ -105,7 +110,8 @@ public final class Erasures {
             ErasureQueue.add(tx, newestOf(step));
         }
         OrderName.Builder customer = OrderName.newBuilder().setCustomer(step.getCustomer());
-        ActionLog.record(tx, Action.newBuilder().setVerb(Verb.ERASE).setOrder(customer).setSequence(afterAction));
+        ActionLog.record(
+                tx, Action.newBuilder().setVerb(Verb.ERASE).setOrder(customer).setSequence(afterAction));
     }
 
     private static void enter(Stage stage, ErasureStep.Builder step) {

@@ -75,14 +75,17 @@ public final class ClientKeys {
                         .build());
     }
 
-/** The key then returns its order whatever the content. It may have expired, and belong to a newer order. */
-static void forgetContent(Transaction tx, OrderRef order, ByteString digest) {
-ByteString name = nameOf(order.key(), digest);
-KeyRow row = Tables.CLIENT_KEYS.get(tx, name);
-if (row != null && row.getStamp() == order.stamp()) {
-Tables.CLIENT_KEYS.put(tx, name, row.toBuilder().clearTokenDigest().setContentLost(true).build());
-}
-}
+    /** The key then returns its order whatever the content. It may have expired, and belong to a newer order. */
+    static void forgetContent(Transaction tx, OrderRef order, ByteString digest) {
+        ByteString name = nameOf(order.key(), digest);
+        KeyRow row = Tables.CLIENT_KEYS.get(tx, name);
+        if (row != null && row.getStamp() == order.stamp()) {
+            Tables.CLIENT_KEYS.put(
+                    tx,
+                    name,
+                    row.toBuilder().clearTokenDigest().setContentLost(true).build());
+        }
+    }
 
     static void open(Transaction tx, Key key, long stamp) {
         Tables.CLIENT_KEYS.insert(

@@ -28,7 +28,8 @@ public final class OperatorCommands {
             case CANCEL -> cancel(order);
             case DISMISS ->
                 isDismissible(state) ? wish(order, Decision.DISMISSED) : Optional.of(Refusal.NOT_DISMISSIBLE);
-            case STOP, ERASE, UNRECOGNIZED -> throw new IllegalArgumentException(verb + " is nothing to do to an order");
+            case STOP, ERASE, UNRECOGNIZED ->
+                throw new IllegalArgumentException(verb + " is nothing to do to an order");
         };
     }
 

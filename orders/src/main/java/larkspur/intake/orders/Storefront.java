@@ -123,7 +123,8 @@ public final class Storefront {
 
     /** An order that is erased, or whose basket a restore has lost, is returned whatever the content, since a refusal would invite a new key. */
     public static Reply.Builder repeat(PlaceOrder request, Order earlier) {
-        return earlier.getBasket().equals(request.getBasket()) || !PackedBasket.of(earlier.getBasket()).hasAddress()
+        return earlier.getBasket().equals(request.getBasket())
+                        || !PackedBasket.of(earlier.getBasket()).hasAddress()
                 ? Reply.newBuilder().setOrder(earlier).setRepeated(true)
                 : refuse(Refusal.KEY_REUSED);
     }

@@ -1,13 +1,13 @@
 package larkspur.intake.tables;
 
-import larkspur.intake.v1.Erasure;
-import larkspur.intake.v1.ErasureBounds;
 import com.google.protobuf.UInt64Value;
 import java.util.List;
 import java.util.stream.Stream;
 import larkspur.intake.v1.Action;
 import larkspur.intake.v1.AwaitedCheck;
 import larkspur.intake.v1.Catalog;
+import larkspur.intake.v1.Erasure;
+import larkspur.intake.v1.ErasureBounds;
 import larkspur.intake.v1.FeedBounds;
 import larkspur.intake.v1.FeedEvent;
 import larkspur.intake.v1.FeedNote;
@@ -102,11 +102,11 @@ public final class Tables {
     /** Events that wait for their order to be brought back, by order. */
     public static final Table<LateEvents> LATE_EVENTS = new Table<>('l', LateEvents.getDefaultInstance());
 
-/** The erasures that have yet to reach the archive's files, by number. */
-public static final Table<Erasure> ERASURES = new Table<>('b', Erasure.getDefaultInstance()).inSection('e');
-/** One row, under the empty key. */
-public static final Table<ErasureBounds> ERASURE_BOUNDS = new Table<>('b', ErasureBounds.getDefaultInstance()).inSection('f');
-
+    /** The erasures that have yet to reach the archive's files, by number. */
+    public static final Table<Erasure> ERASURES = new Table<>('b', Erasure.getDefaultInstance()).inSection('e');
+    /** One row, under the empty key. */
+    public static final Table<ErasureBounds> ERASURE_BOUNDS =
+            new Table<>('b', ErasureBounds.getDefaultInstance()).inSection('f');
 
     // The feed.
 

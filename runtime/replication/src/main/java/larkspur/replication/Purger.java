@@ -52,7 +52,12 @@ final class Purger {
 
     void start() {
         long startMillis = clock.millis();
-        host.machine.loop().schedule(FIRST_LOOK, () -> host.rowsWorker.call(() -> note.list().stream().min(Long::compare).orElse(startMillis), this::restAfter));
+        host.machine
+                .loop()
+                .schedule(
+                        FIRST_LOOK,
+                        () -> host.rowsWorker.call(
+                                () -> note.list().stream().min(Long::compare).orElse(startMillis), this::restAfter));
     }
 
     private void restAfter(long beganMillis) {
@@ -63,19 +68,24 @@ final class Purger {
 
     private boolean isDue() {
         double share = shareSince(lastBeganMillis);
-        return share >= URGENT_SHARE || (share >= DUE_SHARE && host.machine.loop().load().headroom(LoadMonitor.Priority.UPKEEP) > 1);
+        return share >= URGENT_SHARE
+                || (share >= DUE_SHARE && host.machine.loop().load().headroom(LoadMonitor.Priority.UPKEEP) > 1);
     }
 
     private void purge() {
         long beganMillis = clock.millis();
         Set<Database> asked = new HashSet<>();
         host.log.retireSegments();
-        await(() -> !host.pressure.stallsWrites() && host.log.leaveRetiredSegments() && areCheckpointed(), () -> await(
-                () -> areMerged(asked) && shareSince(beganMillis) >= GRACE_SHARE && !host.log.isStretched(),
-                () -> host.log.deleteRetiredSegments(() -> {
-                    LOG.info("Purged the log and the rows of all that was erased before {}", Instant.ofEpochMilli(beganMillis));
-                    restAfter(beganMillis);
-                })));
+        await(
+                () -> !host.pressure.stallsWrites() && host.log.leaveRetiredSegments() && areCheckpointed(),
+                () -> await(
+                        () -> areMerged(asked) && shareSince(beganMillis) >= GRACE_SHARE && !host.log.isStretched(),
+                        () -> host.log.deleteRetiredSegments(() -> {
+                            LOG.info(
+                                    "Purged the log and the rows of all that was erased before {}",
+                                    Instant.ofEpochMilli(beganMillis));
+                            restAfter(beganMillis);
+                        })));
     }
 
     private boolean areCheckpointed() {
@@ -108,8 +118,10 @@ final class Purger {
         }
         if (!warned && shareSince(lastBeganMillis) > 1) {
             warned = true;
-            LOG.warn("This node's files may still hold what was erased after {}, which is past --erase-within. A purge is under way."
-                    + " It needs sound rows, a leader for each group, and room on the disk", Instant.ofEpochMilli(lastBeganMillis));
+            LOG.warn(
+                    "This node's files may still hold what was erased after {}, which is past --erase-within. A purge is under way."
+                            + " It needs sound rows, a leader for each group, and room on the disk",
+                    Instant.ofEpochMilli(lastBeganMillis));
         }
         host.machine.loop().schedule(POLL, () -> await(condition, next));
     }

@@ -1,10 +1,10 @@
 package larkspur.replication;
 
-import java.time.Duration;
-import java.time.InstantSource;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
+import java.time.Duration;
+import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -307,10 +307,10 @@ public final class RaftStores implements Stores {
         return fetcher.refusesNewStores();
     }
 
-@Override
-public void purgeWithin(Supplier<Duration> time, InstantSource wallClock) {
-new Purger(host, replicas.values(), time, wallClock).start();
-}
+    @Override
+    public void purgeWithin(Supplier<Duration> time, InstantSource wallClock) {
+        new Purger(host, replicas.values(), time, wallClock).start();
+    }
 
     @Override
     public Worker newWorker(String name) {

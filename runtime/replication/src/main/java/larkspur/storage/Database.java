@@ -26,11 +26,11 @@ public interface Database extends AutoCloseable {
      */
     void write(SortedEffects effects, Position checkpoint);
 
-/** Starts a merge of all files, which drops every row that has been replaced or deleted. It does not block. */
-void mergeAll();
+    /** Starts a merge of all files, which drops every row that has been replaced or deleted. It does not block. */
+    void mergeAll();
 
-/** Whether the last such merge has ended, and its inputs are deleted. */
-boolean hasMergedAll();
+    /** Whether the last such merge has ended, and its inputs are deleted. */
+    boolean hasMergedAll();
 
     /** Starts a merge that had to be put off, if it can be done now. It does not block. */
     void retryMerges();

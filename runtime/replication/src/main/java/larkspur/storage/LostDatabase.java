@@ -24,11 +24,15 @@ record LostDatabase(Position checkpoint) implements Database {
         throw used();
     }
 
-@Override
-public void mergeAll() { throw used(); }
+    @Override
+    public void mergeAll() {
+        throw used();
+    }
 
-@Override
-public boolean hasMergedAll() { throw used(); }
+    @Override
+    public boolean hasMergedAll() {
+        throw used();
+    }
 
     @Override
     public void retryMerges() {

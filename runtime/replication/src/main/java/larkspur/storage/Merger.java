@@ -1,12 +1,12 @@
 package larkspur.storage;
 
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import larkspur.platform.StorageFailure;
 import org.jspecify.annotations.Nullable;
@@ -52,10 +52,10 @@ final class Merger {
      */
     private volatile long underestimateBytes;
 
-/** How often a merge of all files has been asked for, and that count when the last one to succeed chose its inputs. */
-private final AtomicLong wholeAsked = new AtomicLong();
+    /** How often a merge of all files has been asked for, and that count when the last one to succeed chose its inputs. */
+    private final AtomicLong wholeAsked = new AtomicLong();
 
-private volatile long wholeDone;
+    private volatile long wholeDone;
 
     private volatile boolean stopped;
     private volatile @Nullable StorageFailure failure;
@@ -73,14 +73,16 @@ private volatile long wholeDone;
         consider();
     }
 
-void mergeAll() {
-if (files.files().size() > 1) {
-wholeAsked.incrementAndGet();
-consider();
-}
-}
+    void mergeAll() {
+        if (files.files().size() > 1) {
+            wholeAsked.incrementAndGet();
+            consider();
+        }
+    }
 
-boolean hasMergedAll() { return wholeDone == wholeAsked.get(); }
+    boolean hasMergedAll() {
+        return wholeDone == wholeAsked.get();
+    }
 
     /** It does not touch the disk. */
     void consider() {
@@ -136,7 +138,9 @@ boolean hasMergedAll() { return wholeDone == wholeAsked.get(); }
     private List<SortedFile> usualInputs() {
         List<SortedFile> all = files.files();
         boolean shortOfDisk = merges.isShortWith(0);
-        int count = !hasMergedAll() && liveBytes(all) < files.spareBytes() ? all.size() : MergePolicy.due(all, liveBytes(all), files.spareBytes(), shortOfDisk);
+        int count = !hasMergedAll() && liveBytes(all) < files.spareBytes()
+                ? all.size()
+                : MergePolicy.due(all, liveBytes(all), files.spareBytes(), shortOfDisk);
         if (count < MergePolicy.due(all, 0, Long.MAX_VALUE, shortOfDisk)) {
             warnOnce("the disk has no room for it");
         }
@@ -193,13 +197,15 @@ boolean hasMergedAll() { return wholeDone == wholeAsked.get(); }
                 return;
             }
             long askedBefore = wholeAsked.get();
-List<SortedFile> all = files.files();
-List<SortedFile> inputs = claim(choice);
+            List<SortedFile> all = files.files();
+            List<SortedFile> inputs = claim(choice);
             try {
                 SortedFile merged = inputs.isEmpty() ? null : tryToWrite(inputs);
                 if (merged != null) {
                     files.replace(inputs, merged);
-if (inputs.containsAll(all)) { wholeDone = askedBefore; }
+                    if (inputs.containsAll(all)) {
+                        wholeDone = askedBefore;
+                    }
                 }
             } catch (Corruption damage) {
                 failure = damage;

@@ -1,6 +1,5 @@
 package larkspur.storage;
 
-import java.util.function.BooleanSupplier;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -11,6 +10,7 @@ import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import larkspur.platform.Disk;
@@ -63,10 +63,10 @@ public final class SharedLog implements AutoCloseable {
     private boolean sealed;
     private boolean stretched;
     private boolean squeezed;
-/** The segments before this one are not written to for longer than need be, and their files are not reused. */
-private long retiredBefore;
+    /** The segments before this one are not written to for longer than need be, and their files are not reused. */
+    private long retiredBefore;
 
-private long idleAtFrame;
+    private long idleAtFrame;
 
     /** Recovers the log, or starts one. It cuts off a torn last frame, and keeps what it can of a log that has {@link #damage}. */
     public SharedLog(Disk disk, Worker worker, int segmentBytes, int keptSegments) {
@@ -154,10 +154,10 @@ private long idleAtFrame;
 
     /** The groups that keep segments from being freed. */
     public List<String> groupsWithEntries() {
-return groupsWithEntriesBefore(Long.MAX_VALUE);
-}
+        return groupsWithEntriesBefore(Long.MAX_VALUE);
+    }
 
-private List<String> groupsWithEntriesBefore(long segment) {
+    private List<String> groupsWithEntriesBefore(long segment) {
         return groups.entrySet().stream()
                 .filter(group -> group.getValue().oldestSegmentNeeded() < segment)
                 .map(Map.Entry::getKey)
@@ -251,7 +251,10 @@ private List<String> groupsWithEntriesBefore(long segment) {
         while (!waiting.isEmpty() && waiting.element().frame <= syncedFrame) {
             waiting.remove().task.run();
         }
-        if (spare == null && !preparingSpare && !sparePutOff && (current().end() >= segmentBytes / 2 || isLeavingRetired())) {
+        if (spare == null
+                && !preparingSpare
+                && !sparePutOff
+                && (current().end() >= segmentBytes / 2 || isLeavingRetired())) {
             prepareSpare(current().number() + 1);
         }
     }
@@ -284,34 +287,38 @@ private List<String> groupsWithEntriesBefore(long segment) {
         }
     }
 
-/** Begins to get rid of every byte that has been logged so far. That includes the next segment, which may be an old file. */
-public void retireSegments() { retiredBefore = current().number() + 2; }
+    /** Begins to get rid of every byte that has been logged so far. That includes the next segment, which may be an old file. */
+    public void retireSegments() {
+        retiredBefore = current().number() + 2;
+    }
 
-/** Returns whether the log has moved past the retired segments. An idle one writes an empty frame to do so. */
-public boolean leaveRetiredSegments() {
-if (isLeavingRetired() && !preparingSpare && lastFrame() == idleAtFrame) {
-startFrame();
-sync();
-}
-idleAtFrame = lastFrame();
-return !isLeavingRetired();
-}
+    /** Returns whether the log has moved past the retired segments. An idle one writes an empty frame to do so. */
+    public boolean leaveRetiredSegments() {
+        if (isLeavingRetired() && !preparingSpare && lastFrame() == idleAtFrame) {
+            startFrame();
+            sync();
+        }
+        idleAtFrame = lastFrame();
+        return !isLeavingRetired();
+    }
 
-/** Those that have entries there which no checkpoint covers. */
-public List<String> groupsInRetiredSegments() {
-return groupsWithEntriesBefore(retiredBefore);
-}
+    /** Those that have entries there which no checkpoint covers. */
+    public List<String> groupsInRetiredSegments() {
+        return groupsWithEntriesBefore(retiredBefore);
+    }
 
-public boolean isStretched() { return stretched; }
+    public boolean isStretched() {
+        return stretched;
+    }
 
-/** Call it once the log has left them, and no group needs them. Files of zeros take their place, so that a sale need not write those. */
-public void deleteRetiredSegments(Runnable then) {
-List<Segment> retired = takeCovered(() -> segments.getFirst().number() < retiredBefore);
-whenSynced(() -> worker.run(() -> delete(retired), () -> {
-then.run();
-addSpares(retired.size());
-}));
-}
+    /** Call it once the log has left them, and no group needs them. Files of zeros take their place, so that a sale need not write those. */
+    public void deleteRetiredSegments(Runnable then) {
+        List<Segment> retired = takeCovered(() -> segments.getFirst().number() < retiredBefore);
+        whenSynced(() -> worker.run(() -> delete(retired), () -> {
+            then.run();
+            addSpares(retired.size());
+        }));
+    }
 
     @Override
     public void close() {
@@ -386,21 +393,23 @@ addSpares(retired.size());
         return disk.spareBytes(Segment.FOLDER);
     }
 
-/** The log always keeps two segments, so it goes one beyond the first that is not retired. */
-private boolean isLeavingRetired() { return current().number() <= retiredBefore; }
+    /** The log always keeps two segments, so it goes one beyond the first that is not retired. */
+    private boolean isLeavingRetired() {
+        return current().number() <= retiredBefore;
+    }
 
-/** One at a time, since the next segment is prepared on the same thread. */
-private void addSpares(int count) {
-if (count > 0 && !squeezed) {
-int wanted = keptSegments - segments.size();
-worker.run(() -> SpareSegments.addOne(disk, segmentBytes, wanted), () -> addSpares(count - 1));
-}
-}
+    /** One at a time, since the next segment is prepared on the same thread. */
+    private void addSpares(int count) {
+        if (count > 0 && !squeezed) {
+            int wanted = keptSegments - segments.size();
+            worker.run(() -> SpareSegments.addOne(disk, segmentBytes, wanted), () -> addSpares(count - 1));
+        }
+    }
 
     private void prepareSpare(long number) {
         preparingSpare = true;
         List<Segment> obsolete = takeCovered(wantedSegments() - 1);
-boolean reusable = !obsolete.isEmpty() && obsolete.getLast().number() >= retiredBefore;
+        boolean reusable = !obsolete.isEmpty() && obsolete.getLast().number() >= retiredBefore;
         whenSynced(() -> worker.call(() -> recycle(obsolete, reusable, number), segment -> {
             spare = segment.orElse(null);
             sparePutOff = segment.isEmpty();
@@ -442,10 +451,10 @@ boolean reusable = !obsolete.isEmpty() && obsolete.getLast().number() >= retired
      * that let them go, such as a reset, is durable.
      */
     private List<Segment> takeCovered(int left) {
-return takeCovered(() -> takenSegments() > left);
-}
+        return takeCovered(() -> takenSegments() > left);
+    }
 
-private List<Segment> takeCovered(BooleanSupplier goOn) {
+    private List<Segment> takeCovered(BooleanSupplier goOn) {
         List<Segment> obsolete = new ArrayList<>();
         while (segments.size() >= FEWEST_SEGMENTS && goOn.getAsBoolean() && isCovered(segments.getFirst())) {
             Segment oldest = segments.removeFirst();

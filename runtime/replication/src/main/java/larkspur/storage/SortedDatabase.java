@@ -98,11 +98,15 @@ final class SortedDatabase implements Database {
         merger.consider();
     }
 
-@Override
-public void mergeAll() { merger.mergeAll(); }
+    @Override
+    public void mergeAll() {
+        merger.mergeAll();
+    }
 
-@Override
-public boolean hasMergedAll() { return merger.hasMergedAll(); }
+    @Override
+    public boolean hasMergedAll() {
+        return merger.hasMergedAll();
+    }
 
     @Override
     public void retryMerges() {

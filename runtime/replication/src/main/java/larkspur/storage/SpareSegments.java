@@ -1,8 +1,8 @@
 package larkspur.storage;
 
-import java.util.stream.IntStream;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
 import larkspur.platform.Disk;
 
 /**
@@ -50,18 +50,27 @@ public final class SpareSegments {
         return added;
     }
 
-/** Adds one while the log is open, gently, unless there are that many already or the disk has little room. */
-static void addOne(Disk disk, int segmentBytes, int wanted) {
-List<String> taken = disk.list(FOLDER);
-if (taken.size() >= wanted || SharedLog.spareBytes(disk) < 2L * wanted * segmentBytes) { return; }
-String path = path(IntStream.iterate(0, number -> number + 1).mapToObj(String::valueOf).filter(name -> !taken.contains(name)).findFirst().orElseThrow());
-Pace pace = new Pace();
-try (Disk.File file = disk.open(path)) {
-Segment.fillWithZeros(file, segmentBytes, () -> { file.sync(); pace.stride(); });
-} catch (DiskFull _) {
-disk.delete(path);
-}
-}
+    /** Adds one while the log is open, gently, unless there are that many already or the disk has little room. */
+    static void addOne(Disk disk, int segmentBytes, int wanted) {
+        List<String> taken = disk.list(FOLDER);
+        if (taken.size() >= wanted || SharedLog.spareBytes(disk) < 2L * wanted * segmentBytes) {
+            return;
+        }
+        String path = path(IntStream.iterate(0, number -> number + 1)
+                .mapToObj(String::valueOf)
+                .filter(name -> !taken.contains(name))
+                .findFirst()
+                .orElseThrow());
+        Pace pace = new Pace();
+        try (Disk.File file = disk.open(path)) {
+            Segment.fillWithZeros(file, segmentBytes, () -> {
+                file.sync();
+                pace.stride();
+            });
+        } catch (DiskFull _) {
+            disk.delete(path);
+        }
+    }
 
     /** Makes a spare the segment of that number. False if there is none. */
     static boolean take(Disk disk, long number) {

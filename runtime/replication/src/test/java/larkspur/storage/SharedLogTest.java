@@ -1,6 +1,5 @@
 package larkspur.storage;
 
-import org.junit.jupiter.params.provider.ValueSource;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static larkspur.storage.Fixtures.IMMEDIATE;
 import static larkspur.storage.Fixtures.text;
@@ -22,6 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SharedLogTest {
     private static final int SEGMENT_BYTES = 8 * Segment.SECTOR_BYTES;
@@ -68,31 +68,34 @@ class SharedLogTest {
         }
     }
 
-@ParameterizedTest
-@ValueSource(ints = {1, 60, 62, 65})
-void noByteOfARetiredSegmentStaysEvenAtTheEndOfAReusedFile(int entries) {
-for (long index = 1; index <= entries; index++) {
-log.group("a").append(new Position(1, index), text("a secret"), index - 1);
-log.sync();
-log.group("a").checkpointed(index - 1);
-}
-log.retireSegments();
-for (int round = 0; !log.leaveRetiredSegments(); round++) { assertThat(round).isLessThan(10); }
-append("a", 1);
-assertThat(log.groupsInRetiredSegments()).containsExactly("a");
-log.group("a").checkpointed(entries);
+    @ParameterizedTest
+    @ValueSource(ints = {1, 60, 62, 65})
+    void noByteOfARetiredSegmentStaysEvenAtTheEndOfAReusedFile(int entries) {
+        for (long index = 1; index <= entries; index++) {
+            log.group("a").append(new Position(1, index), text("a secret"), index - 1);
+            log.sync();
+            log.group("a").checkpointed(index - 1);
+        }
+        log.retireSegments();
+        for (int round = 0; !log.leaveRetiredSegments(); round++) {
+            assertThat(round).isLessThan(10);
+        }
+        append("a", 1);
+        assertThat(log.groupsInRetiredSegments()).containsExactly("a");
+        log.group("a").checkpointed(entries);
 
-log.deleteRetiredSegments(() -> {});
+        log.deleteRetiredSegments(() -> {});
 
-for (long number : Segment.numbers(disk)) {
-try (Disk.File file = disk.open(Segment.path(number))) {
-assertThat(new String(file.read(0, (int) file.size()), ISO_8859_1)).doesNotContain("a secret");
-}
-}
-restart();
-assertThat(log.damage()).isEmpty();
-assertThat(log.group("a").read(entries + 1L)).isEqualTo(text("entry " + (entries + 1)));
-}
+        for (long number : Segment.numbers(disk)) {
+            try (Disk.File file = disk.open(Segment.path(number))) {
+                assertThat(new String(file.read(0, (int) file.size()), ISO_8859_1))
+                        .doesNotContain("a secret");
+            }
+        }
+        restart();
+        assertThat(log.damage()).isEmpty();
+        assertThat(log.group("a").read(entries + 1L)).isEqualTo(text("entry " + (entries + 1)));
+    }
 
     @Test
     void anEntryThatIsTooLargeToSendIsDroppedAtEachStartUntilItIsReplaced() {

@@ -188,11 +188,13 @@ public final class MemoryEngine implements Database.Engine {
         @Override
         public void retryMerges() {}
 
-@Override
-public void mergeAll() {}
+        @Override
+        public void mergeAll() {}
 
-@Override
-public boolean hasMergedAll() { return true; }
+        @Override
+        public boolean hasMergedAll() {
+            return true;
+        }
 
         @Override
         public boolean scrub(int bytes) {

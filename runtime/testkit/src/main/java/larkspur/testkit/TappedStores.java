@@ -1,8 +1,8 @@
 package larkspur.testkit;
 
+import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.time.InstantSource;
-import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
@@ -114,6 +114,8 @@ public abstract class TappedStores implements Stores {
         return real.holds(id);
     }
 
-@Override
-public void purgeWithin(Supplier<Duration> time, InstantSource wallClock) { real.purgeWithin(time, wallClock); }
+    @Override
+    public void purgeWithin(Supplier<Duration> time, InstantSource wallClock) {
+        real.purgeWithin(time, wallClock);
+    }
 }

@@ -110,7 +110,7 @@ final class Calls {
                         "parcel",
                         new Shipment().carrier("DHL").trackingNumber("JD01")));
         add("eraseCustomer", api -> api.eraseCustomer("nobody"));
-add("cancelOrder", api -> api.cancelOrder(CUSTOMER, toCancel, "cancel"));
+        add("cancelOrder", api -> api.cancelOrder(CUSTOMER, toCancel, "cancel"));
         calls.add(new Call("dismissOrder", "not_dismissible", api -> api.dismissOrder(CUSTOMER, confirmed, null)));
     }
 

@@ -78,15 +78,20 @@ final class Clients {
         return request;
     }
 
-static Exchange.Builder shipping(SeenOrder order, String key) {
-Exchange.Builder request = reading(order);
-request.getReadBuilder().getShipmentBuilder().setKey(key).getParcelBuilder().setCarrier("Post \"é\"").setTrackingNumber("JD-" + key);
-return request;
-}
+    static Exchange.Builder shipping(SeenOrder order, String key) {
+        Exchange.Builder request = reading(order);
+        request.getReadBuilder()
+                .getShipmentBuilder()
+                .setKey(key)
+                .getParcelBuilder()
+                .setCarrier("Post \"é\"")
+                .setTrackingNumber("JD-" + key);
+        return request;
+    }
 
-static Exchange.Builder erasing(String customer) {
-return Exchange.newBuilder().setCustomer(customer).setErase(true);
-}
+    static Exchange.Builder erasing(String customer) {
+        return Exchange.newBuilder().setCustomer(customer).setErase(true);
+    }
 
     static boolean askedTheTwin(Exchange exchange) {
         return exchange.getNode().startsWith(TWIN);
@@ -109,7 +114,10 @@ return Exchange.newBuilder().setCustomer(customer).setErase(true);
 
     /** Places, reads or lists. */
     void shop(Exchange.Builder asked, Consumer<Exchange> then) {
-        record(asked, Requests.toHttp(asked, new ApiRequests(asked.hasErase() ? Fleet.OPERATOR_KEY : Fleet.STOREFRONT_KEY)), then);
+        record(
+                asked,
+                Requests.toHttp(asked, new ApiRequests(asked.hasErase() ? Fleet.OPERATOR_KEY : Fleet.STOREFRONT_KEY)),
+                then);
     }
 
     void awaitChange(SeenOrder order, Duration wait, Consumer<Exchange> then) {

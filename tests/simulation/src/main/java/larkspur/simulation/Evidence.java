@@ -111,8 +111,8 @@ record Evidence(List<Exchange> history, List<Exchange> audit, List<Call> calls) 
         judge.census().recorded().forEach((status, orders) -> story.count("orders " + status, orders));
         story.count("orders that no 202 named", judge.census().resolved());
         story.count("shipments", findings.checked(Promise.P30));
-story.count("orders erased", findings.checked(Promise.P31));
-story.count("sightings", findings.checked(Promise.P6));
+        story.count("orders erased", findings.checked(Promise.P31));
+        story.count("sightings", findings.checked(Promise.P6));
         story.count("sightings of stuck orders", findings.checked(Promise.P12));
         calls.forEach(call -> story.count("calls " + call.getResult(), 1));
         history.stream()

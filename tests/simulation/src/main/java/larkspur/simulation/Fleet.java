@@ -475,7 +475,7 @@ final class Fleet {
                 archive,
                 feed,
                 // Seeds reach purges and sweeps of the archive under faults.
-plan.orders() == 0 ? PrivacySettings.DEFAULT : new PrivacySettings(Duration.ofMinutes(1), List.of()));
+                plan.orders() == 0 ? PrivacySettings.DEFAULT : new PrivacySettings(Duration.ofMinutes(1), List.of()));
     }
 
     private static List<URI> addresses(String provider, int regions) {

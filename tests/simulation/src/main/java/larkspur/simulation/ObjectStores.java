@@ -177,8 +177,8 @@ final class ObjectStores {
 
         @Override
         public void delete(List<String> names) throws IOException {
-names.forEach(folder()::remove);
-story.count("archive files deleted", names.size());
+            names.forEach(folder()::remove);
+            story.count("archive files deleted", names.size());
         }
 
         @Override

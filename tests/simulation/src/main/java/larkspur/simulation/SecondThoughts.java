@@ -19,7 +19,9 @@ final class SecondThoughts {
     private final BooleanSupplier shopping;
     private final Dice dice;
     private final double cancellingShare;
-    private final double refundingShare; private final double shippingShare; private final double erasingShare;
+    private final double refundingShare;
+    private final double shippingShare;
+    private final double erasingShare;
     private final List<Exchange.Builder> repeatable = new ArrayList<>();
 
     SecondThoughts(Plan plan, Loop loop, Clients clients, BooleanSupplier shopping) {
@@ -30,8 +32,8 @@ final class SecondThoughts {
                 Objects.hash(plan.orders(), plan.customers(), plan.storm(), plan.callTimeout(), plan.backlogLimit())));
         this.cancellingShare = plan.orders() == 0 ? 0 : dice.oneOf(0.0, 0.1, 0.4);
         this.refundingShare = plan.orders() == 0 ? 0 : dice.oneOf(0.0, 0.2, 0.7);
-this.shippingShare = plan.orders() == 0 ? 0 : dice.oneOf(0.0, 0.3);
-this.erasingShare = plan.orders() == 0 ? 0 : dice.oneOf(0.0, 0.3);
+        this.shippingShare = plan.orders() == 0 ? 0 : dice.oneOf(0.0, 0.3);
+        this.erasingShare = plan.orders() == 0 ? 0 : dice.oneOf(0.0, 0.3);
     }
 
     void about(SeenOrder order) {
@@ -41,9 +43,17 @@ this.erasingShare = plan.orders() == 0 ? 0 : dice.oneOf(0.0, 0.3);
         if (dice.chance(refundingShare)) {
             for (int key = dice.between(1, 3); key > 0; key--) {
                 long amount = dice.chance(0.3) ? 0 : 1 + order.getTotal() * dice.below(70) / 100;
-                begin(Clients.refunding(order, "refund-" + key, amount)); } }
-if (dice.chance(shippingShare)) { for (int key = dice.between(1, 3); key > 0; key--) { begin(Clients.shipping(order, "parcel-" + key)); } }
-if (dice.chance(erasingShare)) { begin(Clients.erasing(order.getCustomer())); }
+                begin(Clients.refunding(order, "refund-" + key, amount));
+            }
+        }
+        if (dice.chance(shippingShare)) {
+            for (int key = dice.between(1, 3); key > 0; key--) {
+                begin(Clients.shipping(order, "parcel-" + key));
+            }
+        }
+        if (dice.chance(erasingShare)) {
+            begin(Clients.erasing(order.getCustomer()));
+        }
     }
 
     /** Within this time they ask for half of their refunds, parcels and erasures again. */
@@ -55,7 +65,10 @@ if (dice.chance(erasingShare)) { begin(Clients.erasing(order.getCustomer())); }
         }
     }
 
-private void begin(Exchange.Builder request) { repeatable.add(request); send(request, 0); }
+    private void begin(Exchange.Builder request) {
+        repeatable.add(request);
+        send(request, 0);
+    }
 
     private void send(Exchange.Builder request, int resends) {
         loop.schedule(

@@ -1,6 +1,5 @@
 package larkspur.simulation;
 
-import larkspur.verify.evidence.ErasedContents;
 import static java.util.stream.Collectors.toMap;
 
 import java.time.Duration;
@@ -19,6 +18,7 @@ import larkspur.verify.checks.Faults;
 import larkspur.verify.checks.Finding;
 import larkspur.verify.checks.Promise;
 import larkspur.verify.checks.Terms;
+import larkspur.verify.evidence.ErasedContents;
 import org.jspecify.annotations.Nullable;
 
 /** Judges a run that has come to rest: each of its histories by the checks of {@code verify}, and then all of them together. */
@@ -39,9 +39,10 @@ final class Verdict {
 
     /** Returns what is broken, in words. */
     List<String> on(List<Exchange> recorded, List<Exchange> audited) {
-List<Exchange> all = ErasedContents.putBack(Stream.concat(recorded.stream(), audited.stream()).toList());
-List<Exchange> history = all.subList(0, recorded.size());
-List<Exchange> audit = all.subList(recorded.size(), all.size());
+        List<Exchange> all = ErasedContents.putBack(
+                Stream.concat(recorded.stream(), audited.stream()).toList());
+        List<Exchange> history = all.subList(0, recorded.size());
+        List<Exchange> audit = all.subList(recorded.size(), all.size());
         List<Call> calls = world.providers.calls();
         Terms terms = terms(null);
         forks.replacements()

@@ -1,6 +1,5 @@
 package larkspur.simulation;
 
-import tools.jackson.databind.JsonNode;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -23,6 +22,7 @@ import larkspur.testkit.SimulatedDisk;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import tools.jackson.databind.JsonNode;
 
 /** Erasure in the API, the logs and the archive. The simulated rows have no files, so {@code ErasureIT} reads those. */
 class ErasureTest {
@@ -69,7 +69,8 @@ class ErasureTest {
             otherContent.getPlaceBuilder().setKey(placed.getPlace().getKey());
 
             assertThat(shop.decide(otherContent).getOrdersList()).containsExactly(shop.read(order));
-            assertThat(shop.decide(Clients.shipping(order, "a")).getOrders(0).getErased()).isTrue();
+            assertThat(shop.decide(Clients.shipping(order, "a")).getOrders(0).getErased())
+                    .isTrue();
             assertThat(shop.refund(order, "return", 0).getHttpStatus()).isEqualTo(202);
             List<Exchange> later = place(shop, ERASED, 1);
             shop.idle(WITHIN_SECONDS);
@@ -88,8 +89,10 @@ class ErasureTest {
             shop.decide(Clients.shipping(placed.getFirst().getOrders(0), "a"));
             awaitArchived(shop);
             place(shop, ERASED, 1);
-shop.awaitRest();
-assertThat(List.of(archiveText(shop), logText(shop))).map(text -> text.contains(secretOf(ERASED))).containsOnly(true);
+            shop.awaitRest();
+            assertThat(List.of(archiveText(shop), logText(shop)))
+                    .map(text -> text.contains(secretOf(ERASED)))
+                    .containsOnly(true);
 
             erase(shop, ERASED);
             shop.idle(17);
@@ -99,7 +102,9 @@ assertThat(List.of(archiveText(shop), logText(shop))).map(text -> text.contains(
             shop.idle(WITHIN_SECONDS);
 
             assertThat(archiveText(shop).contains(secretOf(KEPT))).isTrue();
-            assertThat(archiveText(shop).contains(secretOf(ERASED))).as("in the archive").isFalse();
+            assertThat(archiveText(shop).contains(secretOf(ERASED)))
+                    .as("in the archive")
+                    .isFalse();
             assertThat(logText(shop).contains(secretOf(ERASED))).as("in a log").isFalse();
         });
     }
@@ -147,7 +152,9 @@ assertThat(List.of(archiveText(shop), logText(shop))).map(text -> text.contains(
     private static void run(Consumer<Shop> script) {
         Shop.run(PLAN, Plant.NONE, shop -> {
             shop.world.vaults.neverStall();
-            shop.world.<JsonNode>insist("a setting", then -> shop.world.clients.operate("PATCH", "/v1/settings", "{\"erase_within\": \"1m\"}", then));
+            shop.world.<JsonNode>insist(
+                    "a setting",
+                    then -> shop.world.clients.operate("PATCH", "/v1/settings", "{\"erase_within\": \"1m\"}", then));
             script.accept(shop);
         });
     }
@@ -168,7 +175,9 @@ assertThat(List.of(archiveText(shop), logText(shop))).map(text -> text.contains(
             Contents.Builder contents = order.getPlaceBuilder().getContentsBuilder();
             contents.putMetadata("note", secretOf(customer)).getShipToBuilder().setLine2(secretOf(customer));
             contents.getLinesBuilder(0).putMetadata("engraving", secretOf(customer));
-            order.getPlaceBuilder().setPaymentToken("tok_" + secretOf(customer) + order.getPlace().getKey());
+            order.getPlaceBuilder()
+                    .setPaymentToken(
+                            "tok_" + secretOf(customer) + order.getPlace().getKey());
             placed.add(shop.ask(order));
         }
         return placed;

@@ -1,6 +1,5 @@
 package larkspur.simulation;
 
-import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -59,26 +58,27 @@ class JudgeTest {
         });
     }
 
-@Test
-void aShipmentMayNeitherVanishNorDouble() {
-for (UnaryOperator<SeenOrder.Builder> lie : List.<UnaryOperator<SeenOrder.Builder>>of(SeenOrder.Builder::clearShipments, seen -> seen.addShipments(seen.getShipments(0)))) {
-assertFails("P30 ", shop -> {
-SeenOrder order = shop.placeHeldUpBy();
-shop.decide(Clients.shipping(order, "parcel"));
-falsify(shop, readLater(shop, order), lie);
-});
-}
-}
+    @Test
+    void aShipmentMayNeitherVanishNorDouble() {
+        for (UnaryOperator<SeenOrder.Builder> lie : List.<UnaryOperator<SeenOrder.Builder>>of(
+                SeenOrder.Builder::clearShipments, seen -> seen.addShipments(seen.getShipments(0)))) {
+            assertFails("P30 ", shop -> {
+                SeenOrder order = shop.placeHeldUpBy();
+                shop.decide(Clients.shipping(order, "parcel"));
+                falsify(shop, readLater(shop, order), lie);
+            });
+        }
+    }
 
-@Test
-void anErasedOrderMayNeitherShowItsAddressNorLoseItsLines() {
-Map.<String, UnaryOperator<SeenOrder.Builder>>of("P31 ", seen -> seen.setErased(false), "P1 ", seen -> seen.setContentsDigest(1))
-.forEach((finding, lie) -> assertFails(finding, shop -> {
-SeenOrder order = shop.placeHeldUpBy();
-shop.decide(Clients.erasing(order.getCustomer()));
-falsify(shop, readLater(shop, order), lie);
-}));
-}
+    @Test
+    void anErasedOrderMayNeitherShowItsAddressNorLoseItsLines() {
+        List.<UnaryOperator<SeenOrder.Builder>>of(seen -> seen.setErased(false), seen -> seen.setContentsDigest(1))
+                .forEach(lie -> assertFails("P31 ", shop -> {
+                    SeenOrder order = shop.placeHeldUpBy();
+                    shop.decide(Clients.erasing(order.getCustomer()));
+                    falsify(shop, readLater(shop, order), lie);
+                }));
+    }
 
     @Test
     void noOrderMayReadAnUnknownCharge() {
@@ -119,7 +119,10 @@ falsify(shop, readLater(shop, order), lie);
         shop.restore(copy);
     }
 
-private static Exchange readLater(Shop shop, SeenOrder order) { shop.idle(1); return shop.ask(Clients.reading(order)); }
+    private static Exchange readLater(Shop shop, SeenOrder order) {
+        shop.idle(1);
+        return shop.ask(Clients.reading(order));
+    }
 
     private static void falsify(Shop shop, Exchange answer, UnaryOperator<SeenOrder.Builder> change) {
         List<Exchange> history = shop.world.clients.history();

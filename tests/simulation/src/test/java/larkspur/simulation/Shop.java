@@ -204,12 +204,15 @@ final class Shop {
 
     /** Asks for a refund until that is decided. An amount of 0 is all that is left. */
     Exchange refund(SeenOrder order, String key, long amount) {
-return decide(Clients.refunding(order, key, amount));
-}
+        return decide(Clients.refunding(order, key, amount));
+    }
 
-/** Sends a request until it is accepted or refused. */
-Exchange decide(Exchange.Builder request) {
-return world.insist("a request", then -> world.clients.shop(request,
+    /** Sends a request until it is accepted or refused. */
+    Exchange decide(Exchange.Builder request) {
+        return world.insist(
+                "a request",
+                then -> world.clients.shop(
+                        request,
                         answer -> then.accept(
                                 answer.getHttpStatus() == 0 || answer.getHttpStatus() == 503 ? null : answer)));
     }

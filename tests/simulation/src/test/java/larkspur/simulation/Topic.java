@@ -1,6 +1,5 @@
 package larkspur.simulation;
 
-import larkspur.load.v1.SeenShipment;
 import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -19,6 +18,7 @@ import larkspur.feed.FeedSettings;
 import larkspur.feed.Sink;
 import larkspur.intake.v1.FeedEvent;
 import larkspur.load.v1.SeenOrder;
+import larkspur.load.v1.SeenShipment;
 import larkspur.platform.Loop;
 
 /** Stands in for Kafka, as badly as a sink may: it reorders and drops events, loses answers, and takes events long after a refusal. */
@@ -127,7 +127,9 @@ final class Topic implements Plant {
         for (SeenOrder order : orders) {
             List<FeedEvent> events = eventsOf(order);
             String story = events.stream()
-                    .filter(event -> !event.hasRefund() && !event.hasShipment() && event.getKind() != FeedEvent.Kind.ORDER_ERASED)
+                    .filter(event -> !event.hasRefund()
+                            && !event.hasShipment()
+                            && event.getKind() != FeedEvent.Kind.ORDER_ERASED)
                     .map(event -> event.getKind().name().toLowerCase(Locale.ROOT))
                     .collect(Collectors.joining(" "));
             long replays = events.stream()
@@ -140,7 +142,8 @@ final class Topic implements Plant {
                     || (captureMayHaveParked
                             && story.matches(".*order_stuck (payment_authorized|stock_reserved|order_confirmed).*"))
                     || (captureMayHaveParked ? replays > order.getReplays() : replays != order.getReplays())
-                    || !tellsRefunds(events, order) || !tellsShipmentsAndErasure(events, order)
+                    || !tellsRefunds(events, order)
+                    || !tellsShipmentsAndErasure(events, order)
                     || events.getFirst().getTotal() != order.getTotal()
                     || events.getLast().getVersion() > order.getVersion()) {
                 differences.add("The topic tells '" + story + "' of " + order);
@@ -166,10 +169,16 @@ final class Topic implements Plant {
                                         : FeedEvent.Kind.REFUND_FAILED))));
     }
 
-private static boolean tellsShipmentsAndErasure(List<FeedEvent> events, SeenOrder order) {
-return events.stream().anyMatch(event -> event.getKind() == FeedEvent.Kind.ORDER_ERASED) == order.getErased()
-&& events.stream().filter(FeedEvent::hasShipment).map(event -> event.getShipment().getTrackingNumber()).toList().equals(order.getShipmentsList().stream().map(SeenShipment::getTrackingNumber).toList());
-}
+    private static boolean tellsShipmentsAndErasure(List<FeedEvent> events, SeenOrder order) {
+        return events.stream().anyMatch(event -> event.getKind() == FeedEvent.Kind.ORDER_ERASED) == order.getErased()
+                && events.stream()
+                        .filter(FeedEvent::hasShipment)
+                        .map(event -> event.getShipment().getTrackingNumber())
+                        .toList()
+                        .equals(order.getShipmentsList().stream()
+                                .map(SeenShipment::getTrackingNumber)
+                                .toList());
+    }
 
     private static String withoutPayment(String story) {
         return story.replaceAll(" payment_\\w+", "");
@@ -237,7 +246,8 @@ return events.stream().anyMatch(event -> event.getKind() == FeedEvent.Kind.ORDER
         if (RECURRING.contains(event.getKind())
                 || had.stream()
                         .noneMatch(each -> each.getKind() == event.getKind()
-                                && each.getRefund().equals(event.getRefund()) && each.getShipment().equals(event.getShipment()))) {
+                                && each.getRefund().equals(event.getRefund())
+                                && each.getShipment().equals(event.getShipment()))) {
             had.add(event);
         } else if (!allowsJumps) {
             flaws.add("After " + had + " came another " + event);

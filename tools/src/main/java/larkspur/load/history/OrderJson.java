@@ -1,6 +1,5 @@
 package larkspur.load.history;
 
-import larkspur.load.v1.SeenShipment;
 import java.time.DateTimeException;
 import java.util.Map;
 import java.util.Set;
@@ -11,6 +10,7 @@ import larkspur.load.v1.Contents;
 import larkspur.load.v1.Exchange;
 import larkspur.load.v1.SeenOrder;
 import larkspur.load.v1.SeenRefund;
+import larkspur.load.v1.SeenShipment;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
 import tools.jackson.core.exc.StreamReadException;
@@ -40,12 +40,12 @@ public final class OrderJson {
         return high.getValue() << 32 | low.getValue();
     }
 
-/** What an erasure leaves of them. */
-public static Contents erased(Contents contents) {
-Contents.Builder rest = contents.toBuilder().clearShipTo().clearMetadata();
-rest.getLinesBuilderList().forEach(Contents.Line.Builder::clearMetadata);
-return rest.build();
-}
+    /** What an erasure leaves of them. */
+    public static Contents erased(Contents contents) {
+        Contents.Builder rest = contents.toBuilder().clearShipTo().clearMetadata();
+        rest.getLinesBuilderList().forEach(Contents.Line.Builder::clearMetadata);
+        return rest.build();
+    }
 
     public static SeenOrder order(byte[] json) {
         try (JsonParser in = open(json)) {
@@ -123,8 +123,12 @@ return rest.build();
                         order.addRefunds(refund(in));
                     }
                 }
-                case "shipments" -> { while (in.nextToken() == JsonToken.START_OBJECT) { order.addShipments(shipment(in)); } }
-case "accepted_at" -> order.setAcceptedMicros(micros(in, text(in)));
+                case "shipments" -> {
+                    while (in.nextToken() == JsonToken.START_OBJECT) {
+                        order.addShipments(shipment(in));
+                    }
+                }
+                case "accepted_at" -> order.setAcceptedMicros(micros(in, text(in)));
                 case "history" -> order.setFinalMicros(finalMicros(in));
                 case "currency" -> contents.setCurrency(text(in));
                 case "ship_to" -> contents.setShipTo(address(in));
@@ -143,21 +147,23 @@ case "accepted_at" -> order.setAcceptedMicros(micros(in, text(in)));
             }
         }
         Contents shown = contents.build();
-return order.setBasketLost(shown.getLinesCount() == 0).setErased(!shown.hasShipTo() && shown.getLinesCount() > 0 && shown.equals(erased(shown))).setContentsDigest(digest(shown))
+        return order.setBasketLost(shown.getLinesCount() == 0)
+                .setErased(!shown.hasShipTo() && shown.getLinesCount() > 0 && shown.equals(erased(shown)))
+                .setContentsDigest(digest(shown))
                 .build();
     }
 
-private static SeenShipment shipment(JsonParser in) {
-SeenShipment.Builder shipment = SeenShipment.newBuilder();
-while (nextField(in)) {
-switch (in.currentName()) {
-case "carrier" -> shipment.setCarrier(text(in));
-case "tracking_number" -> shipment.setTrackingNumber(text(in));
-default -> in.skipChildren();
-}
-}
-return shipment.build();
-}
+    private static SeenShipment shipment(JsonParser in) {
+        SeenShipment.Builder shipment = SeenShipment.newBuilder();
+        while (nextField(in)) {
+            switch (in.currentName()) {
+                case "carrier" -> shipment.setCarrier(text(in));
+                case "tracking_number" -> shipment.setTrackingNumber(text(in));
+                default -> in.skipChildren();
+            }
+        }
+        return shipment.build();
+    }
 
     private static Contents.Line line(JsonParser in) {
         Contents.Line.Builder line = Contents.Line.newBuilder();

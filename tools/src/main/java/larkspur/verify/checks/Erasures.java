@@ -3,9 +3,11 @@ package larkspur.verify.checks;
 import static larkspur.verify.checks.Promise.P31;
 
 import java.util.List;
+import larkspur.load.history.OrderJson;
 import larkspur.load.v1.Exchange;
 import larkspur.verify.evidence.CustomerEvidence;
 import larkspur.verify.evidence.OrderEvidence;
+import larkspur.verify.evidence.Origin;
 import larkspur.verify.evidence.Sighting;
 import larkspur.verify.evidence.State;
 
@@ -14,12 +16,15 @@ final class Erasures {
     private Erasures() {}
 
     static void check(CustomerEvidence customer, Terms terms, Findings findings) {
-        List<Exchange> requests = customer.exchanges().stream().filter(Exchange::hasErase).toList();
+        List<Exchange> requests =
+                customer.exchanges().stream().filter(Exchange::hasErase).toList();
         for (OrderEvidence order : customer.orders()) {
-            findings.count(P31, order.states().stream().anyMatch(state -> state.order().getErased()) ? 1 : 0);
+            findings.count(
+                    P31, order.states().stream().anyMatch(state -> state.order().getErased()) ? 1 : 0);
             for (State state : order.states()) {
                 if (state.order().getErased()) {
                     checkCause(order, state.first(), requests, terms, findings);
+                    checkRest(order, state.first(), findings);
                 } else if (!state.order().getBasketLost()) {
                     checkNotErasedBefore(order, state.last(), requests, terms, findings);
                 }
@@ -27,11 +32,24 @@ final class Erasures {
         }
     }
 
-    private static void checkCause(OrderEvidence order, Sighting erased, List<Exchange> requests, Terms terms, Findings findings) {
+    /** The evidence has given an order its contents back if it had lost only what an erasure takes. */
+    private static void checkRest(OrderEvidence order, Sighting erased, Findings findings) {
+        Origin origin = order.origin();
+        if (origin != null
+                && erased.order().getContentsDigest()
+                        != OrderJson.digest(origin.request().getContents())) {
+            findings.flag(P31, order, Words.of(erased) + " without contents that an erasure must keep");
+        }
+    }
+
+    private static void checkCause(
+            OrderEvidence order, Sighting erased, List<Exchange> requests, Terms terms, Findings findings) {
         long placedMicros = order.origin() == null ? 0 : order.origin().intent().firstSentMicros();
         boolean explained = requests.stream()
-                .filter(request -> request.getHttpStatus() != 409 && !terms.before(erased.answeredMicros(), request.getSentMicros()))
-                .anyMatch(request -> request.getHttpStatus() != 202 || !terms.before(request.getAnsweredMicros(), placedMicros));
+                .filter(request -> request.getHttpStatus() != 409
+                        && !terms.before(erased.answeredMicros(), request.getSentMicros()))
+                .anyMatch(request ->
+                        request.getHttpStatus() != 202 || !terms.before(request.getAnsweredMicros(), placedMicros));
         // A customer with no such request on record may have been erased by hand.
         if (!erased.isFinal() || (!explained && !requests.isEmpty())) {
             findings.flag(P31, order, Words.of(erased) + " as erased, which no erasure explains");
@@ -39,14 +57,18 @@ final class Erasures {
     }
 
     /** A restore may undo an erasure. Its answer names no timeline, so after a recovery only the orders that were seen erased count. */
-    private static void checkNotErasedBefore(OrderEvidence order, Sighting whole, List<Exchange> requests, Terms terms, Findings findings) {
+    private static void checkNotErasedBefore(
+            OrderEvidence order, Sighting whole, List<Exchange> requests, Terms terms, Findings findings) {
         boolean answered = terms.recoveries().present(order.customer()) == 0
-                && requests.stream().anyMatch(request -> request.getHttpStatus() == 202
-                        && terms.before(order.firstSeenMicros(), request.getSentMicros())
-                        && terms.before(request.getAnsweredMicros(), whole.sentMicros()));
-        boolean shown = order.states().stream().map(State::first).anyMatch(earlier -> earlier.order().getErased()
-                && terms.before(earlier.answeredMicros(), whole.sentMicros())
-                && !terms.recoveries().separate(earlier, whole));
+                && requests.stream()
+                        .anyMatch(request -> request.getHttpStatus() == 202
+                                && terms.before(order.firstSeenMicros(), request.getSentMicros())
+                                && terms.before(request.getAnsweredMicros(), whole.sentMicros()));
+        boolean shown = order.states().stream()
+                .map(State::first)
+                .anyMatch(earlier -> earlier.order().getErased()
+                        && terms.before(earlier.answeredMicros(), whole.sentMicros())
+                        && !terms.recoveries().separate(earlier, whole));
         if (answered || shown) {
             findings.flag(P31, order, "after its erasure, " + Words.of(whole) + " with its address or metadata");
         }

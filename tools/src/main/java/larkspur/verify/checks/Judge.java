@@ -51,7 +51,7 @@ public final class Judge {
             Settling.check(order, own, findings);
             Cancellations.check(order, findings);
             Refunds.check(order, own, findings);
-Shipments.check(order, terms, findings);
+            Shipments.check(order, terms, findings);
             RightThings.check(order, own, findings);
             stock.check(order, own, findings);
         }
@@ -63,7 +63,7 @@ Shipments.check(order, terms, findings);
             Refusals.check(intent, orders, terms, findings);
         }
         Erasures.check(customer, terms, findings);
-List<Walk> walks = Walk.in(customer.exchanges());
+        List<Walk> walks = Walk.in(customer.exchanges());
         Visibility.check(customer, walks, terms, findings);
         ApiRules.check(customer, walks, terms, findings);
         tally.backlog.check(customer, terms, findings);

@@ -31,8 +31,8 @@ public enum Promise {
     P27("It is built as a saga with outbox and inbox", ""),
     P28("A cancellation's answer stands", "cancellations"),
     P29("Each refund is paid once, within the total", "refunds"),
-P30("One key adds one shipment, for good", "shipments"),
-P31("An erasure takes its customer's data and no other", "erased orders"),
+    P30("One key adds one shipment, for good", "shipments"),
+    P31("An erasure takes its customer's data and no other", "erased orders"),
     CONTRACT("Answers keep the API's rules", "sightings");
 
     public final String title;

@@ -13,7 +13,9 @@ import larkspur.verify.evidence.State;
 /** P30: one key adds one shipment to a confirmed order, and every later answer shows it in the same place. */
 record Shipments(OrderEvidence order, List<Exchange> requests, Terms terms, Findings findings) {
     static void check(OrderEvidence order, Terms terms, Findings findings) {
-        List<Exchange> requests = order.changes().stream().filter(request -> request.getRead().hasShipment()).toList();
+        List<Exchange> requests = order.changes().stream()
+                .filter(request -> request.getRead().hasShipment())
+                .toList();
         Shipments shipments = new Shipments(order, requests, terms, findings);
         Sighting end = order.end();
         findings.count(P30, end == null ? 0 : end.order().getShipmentsCount());
@@ -28,11 +30,15 @@ record Shipments(OrderEvidence order, List<Exchange> requests, Terms terms, Find
 
     private void checkAnswer(Exchange request) {
         SeenShipment parcel = request.getRead().getShipment().getParcel();
-        if (request.getOrdersList().stream().anyMatch(answer -> !answer.getShipmentsList().contains(parcel))) {
+        if (request.getOrdersList().stream()
+                .anyMatch(answer -> !answer.getShipmentsList().contains(parcel))) {
             flag(Words.of(request) + " was accepted, but its answer lacks the shipment");
         }
         if (request.getProblem().equals("not_confirmed")
-                && order.states().stream().map(State::first).anyMatch(earlier -> earlier.is("confirmed") && terms.before(earlier.answeredMicros(), request.getSentMicros()))) {
+                && order.states().stream()
+                        .map(State::first)
+                        .anyMatch(earlier -> earlier.is("confirmed")
+                                && terms.before(earlier.answeredMicros(), request.getSentMicros()))) {
             flag(Words.of(request) + " got not_confirmed for a confirmed order");
         }
     }
@@ -43,14 +49,16 @@ record Shipments(OrderEvidence order, List<Exchange> requests, Terms terms, Find
             flag(Words.of(seen) + " with shipments");
         }
         // An order with no such request on record may have been given its shipments by hand.
-        if (!requests.isEmpty() && shown.stream().anyMatch(parcel -> Collections.frequency(shown, parcel) > keysOf(parcel, seen))) {
+        if (!requests.isEmpty()
+                && shown.stream().anyMatch(parcel -> Collections.frequency(shown, parcel) > keysOf(parcel, seen))) {
             flag(Words.of(seen) + " with a shipment that no key of its own had added");
         }
     }
 
     private long keysOf(SeenShipment parcel, Sighting seen) {
         return requests.stream()
-                .filter(request -> request.getHttpStatus() / 100 != 4 && !terms.before(seen.answeredMicros(), request.getSentMicros()))
+                .filter(request -> request.getHttpStatus() / 100 != 4
+                        && !terms.before(seen.answeredMicros(), request.getSentMicros()))
                 .map(request -> request.getRead().getShipment())
                 .filter(asked -> asked.getParcel().equals(parcel))
                 .distinct()
@@ -61,10 +69,15 @@ record Shipments(OrderEvidence order, List<Exchange> requests, Terms terms, Find
     private void checkLaterAnswers(Sighting earlier) {
         order.states().stream()
                 .map(State::last)
-                .filter(later -> terms.before(earlier.answeredMicros(), later.sentMicros()) && !terms.recoveries().separate(earlier, later))
-                .filter(later -> Collections.indexOfSubList(later.order().getShipmentsList(), earlier.order().getShipmentsList()) != 0)
+                .filter(later -> terms.before(earlier.answeredMicros(), later.sentMicros())
+                        && !terms.recoveries().separate(earlier, later))
+                .filter(later -> Collections.indexOfSubList(
+                                later.order().getShipmentsList(),
+                                earlier.order().getShipmentsList())
+                        != 0)
                 .findFirst()
-                .ifPresent(later -> flag(Words.of(earlier) + " with shipments, and then " + Words.of(later) + " without them"));
+                .ifPresent(later ->
+                        flag(Words.of(earlier) + " with shipments, and then " + Words.of(later) + " without them"));
     }
 
     private void flag(String text) {

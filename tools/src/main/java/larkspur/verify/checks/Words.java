@@ -25,7 +25,9 @@ final class Words {
     static String of(Exchange exchange) {
         String kind = exchange.hasPlace()
                         || exchange.getRead().hasCancel()
-                        || exchange.getRead().hasRefund() || exchange.getRead().hasShipment() || exchange.hasErase()
+                        || exchange.getRead().hasRefund()
+                        || exchange.getRead().hasShipment()
+                        || exchange.hasErase()
                 ? "a POST"
                 : exchange.hasList() ? "a list" : "a read";
         return "%s sent to %s at %s".formatted(kind, exchange.getNode(), time(exchange.getSentMicros()));

@@ -1,7 +1,5 @@
 package larkspur.verify.evidence;
 
-import larkspur.load.v1.Read;
-import java.util.stream.Stream;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -10,7 +8,9 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import larkspur.load.v1.Exchange;
+import larkspur.load.v1.Read;
 import larkspur.load.v1.SeenOrder;
 import larkspur.simulators.v1.Call;
 
@@ -42,7 +42,8 @@ public record CustomerEvidence(
             List<Exchange> audit,
             List<Call> calls,
             Map<String, Long> ledgerErrorMicros) {
-        List<Exchange> exchanges = ErasedContents.putBack(Stream.concat(history.stream(), audit.stream()).toList());
+        List<Exchange> exchanges = ErasedContents.putBack(
+                Stream.concat(history.stream(), audit.stream()).toList());
 
         Map<String, Intent> intents = new LinkedHashMap<>();
         Map<String, List<Sighting>> sightings = new LinkedHashMap<>();
@@ -85,8 +86,7 @@ public record CustomerEvidence(
                 ledgerErrorMicros.getOrDefault(id, 0L))));
         Map<String, Origin> origins = Origins.trace(intents.values(), orders);
         Map<String, List<Exchange>> changes = history.stream()
-                .filter(exchange ->
-                        exchange.getRead().getChangeCase() != Read.ChangeCase.CHANGE_NOT_SET)
+                .filter(exchange -> exchange.getRead().getChangeCase() != Read.ChangeCase.CHANGE_NOT_SET)
                 .collect(Collectors.groupingBy(exchange -> exchange.getRead().getOrderId()));
         orders.replaceAll(order -> order.from(origins.get(order.id()), changes.getOrDefault(order.id(), List.of())));
         return new CustomerEvidence(customer, exchanges, history.size(), List.copyOf(intents.values()), orders);

@@ -52,7 +52,9 @@ public final class ErasedContents {
         Exchange.Builder whole = exchange.toBuilder();
         for (SeenOrder.Builder order : whole.getOrdersBuilderList()) {
             Long before = shownWhole.get(order.getId());
-            Place request = before == null ? unshown.get(List.<Object>of(order.getCustomer(), order.getContentsDigest())) : requests.get(before);
+            Place request = before == null
+                    ? unshown.get(List.<Object>of(order.getCustomer(), order.getContentsDigest()))
+                    : requests.get(before);
             if (order.getErased() && request == null && before != null) {
                 // It was placed by hand, so what it should have kept is unknown.
                 order.setContentsDigest(before);
@@ -60,7 +62,9 @@ public final class ErasedContents {
                 order.setContentsDigest(OrderJson.digest(request.getContents()));
                 // An erased order's key returns it whatever is sent under it.
                 if (exchange.hasPlace()) {
-                    whole.getPlaceBuilder().setContents(request.getContents()).setPaymentToken(request.getPaymentToken());
+                    whole.getPlaceBuilder()
+                            .setContents(request.getContents())
+                            .setPaymentToken(request.getPaymentToken());
                 }
             }
         }
