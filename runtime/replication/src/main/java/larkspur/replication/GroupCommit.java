@@ -1,5 +1,7 @@
 package larkspur.replication;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -40,7 +42,7 @@ final class GroupCommit {
     private static final int MOST_HELD_WHILE_STUCK = 4096;
 
     /** A round costs packets and syncs on three nodes, which a loop that is this busy had better spend on orders. */
-    private static final double MOST_BUSY_FOR_EARLY_ROUNDS = 0.7;
+    private static final double MOST_BUSY_FOR_EARLY_ROUNDS = 0.85;
 
     private record Held(int node, Envelope message, long frame) {}
 
@@ -49,6 +51,8 @@ final class GroupCommit {
 
     private final SharedLog log;
     private final Worker syncer;
+    private final int self;
+    private final Gathering gathering;
     private final RaftClock pulse;
     private final Ticker ticker;
     private final Ticker.Job sealing;
@@ -63,6 +67,7 @@ final class GroupCommit {
 
     private final Queue<Replica> synced = new ArrayDeque<>();
     private List<Replica> sealed = List.of();
+    private boolean sealingTick;
     private boolean syncing;
     private long syncBeganNanos;
     private Duration lastSync = Duration.ZERO;
@@ -75,6 +80,8 @@ final class GroupCommit {
         this.log = log;
         this.pulse = pulse;
         this.syncer = Host.worker(machine, Machine.SYNC_THREAD);
+        this.self = machine.node();
+        this.gathering = new Gathering(loop, this::commit);
         this.ticker = machine.ticker();
         this.sealing = ticker.job(Ticker.Phase.SEAL, this::seal);
         this.sealingEarly = ticker.job(Ticker.Phase.SEAL, this::sealHurried);
@@ -94,6 +101,10 @@ final class GroupCommit {
         }
         if (message.hasAsk() || message.hasAnswer()) {
             message.setStamp(stamp.get());
+        }
+        if (sealingTick && message.getRaft().getAppend().getEntriesCount() > 0) {
+            message.setTickMillis((int) NANOSECONDS.toMillis(ticker.periodNanos()));
+            gathering.noteBatch(self, ticker.periodNanos());
         }
         held.add(new Held(
                 node,
@@ -132,8 +143,9 @@ final class GroupCommit {
         committing.hurry();
     }
 
-    /** A leader's entries have come. A tick that is near runs now, and shares their sync. */
-    void joinLeader() {
+    /** The entries of a leader's tick have come. A tick that is near runs now, and shares their sync. */
+    void joinLeader(int node, int periodMillis) {
+        gathering.noteBatch(node, MILLISECONDS.toNanos(periodMillis));
         ticker.joinPeer();
     }
 
@@ -147,7 +159,9 @@ final class GroupCommit {
         touched.clear();
         hurried.clear();
         hadEarlyRound.clear();
+        sealingTick = true;
         sealed.forEach(Replica::seal);
+        sealingTick = false;
         committing.request();
         applying.request();
     }
@@ -175,7 +189,7 @@ final class GroupCommit {
             synced.remove().onSynced();
         }
         held.removeIf(this::trySend);
-        if (!syncing && log.hasUnwritten()) {
+        if (!syncing && log.hasUnwritten() && (log.barrierFrame() > log.syncedFrame() || gathering.tryEnd())) {
             beginSync();
         }
     }

@@ -367,6 +367,9 @@ public final class RaftStores implements Stores {
             case CHUNK -> fetcher.receive(message.getChunk());
             case HEARTBEAT, HEARTBEAT_ANSWER, BODY_NOT_SET -> {}
         }
+        if (message.getTickMillis() > 0) {
+            host.commit.joinLeader(from, message.getTickMillis());
+        }
         host.commit.hurryMessages();
     }
 

@@ -291,9 +291,6 @@ final class Replica {
         if (message.hasAppend() && message.getTerm() == consensus.term()) {
             Raft.Append append = message.getAppend();
             leadersCommitIndex = append.getCommitIndex();
-            if (append.getEntriesCount() > 0) {
-                host.commit.joinLeader();
-            }
             // A replica that has just installed a snapshot would otherwise fetch another for the leader's next
             // checkpoint.
             boolean leaderIsMistaken = append.getPresumedBlank() && commitIndex() > 0;
