@@ -6,7 +6,7 @@ import larkspur.platform.Loop;
 /** Drops the writes that lay in a socket while the node stood still, if their callers have gone or have waited too long. */
 final class LateWrites {
     /** A caller's hang-up lies behind its request. This is two of the longest ticks, in which a busy socket is read again. */
-    private static final Duration HANG_UP_DELAY = Duration.ofMillis(25);
+    private static final Duration HANG_UP_DELAY = Duration.ofMillis(40);
 
     /** A proxy may hide that its caller has gone. By now the Java client has given a try up. */
     private static final Duration DEADLINE = Duration.ofSeconds(5);

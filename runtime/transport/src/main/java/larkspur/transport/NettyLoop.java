@@ -1,5 +1,6 @@
 package larkspur.transport;
 
+import java.util.function.Function;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -58,15 +59,15 @@ public final class NettyLoop implements Loop, AutoCloseable {
 
     /** For a library, which must not end its caller's process. What is thrown on the loop goes to {@code onBug}, on the loop. */
     public NettyLoop(String threadName, Duration tickPeriod, Consumer<Throwable> onBug) {
-        this(threadName, () -> tickPeriod, false, onBug);
+        this(threadName, _ -> tickPeriod, false, onBug);
     }
 
     /** A node's loop, whose input has no effect before the next tick, so that it may poll its busy sockets. */
     public NettyLoop(String threadName, Pace pace) {
-        this(threadName, pace, true, NettyLoop::halt);
+        this(threadName, loop -> pace.next(loop.nanoTime(), loop.load().busyShare()), true, NettyLoop::halt);
     }
 
-    private NettyLoop(String threadName, Supplier<Duration> tickPeriod, boolean polls, Consumer<Throwable> onBug) {
+    NettyLoop(String threadName, Function<Loop, Duration> tickPeriod, boolean polls, Consumer<Throwable> onBug) {
         this.onBug = onBug;
         this.polls = polls;
         group = new MultiThreadIoEventLoopGroup(
@@ -75,7 +76,7 @@ public final class NettyLoop implements Loop, AutoCloseable {
                 executor ->
                         new SleepTimer(NioIoHandler.newFactory().newHandler(executor), () -> load, this::forgetTime));
         thread = group.next();
-        ticker = new Ticker(this, tickPeriod);
+        ticker = new Ticker(this, () -> tickPeriod.apply(this));
         poller = new Poller(this, ticker);
     }
 

@@ -16,6 +16,9 @@ final class Poller {
     /** With shorter ticks the node has little to do, and a poll would mostly find nothing. */
     private static final Duration SHORTEST_PERIOD = Duration.ofMillis(6);
 
+    /** Two such periods for each of an order's calls would be too much of its settling time. */
+    private static final Duration LONG_PERIOD = Duration.ofMillis(15);
+
     /** Clients take turns with one buffer each. A provider has more, since its answers end work and many clients may be waiting. */
     private static final int MOST_ANSWER_READS_IN_A_ROW = 16;
 
@@ -29,7 +32,7 @@ final class Poller {
         /** Read at the start of each tick. If that takes long, also halfway to the next. */
         REQUESTS,
 
-        /** No shopper waits for a provider's answer. These are read halfway through every second period, when its commit is over. */
+        /** No shopper waits for a provider's answer. These are read halfway through every second period, or every long one, when its commit is over. */
         ANSWERS
     }
 
@@ -81,7 +84,7 @@ final class Poller {
         long budgetNanos = (long) (MOST_OF_A_PERIOD * ticker.periodNanos());
         boolean requestsAreMany = requestNanos > WORTH_SPLITTING * ticker.periodNanos();
         requestNanos = 0;
-        answersAreDue = !answersAreDue;
+        answersAreDue = !answersAreDue || ticker.periodNanos() > LONG_PERIOD.toNanos();
         if (answersAreDue || requestsAreMany) {
             boolean answers = answersAreDue;
             loop.schedule(Duration.ofNanos(ticker.periodNanos() / 2), () -> readHalfway(answers, requestsAreMany));

@@ -6,12 +6,11 @@ import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
 class PaceTest {
-    private long nowNanos;
-    private long cpuNanos;
-    private final Pace pace = new Pace(() -> nowNanos, () -> cpuNanos);
+    private final Pace pace = new Pace();
+    private long nowNanos = System.nanoTime();
 
     @Test
-    void aSaleGetsTheLongestTicksHoweverCheapItIsAndAnIdleNodeNoWait() {
+    void aSaleGetsTheUsualTicksHoweverCheapItIsAndAnIdleNodeNoWait() {
         assertThat(periodAfter(2000, 0.05)).isEqualTo(Duration.ofMillis(12));
         assertThat(periodAfter(0, 0.01)).isLessThan(Duration.ofNanos(100_000));
     }
@@ -22,20 +21,21 @@ class PaceTest {
     }
 
     @Test
-    void aFullLoopGetsTheLongestTicksWithoutRequests() {
-        assertThat(periodAfter(0, 0.6)).isEqualTo(Duration.ofMillis(12));
+    void ticksGrowWithTheBusyShareUpToALimit() {
+        assertThat(periodAfter(0, 0.5)).isEqualTo(Duration.ofMillis(12));
+        assertThat(periodAfter(2000, 0.6)).isBetween(Duration.ofMillis(17), Duration.ofMillis(18));
+        assertThat(periodAfter(2000, 1)).isEqualTo(Duration.ofMillis(20));
     }
 
     /** After three seconds of ticks, 10 ms apart. */
     private Duration periodAfter(int requestsASecond, double share) {
         for (int tick = 0; tick < 300; tick++) {
             nowNanos += 10_000_000;
-            cpuNanos += (long) (10_000_000 * share);
             for (int request = 0; request < requestsASecond / 100; request++) {
                 pace.countRequest();
             }
-            var _ = pace.get();
+            var _ = pace.next(nowNanos, share);
         }
-        return pace.get();
+        return pace.next(nowNanos, share);
     }
 }

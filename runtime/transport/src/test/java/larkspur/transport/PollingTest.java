@@ -7,20 +7,14 @@ import java.net.InetSocketAddress;
 import java.net.URI;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** A loop whose ticks are long enough for it to poll, at both ends of a connection. */
 class PollingTest {
-    private final AtomicLong clock = new AtomicLong();
-
-    /** Its loop always seems to take a whole core. */
-    private final Pace busy = new Pace(() -> clock.addAndGet(1_000_000_000), clock::get);
-
     @Test
     void everyCallIsAnsweredAsTheConnectionGoesFromBusyToQuietAndBack() throws Exception {
-        try (NettyLoop loop = new NettyLoop("polling", busy);
+        try (NettyLoop loop = new NettyLoop("polling", _ -> Duration.ofMillis(12), true, bug -> { throw new AssertionError(bug); });
                 HttpServer server = HttpServer.start(
                         loop, new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 1 << 20, Rig::echo);
                 Http2Client client = new Http2Client(
