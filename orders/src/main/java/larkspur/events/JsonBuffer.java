@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
-import java.io.ByteArrayOutputStream;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
@@ -114,8 +113,13 @@ public final class JsonBuffer {
         return this;
     }
 
-    public void writeTo(ByteArrayOutputStream out) {
-        out.write(bytes, 0, size);
+    /** Holds the document at its start, until the next write. */
+    public byte[] array() {
+        return bytes;
+    }
+
+    public int size() {
+        return size;
     }
 
     public byte[] toByteArray() {

@@ -313,7 +313,11 @@ public final class Intake implements RequestHandler<Request, Reply> {
 
     @Override
     public int weightOf(Request request) {
-        return request.hasRead() ? 0 : request.getSerializedSize();
+        return switch (request.getKindCase()) {
+            case READ, LIST -> 0;
+            case PLACE -> request.getPlace().getBasket().size();
+            default -> request.getSerializedSize();
+        };
     }
 
     @Override

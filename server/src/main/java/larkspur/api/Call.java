@@ -7,7 +7,7 @@ import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import larkspur.platform.MemoryBudget;
-import larkspur.transport.BodyBytes;
+import larkspur.events.JsonBuffer;
 import larkspur.transport.Exchange;
 import larkspur.transport.Headers;
 import larkspur.transport.HttpRequest;
@@ -182,11 +182,11 @@ final class Call {
                         : new HttpResponse(response.status(), response.headers().with(added), response.body()));
     }
 
-    void respond(int status, Headers headers, BodyBytes body) {
+    void respond(int status, Headers headers, JsonBuffer body) {
         metrics.record(metricName, status, startNanos);
         onAnswered.run();
         Headers named = leader == null ? headers : headers.with("larkspur-leader", leader);
-        exchange.respond(status, added == null ? named : named.with(added), body);
+        exchange.respond(status, added == null ? named : named.with(added), body.array(), body.size());
     }
 
     private static Problem unsupported(String header, String expected, String given) {

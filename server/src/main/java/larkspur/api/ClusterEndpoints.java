@@ -35,7 +35,7 @@ final class ClusterEndpoints {
         return () -> {
             Topology map = cluster.topology();
             String tag = '"' + Long.toHexString(map.era()) + "-" + map.version() + "-" + cluster.shards() + '"';
-            HttpResponse response = EntityTags.callerHas(call.headers(), tag)
+            HttpResponse response = EntityTags.includes(EntityTags.known(call.headers()), tag)
                     ? HttpResponse.notModified(Json.HEADERS)
                     : Json.response(200, json -> {
                         json.writeNumberProperty("version", map.version())

@@ -95,7 +95,7 @@ final class DeadLetterEndpoints {
                     Json.object(json, "dead_letter", letter, DeadLetterEndpoints::write);
                     json.writeName("order")
                             .writeRawValue(
-                                    new String(orders.of(reply.getOrder()).take(), UTF_8).strip());
+                                    new String(orders.of(reply.getOrder()).toByteArray(), UTF_8).strip());
                 }));
     }
 

@@ -1,5 +1,6 @@
 package larkspur.api;
 
+import org.jspecify.annotations.Nullable;
 import java.util.stream.IntStream;
 import larkspur.transport.Headers;
 
@@ -20,14 +21,17 @@ final class EntityTags {
         return version < USUAL_VERSIONS ? USUAL[(int) version] : make(version);
     }
 
-    /** Whether If-None-Match names the version. It may be one of a list, or have been made weak by a proxy that compresses. */
-    static boolean callerHas(Headers request, long version) {
-        return request.get(IF_NONE_MATCH) != null && callerHas(request, tag(version));
+    /** The tags that the caller has, for {@link #includes}. */
+    static @Nullable String known(Headers request) {
+        return request.get(IF_NONE_MATCH);
     }
 
-    /** The same for any tag, which is given with its quotes. */
-    static boolean callerHas(Headers request, String tag) {
-        String tags = request.get(IF_NONE_MATCH);
+    static boolean includes(@Nullable String tags, long version) {
+        return tags != null && includes(tags, tag(version));
+    }
+
+    /** The tag is given with its quotes. It may be one of a list, or have been made weak by a proxy that compresses. */
+    static boolean includes(@Nullable String tags, String tag) {
         return tags != null && (tags.equals("*") || tags.contains(tag));
     }
 

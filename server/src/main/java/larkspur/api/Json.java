@@ -5,7 +5,7 @@ import java.util.Locale;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import larkspur.events.v1.Reason;
-import larkspur.transport.BodyBytes;
+import java.io.ByteArrayOutputStream;
 import larkspur.transport.Headers;
 import larkspur.transport.HttpResponse;
 import tools.jackson.core.JsonGenerator;
@@ -28,13 +28,13 @@ final class Json {
     }
 
     static byte[] object(Consumer<JsonGenerator> fields) {
-        BodyBytes bytes = new BodyBytes();
+        ByteArrayOutputStream bytes = new ByteArrayOutputStream();
         try (JsonGenerator json = FACTORY.createGenerator(ObjectWriteContext.empty(), bytes)) {
             json.writeStartObject();
             fields.accept(json);
             json.writeEndObject().writeRaw('\n');
         }
-        return bytes.take();
+        return bytes.toByteArray();
     }
 
     static <T> void object(JsonGenerator json, String name, T value, BiConsumer<JsonGenerator, T> fields) {

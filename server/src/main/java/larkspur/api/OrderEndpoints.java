@@ -1,5 +1,6 @@
 package larkspur.api;
 
+import org.jspecify.annotations.Nullable;
 import static java.util.Objects.requireNonNull;
 
 import java.time.Duration;
@@ -181,6 +182,8 @@ final class OrderEndpoints {
         private final Duration wait;
         private final int status;
         private final int heldBytes;
+        private final int customerHash;
+        private final @Nullable String knownTags;
 
         Question(Call call, String customer, Request.Builder request, Duration wait, int status) {
             this.call = call;
@@ -189,6 +192,8 @@ final class OrderEndpoints {
             this.wait = wait;
             this.status = status;
             this.heldBytes = call.weightBytes();
+ this.customerHash = customer.hashCode();
+ this.knownTags = EntityTags.known(call.headers());
         }
 
         @Override
@@ -214,7 +219,7 @@ final class OrderEndpoints {
 
         @Override
         public void accept(Cluster.Outcome outcome) {
-            budget.release(customer, heldBytes);
+            budget.release(customerHash, heldBytes);
             switch (outcome) {
                 case Cluster.Answered answered -> answer(answered.reply());
                 case Cluster.Undecided.OVERLOADED -> call.shed(Duration.ZERO);
@@ -224,7 +229,7 @@ final class OrderEndpoints {
 
         private void show(Order order) {
             Headers headers = EntityTags.headersOf(order.getVersion());
-            if (EntityTags.callerHas(call.headers(), order.getVersion())) {
+            if (EntityTags.includes(knownTags, order.getVersion())) {
                 call.respond(HttpResponse.notModified(headers));
             } else {
                 call.respond(OK, headers, json.of(order));

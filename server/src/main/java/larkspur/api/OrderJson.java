@@ -21,7 +21,6 @@ import larkspur.intake.v1.Order;
 import larkspur.intake.v1.OrderPage;
 import larkspur.intake.v1.Shipment;
 import larkspur.intake.v1.Status;
-import larkspur.transport.BodyBytes;
 
 /** Writes orders. Every request of a shopper ends here, so the text between the values is encoded only once. For one thread. */
 final class OrderJson {
@@ -64,37 +63,32 @@ final class OrderJson {
 
     private static final byte[] END_OF_PAGE = fragment("}\n");
 
-    private final BodyBytes body = new BodyBytes();
     private final JsonBuffer json = new JsonBuffer();
     private final Times times = new Times();
     private final BasketJson basket = new BasketJson(json);
 
-    /** Empty the result before the next call. */
-    BodyBytes of(Order order) {
+    /** The result is valid until the next call. */
+    JsonBuffer of(Order order) {
         json.clear();
         order(order);
-        json.raw('\n').writeTo(body);
-        return body;
+        return json.raw('\n');
     }
 
-    BodyBytes of(Refund refund) {
+    JsonBuffer of(Refund refund) {
         json.clear();
         refund(refund);
-        json.raw('\n').writeTo(body);
-        return body;
+        return json.raw('\n');
     }
 
-    BodyBytes of(OrderPage page) {
+    JsonBuffer of(OrderPage page) {
         json.clear().raw(ORDERS);
         for (int i = 0; i < page.getOrdersCount(); i++) {
             json.beforeEntry(i);
             order(page.getOrders(i));
         }
-        json.raw(NEXT_CURSOR)
+        return json.raw(NEXT_CURSOR)
                 .stringOrNull(page.getNextCursor())
-                .raw(END_OF_PAGE)
-                .writeTo(body);
-        return body;
+                .raw(END_OF_PAGE);
     }
 
     private void order(Order order) {

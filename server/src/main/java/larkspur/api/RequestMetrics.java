@@ -36,7 +36,7 @@ final class RequestMetrics {
     }
 
     long nowNanos() {
-        return loop.nanoTime();
+        return loop.recentNanos();
     }
 
     /** The route is a method, a space and a template. */
@@ -57,13 +57,13 @@ final class RequestMetrics {
 
     /** It needs no key. So callers who come together share one text, and a flood of them gets a tenth of the loop at most. */
     HttpResponse scrape() {
-        long startNanos = nowNanos();
+        long startNanos = loop.nanoTime();
         if (lastScrape == null || startNanos - scrapeSharedUntilNanos >= 0) {
             lastScrape = HttpResponse.of(
                     200,
                     "text/plain; version=0.0.4; charset=utf-8",
                     registry.scrape().getBytes(UTF_8));
-            scrapeSharedUntilNanos = nowNanos() + Math.min(9 * (nowNanos() - startNanos), LONGEST_SHARING.toNanos());
+            scrapeSharedUntilNanos = loop.nanoTime() + Math.min(9 * (loop.nanoTime() - startNanos), LONGEST_SHARING.toNanos());
         }
         return lastScrape;
     }

@@ -11,29 +11,31 @@ final class ByCustomer {
     private final long[] slots = new long[2 * ROW];
 
     long get(String customer) {
-        return Math.min(slots[first(customer)], slots[second(customer)]);
+        int hash = customer.hashCode();
+        return Math.min(slots[first(hash)], slots[second(hash)]);
     }
 
-    void add(String customer, long amount) {
-        slots[first(customer)] += amount;
-        slots[second(customer)] += amount;
+    void add(int customersHashCode, long amount) {
+        slots[first(customersHashCode)] += amount;
+        slots[second(customersHashCode)] += amount;
     }
 
     void raiseTo(String customer, long value) {
-        slots[first(customer)] = Math.max(slots[first(customer)], value);
-        slots[second(customer)] = Math.max(slots[second(customer)], value);
+        int hash = customer.hashCode();
+        slots[first(hash)] = Math.max(slots[first(hash)], value);
+        slots[second(hash)] = Math.max(slots[second(hash)], value);
     }
 
-    private static int first(String customer) {
-        return spread(customer) >>> ROW_BITS;
+    private static int first(int hash) {
+        return spread(hash) >>> ROW_BITS;
     }
 
-    private static int second(String customer) {
-        return ROW + (spread(customer) & (ROW - 1));
+    private static int second(int hash) {
+        return ROW + (spread(hash) & (ROW - 1));
     }
 
     /** Fibonacci hashing, since customers' names often differ only in their last digits. */
-    private static int spread(String customer) {
-        return (customer.hashCode() * 0x9E3779B9) >>> (Integer.SIZE - 2 * ROW_BITS);
+    private static int spread(int hash) {
+        return (hash * 0x9E3779B9) >>> (Integer.SIZE - 2 * ROW_BITS);
     }
 }

@@ -31,7 +31,12 @@ public final class MemoryBudget {
     }
 
     public void release(String customer, long bytes) {
-        held.add(customer, -bytes);
+        release(customer.hashCode(), bytes);
+    }
+
+    /** For a caller that would have to fetch the customer's id from memory only for this. */
+    public void release(int customersHashCode, long bytes) {
+        held.add(customersHashCode, -bytes);
         heldBytes -= bytes;
     }
 
@@ -48,7 +53,7 @@ public final class MemoryBudget {
         if (held.get(customer) + bytes > (ceilingBytes - heldBytes) / PARTS_OF_FREE) {
             return false;
         }
-        held.add(customer, bytes);
+        held.add(customer.hashCode(), bytes);
         heldBytes += bytes;
         return true;
     }

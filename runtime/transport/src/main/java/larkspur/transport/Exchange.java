@@ -1,5 +1,6 @@
 package larkspur.transport;
 
+import java.util.Arrays;
 import java.util.Iterator;
 import java.util.OptionalLong;
 
@@ -12,9 +13,9 @@ public interface Exchange {
 
     void respond(HttpResponse response);
 
-    /** Answers with what has been gathered, and empties it. A small body is then sent without an array of its own. */
-    default void respond(int status, Headers headers, BodyBytes body) {
-        respond(new HttpResponse(status, headers, body.take()));
+    /** Answers with the start of the array, which it doesn't keep. */
+    default void respond(int status, Headers headers, byte[] bytes, int length) {
+        respond(new HttpResponse(status, headers, Arrays.copyOf(bytes, length)));
     }
 
     /** Answers with a body of any size. The next chunk is asked for, on the loop, only when the caller has room for it. */

@@ -28,6 +28,7 @@ final class Head extends DefaultHttp2Headers {
     private @Nullable AsciiString scheme;
     private @Nullable AsciiString path;
     private @Nullable AsciiString status;
+    private int statusCode;
     /** A bit for each pseudo-header. */
     private int pseudoHeaders;
 
@@ -47,6 +48,7 @@ final class Head extends DefaultHttp2Headers {
         scheme = null;
         path = null;
         status = null;
+ statusCode = 0;
         pseudoHeaders = 0;
         contentLength = NO_LENGTH;
         if (textBytes > MOST_KEPT_BYTES) {
@@ -90,7 +92,7 @@ final class Head extends DefaultHttp2Headers {
 
     /** Zero if there is none, or it is not three digits. */
     int statusCode() {
-        return status != null && status.length() == 3 ? (int) Math.max(0, digits(status)) : 0;
+        return statusCode;
     }
 
     boolean hasPseudoHeaders() {
@@ -118,7 +120,10 @@ final class Head extends DefaultHttp2Headers {
             case METHOD -> method = value;
             case SCHEME -> scheme = value;
             case PATH -> path = value;
-            case STATUS -> status = value;
+            case STATUS -> {
+status = value;
+statusCode = value.length() == 3 ? (int) Math.max(0, digits(value)) : 0;
+}
             default -> {}
         }
     }
@@ -154,7 +159,7 @@ final class Head extends DefaultHttp2Headers {
         }
         long number = 0;
         for (int i = 0; i < text.length(); i++) {
-            int digit = text.byteAt(i) - '0';
+            int digit = text.array()[text.arrayOffset() + i] - '0';
             if (digit < 0 || digit > 9) {
                 return -1;
             }

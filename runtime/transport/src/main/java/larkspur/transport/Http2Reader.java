@@ -27,7 +27,6 @@ final class Http2Reader {
     // Where the parts of a frame's header lie (RFC 9113, section 4.1). The length comes first.
     private static final int TYPE_OFFSET = 3;
     private static final int FLAGS_OFFSET = 4;
-    private static final int STREAM_OFFSET = 5;
 
     private final boolean server;
     private final Http2FrameListener listener;
@@ -52,14 +51,15 @@ final class Http2Reader {
     void read(ChannelHandlerContext ctx, ByteBuf in) throws Http2Exception {
         prefaceRead = prefaceRead || readPreface(in);
         while (prefaceRead && in.readableBytes() >= FRAME_HEADER_LENGTH) {
-            int length = in.getInt(in.readerIndex()) >>> Byte.SIZE;
+            int lengthAndType = in.getInt(in.readerIndex());
+            int length = lengthAndType >>> Byte.SIZE;
             if (length > Http2Writer.MAX_FRAME_BYTES) {
                 throw connectionError(FRAME_SIZE_ERROR, "A frame is too large");
             }
             if (in.readableBytes() < FRAME_HEADER_LENGTH + length) {
                 break;
             }
-            readFrame(ctx, in, length);
+            readFrame(ctx, in, length, (byte) lengthAndType);
             continuedBytes = continuing ? continuedBytes + length : 0;
         }
         leftBytes = in.readableBytes();
@@ -75,19 +75,18 @@ final class Http2Reader {
         frames.close();
     }
 
-    private void readFrame(ChannelHandlerContext ctx, ByteBuf in, int length) throws Http2Exception {
+    private void readFrame(ChannelHandlerContext ctx, ByteBuf in, int length, byte type) throws Http2Exception {
         int start = in.readerIndex();
-        byte type = in.getByte(start + TYPE_OFFSET);
-        int flags = in.getByte(start + FLAGS_OFFSET);
-        int id = in.getInt(start + STREAM_OFFSET);
+        long endOfHeader = in.getLong(start + FRAME_HEADER_LENGTH - Long.BYTES);
+        int flags = (byte) (endOfHeader >>> Integer.SIZE);
+        int id = (int) endOfHeader;
         boolean last = (flags & END_STREAM) != 0;
         boolean plain = !continuing && id > 0;
         in.skipBytes(FRAME_HEADER_LENGTH + length);
         if (plain && type == Http2FrameTypes.DATA && (flags & ~END_STREAM) == 0) {
             listener.onDataRead(ctx, id, in.slice(start + FRAME_HEADER_LENGTH, length), 0, last);
         } else if (plain && type == Http2FrameTypes.HEADERS && (flags & ~END_STREAM) == END_HEADERS) {
-            ByteBuf block = in.slice(start + FRAME_HEADER_LENGTH, length);
-            listener.onHeadersRead(ctx, id, heads.decodeHeaders(id, block), 0, last);
+            listener.onHeadersRead(ctx, id, heads.decode(id, in, start + FRAME_HEADER_LENGTH, length), 0, last);
         } else {
             continuing = (flags & END_HEADERS) == 0
                     && (type == Http2FrameTypes.HEADERS

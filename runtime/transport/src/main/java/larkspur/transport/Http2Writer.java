@@ -88,9 +88,7 @@ final class Http2Writer {
 
     /** Writes a frame's header, and returns the buffer for its payload. */
     private ByteBuf frame(byte type, int flags, int streamId, int length) {
-        return outflow.pack()
-                .writeInt(length << Byte.SIZE | type)
-                .writeByte(flags)
-                .writeInt(streamId);
+        long allButFirstByte = (long) (length << Short.SIZE | type << Byte.SIZE | flags) << Integer.SIZE | streamId;
+        return outflow.pack().writeByte(length >>> Short.SIZE).writeLong(allButFirstByte);
     }
 }

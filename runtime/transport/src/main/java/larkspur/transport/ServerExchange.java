@@ -149,14 +149,13 @@ abstract class ServerExchange implements Exchange {
     }
 
     @Override
-    public final void respond(int status, Headers fields, BodyBytes content) {
-        if (abandoned || isHead() || answerMustWait() || !fitsAtOnce(content.size())) {
-            respond(new HttpResponse(status, fields, content.take()));
+    public final void respond(int status, Headers fields, byte[] bytes, int length) {
+        if (abandoned || isHead() || answerMustWait() || !fitsAtOnce(length)) {
+            Exchange.super.respond(status, fields, bytes, length);
         } else if (beginAnswer()) {
             complete = true;
-            writeAtOnce(status, fields, content.array(), content.size());
+            writeAtOnce(status, fields, bytes, length);
         }
-        content.reset();
     }
 
     @Override

@@ -1,5 +1,6 @@
 package larkspur.transport;
 
+import java.util.Arrays;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -127,11 +128,13 @@ class HttpServerTest {
     @ParameterizedTest
     @EnumSource
     void sendsBodiesOfAnySizeFromOneBuffer(Version version) throws Exception {
-        BodyBytes buffer = new BodyBytes();
+        byte[] buffer = new byte[250_000];
         URI url = Rig.url(rig.serve(exchange -> {
             String size = exchange.request().query();
-            buffer.writeBytes(size.repeat(Integer.parseInt(size)).getBytes(ISO_8859_1));
-            exchange.respond(200, Headers.NONE, buffer);
+            byte[] body = size.repeat(Integer.parseInt(size)).getBytes(ISO_8859_1);
+System.arraycopy(body, 0, buffer, 0, body.length);
+            exchange.respond(200, Headers.NONE, buffer, body.length);
+Arrays.fill(buffer, (byte) 0);
         }));
         try (var client = jdkClient(version)) {
             for (int size : new int[] {1, 900, 4096, 7, 8192, 9000, 50_000, 0, 3}) {

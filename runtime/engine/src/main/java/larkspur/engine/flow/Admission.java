@@ -61,7 +61,7 @@ public final class Admission {
 
     /** A no counts as a refusal. */
     public boolean hasRoom() {
-        accrue(loop.nanoTime());
+        accrue(loop.recentNanos());
         return admitsIf(credit > 0);
     }
 

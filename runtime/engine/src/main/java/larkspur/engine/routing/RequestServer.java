@@ -140,7 +140,7 @@ public final class RequestServer<Q extends MessageLite, R extends MessageLite> {
     private final class Visit implements Runnable {
         private final ServiceStore store;
         private Q request;
-        private final long cameNanos = loop.nanoTime();
+        private final long cameNanos = loop.recentNanos();
         private final long waitUntilNanos;
         private final boolean mayWait;
         private final int term;
@@ -173,11 +173,11 @@ public final class RequestServer<Q extends MessageLite, R extends MessageLite> {
             if (!store.isCurrent()) {
                 return;
             }
-            if (requester.isGone() || (!mayWait && loop.nanoTime() - cameNanos >= Requests.PATIENCE.toNanos())) {
+            if (requester.isGone() || (!mayWait && loop.recentNanos() - cameNanos >= Requests.PATIENCE.toNanos())) {
                 requester.trouble(Trouble.FAILED);
             } else if (!store.fence().isOpen() && !service.isServedWhileClosed(request)) {
                 requester.trouble(Trouble.CLOSED);
-            } else if (store.fence().awaitsFirstAnswers() && loop.nanoTime() - cameNanos < GRACE.toNanos()) {
+            } else if (store.fence().awaitsFirstAnswers() && loop.recentNanos() - cameNanos < GRACE.toNanos()) {
                 answerAfterAPause();
             } else if (!reader.isEmpty() && !rate.allows(reader)) {
                 requester.trouble(Trouble.OVERLOADED);
@@ -209,8 +209,8 @@ public final class RequestServer<Q extends MessageLite, R extends MessageLite> {
                 awaitRoom();
                 return;
             }
-            long waitNanos = mayWait && !tx.awaited().isEmpty() ? waitUntilNanos - loop.nanoTime() : 0;
-            long ageNanos = loop.nanoTime() - cameNanos;
+            long waitNanos = mayWait && !tx.awaited().isEmpty() ? waitUntilNanos - loop.recentNanos() : 0;
+            long ageNanos = loop.recentNanos() - cameNanos;
             Optional<Q> followUp = service.followUp(request, reply);
             if (followUp.isPresent()) {
                 request = followUp.get();
@@ -231,9 +231,11 @@ public final class RequestServer<Q extends MessageLite, R extends MessageLite> {
                         store.watchers().watch(tx.awaited(), this)::fire);
             } else {
                 // This waits for the whole of the tick's entry, which the transaction's effects are about to join.
+                // By then the request has left the CPU's cache.
+                boolean awaitsBackup = service.awaitsBackup(request);
                 requester.whenConfirmed(store, () -> {
                     release();
-                    if (service.awaitsBackup(request)) {
+                    if (awaitsBackup) {
                         store.world().backupWait().then(store.id(), () -> requester.reply(term, reply));
                     } else {
                         requester.reply(term, reply);
@@ -244,17 +246,17 @@ public final class RequestServer<Q extends MessageLite, R extends MessageLite> {
 
         /** The pauses grow with the request's age, so that a long wait costs few tries. */
         private void answerAfterAPause() {
-            long ageNanos = loop.nanoTime() - cameNanos;
+            long ageNanos = loop.recentNanos() - cameNanos;
             long pauseNanos = Math.max(LEAST_PAUSE.toNanos(), Math.min(ageNanos / 2, GRACE.toNanos() - ageNanos));
             loop.schedule(Duration.ofNanos(pauseNanos), this::answerAnew);
         }
 
         /** No room can come while nothing commits, so a stall counts as one pause. */
         private void awaitRoom() {
-            long dueNanos = loop.nanoTime() + PAUSE_FOR_ROOM.toNanos();
+            long dueNanos = loop.recentNanos() + PAUSE_FOR_ROOM.toNanos();
             waitedForRoom = waitedForRoom.plus(PAUSE_FOR_ROOM);
             store.whenCommitted(() ->
-                    loop.schedule(Duration.ofNanos(Math.max(0, dueNanos - loop.nanoTime())), this::answerAnew));
+                    loop.schedule(Duration.ofNanos(Math.max(0, dueNanos - loop.recentNanos())), this::answerAnew));
         }
 
         private boolean holdWait() {

@@ -354,7 +354,7 @@ public final class Requests<Q extends MessageLite, R extends MessageLite> {
 
     private final class Pending extends IntrusiveList.Element<Pending> implements RequestServer.Requester<R> {
         final long id = ++lastId;
-        private final long askedNanos = loop.nanoTime();
+        private final long askedNanos = loop.recentNanos();
         private final Route route;
         private final Q request;
         private final long waitUntilNanos;
@@ -461,7 +461,7 @@ public final class Requests<Q extends MessageLite, R extends MessageLite> {
             if (!heeds(term)) {
                 return;
             }
-            route.heardNanos = loop.nanoTime();
+            route.heardNanos = loop.recentNanos();
             route.inTouchNanos = route.heardNanos;
             route.leaderInTouchNanos = route.heardNanos;
             if (finish()) {
