@@ -1,8 +1,8 @@
 package larkspur.api;
 
-import org.jspecify.annotations.Nullable;
 import java.util.stream.IntStream;
 import larkspur.transport.Headers;
+import org.jspecify.annotations.Nullable;
 
 /** An order's ETag is its version in quotes, since one version is one state (RFC 9110, sections 8.8.3 and 13.1.2). */
 final class EntityTags {

@@ -1,11 +1,11 @@
 package larkspur.api;
 
+import java.io.ByteArrayOutputStream;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import larkspur.events.v1.Reason;
-import java.io.ByteArrayOutputStream;
 import larkspur.transport.Headers;
 import larkspur.transport.HttpResponse;
 import tools.jackson.core.JsonGenerator;

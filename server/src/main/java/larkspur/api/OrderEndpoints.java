@@ -1,6 +1,5 @@
 package larkspur.api;
 
-import org.jspecify.annotations.Nullable;
 import static java.util.Objects.requireNonNull;
 
 import java.time.Duration;
@@ -22,6 +21,7 @@ import larkspur.platform.MemoryBudget;
 import larkspur.transport.Headers;
 import larkspur.transport.HttpResponse;
 import larkspur.transport.Urls;
+import org.jspecify.annotations.Nullable;
 
 /** The requests about one customer's orders, each of which is one question to that customer's shard. */
 final class OrderEndpoints {
@@ -192,8 +192,8 @@ final class OrderEndpoints {
             this.wait = wait;
             this.status = status;
             this.heldBytes = call.weightBytes();
- this.customerHash = customer.hashCode();
- this.knownTags = EntityTags.known(call.headers());
+            this.customerHash = customer.hashCode();
+            this.knownTags = EntityTags.known(call.headers());
         }
 
         @Override

@@ -86,9 +86,7 @@ final class OrderJson {
             json.beforeEntry(i);
             order(page.getOrders(i));
         }
-        return json.raw(NEXT_CURSOR)
-                .stringOrNull(page.getNextCursor())
-                .raw(END_OF_PAGE);
+        return json.raw(NEXT_CURSOR).stringOrNull(page.getNextCursor()).raw(END_OF_PAGE);
     }
 
     private void order(Order order) {

@@ -63,7 +63,8 @@ final class RequestMetrics {
                     200,
                     "text/plain; version=0.0.4; charset=utf-8",
                     registry.scrape().getBytes(UTF_8));
-            scrapeSharedUntilNanos = loop.nanoTime() + Math.min(9 * (loop.nanoTime() - startNanos), LONGEST_SHARING.toNanos());
+            scrapeSharedUntilNanos =
+                    loop.nanoTime() + Math.min(9 * (loop.nanoTime() - startNanos), LONGEST_SHARING.toNanos());
         }
         return lastScrape;
     }

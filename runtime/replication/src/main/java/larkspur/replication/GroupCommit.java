@@ -2,6 +2,7 @@ package larkspur.replication;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
 import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.ArrayDeque;

@@ -71,6 +71,7 @@ final class NodeLoads {
     private final Network network;
     private final Map<Integer, Peer> peers = new HashMap<>();
     private final Samples delays = new Samples(5 * REPORTS_A_SECOND);
+    private final long startedAt;
     private long idleFrom;
     private LoadReport own = LoadReport.getDefaultInstance();
 
@@ -78,7 +79,8 @@ final class NodeLoads {
         this.loop = machine.loop();
         this.monitor = loop.load();
         this.network = machine.network();
-        this.idleFrom = loop.nanoTime();
+        this.startedAt = loop.nanoTime();
+        this.idleFrom = startedAt;
         network.listen(Network.Topic.LOAD, (from, bytes) -> hear(from, LoadReport.parseFrom(bytes)));
     }
 
@@ -190,8 +192,10 @@ final class NodeLoads {
         peer.activePulses = 0;
         // A report that has waited out a pause of this node times the pause, both here and as an echo.
         peer.readLate = !monitor.recentPause().isZero();
-        if (report.hasEchoNanos() && !peer.readLate) {
-            peer.lastRoundTripNanos = peer.heardAt - report.getEchoNanos();
+        long roundTripNanos = peer.heardAt - report.getEchoNanos();
+        // The echo of an earlier process's report is on another clock.
+        if (report.hasEchoNanos() && !peer.readLate && roundTripNanos <= peer.heardAt - startedAt) {
+            peer.lastRoundTripNanos = roundTripNanos;
             peer.roundTrips.add(peer.lastRoundTripNanos);
         }
     }

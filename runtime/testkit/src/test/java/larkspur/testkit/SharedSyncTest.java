@@ -1,6 +1,5 @@
 package larkspur.testkit;
 
-import larkspur.replication.Stores;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -12,6 +11,7 @@ import larkspur.replication.Assignment;
 import larkspur.replication.GroupId;
 import larkspur.replication.Machine;
 import larkspur.replication.Store;
+import larkspur.replication.Stores;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -20,7 +20,8 @@ class SharedSyncTest {
     private static final ByteString KEY = ByteString.copyFromUtf8("key");
 
     private final Simulation simulation = new Simulation(1);
-    private final SimulatedCluster cluster = new SimulatedCluster(simulation, SimulatedCluster.SMALL, this::countingSyncs, this::boot);
+    private final SimulatedCluster cluster =
+            new SimulatedCluster(simulation, SimulatedCluster.SMALL, this::countingSyncs, this::boot);
     private int syncs;
     private long slowestCommitNanos;
 
@@ -56,18 +57,28 @@ class SharedSyncTest {
     }
 
     private Machine countingSyncs(Machine real) {
-        return new Machine(real.node(), real.loop(), real.ticker(), real.network(), real.random(), real.disk(), real.engine(), name -> {
-            Executor thread = real.threads().apply(name);
-            return task -> {
-                syncs += name.equals(Machine.SYNC_THREAD) ? 1 : 0;
-                thread.execute(task);
-            };
-        });
+        return new Machine(
+                real.node(),
+                real.loop(),
+                real.ticker(),
+                real.network(),
+                real.random(),
+                real.disk(),
+                real.engine(),
+                name -> {
+                    Executor thread = real.threads().apply(name);
+                    return task -> {
+                        syncs += name.equals(Machine.SYNC_THREAD) ? 1 : 0;
+                        thread.execute(task);
+                    };
+                });
     }
 
     private void boot(SimulatedProcess process, Stores stores) {
         for (int group = 0; group < 3; group++) {
-            stores.place(new GroupId("test", group), Assignment.founding(List.of(group, (group + 1) % 3, (group + 2) % 3)),
+            stores.place(
+                    new GroupId("test", group),
+                    Assignment.founding(List.of(group, (group + 1) % 3, (group + 2) % 3)),
                     store -> new Writer(process, store));
         }
     }
@@ -93,7 +104,8 @@ class SharedSyncTest {
         @Override
         public void sealing() {
             long sealedNanos = process.loop().nanoTime();
-            store.whenCommitted(() -> slowestCommitNanos = Math.max(slowestCommitNanos, process.loop().nanoTime() - sealedNanos));
+            store.whenCommitted(() -> slowestCommitNanos =
+                    Math.max(slowestCommitNanos, process.loop().nanoTime() - sealedNanos));
         }
 
         @Override

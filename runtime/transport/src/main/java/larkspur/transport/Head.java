@@ -48,7 +48,7 @@ final class Head extends DefaultHttp2Headers {
         scheme = null;
         path = null;
         status = null;
- statusCode = 0;
+        statusCode = 0;
         pseudoHeaders = 0;
         contentLength = NO_LENGTH;
         if (textBytes > MOST_KEPT_BYTES) {
@@ -121,9 +121,9 @@ final class Head extends DefaultHttp2Headers {
             case SCHEME -> scheme = value;
             case PATH -> path = value;
             case STATUS -> {
-status = value;
-statusCode = value.length() == 3 ? (int) Math.max(0, digits(value)) : 0;
-}
+                status = value;
+                statusCode = value.length() == 3 ? (int) Math.max(0, digits(value)) : 0;
+            }
             default -> {}
         }
     }

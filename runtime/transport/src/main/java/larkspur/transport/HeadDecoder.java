@@ -113,7 +113,10 @@ final class HeadDecoder extends DefaultHttp2HeadersDecoder {
             int first = bytes[at++];
             if (first >= 0) {
                 int lengthAt = (first & FULL_NAME_PREFIX) == FULL_NAME_PREFIX ? at + 1 : at;
-                if (first >= FIRST_THAT_CHANGES_TABLE || lengthAt >= length || bytes[at] < 0 || Byte.toUnsignedInt(bytes[lengthAt]) >= FULL_PREFIX) {
+                if (first >= FIRST_THAT_CHANGES_TABLE
+                        || lengthAt >= length
+                        || bytes[at] < 0
+                        || Byte.toUnsignedInt(bytes[lengthAt]) >= FULL_PREFIX) {
                     return false;
                 }
                 at = lengthAt + 1 + bytes[lengthAt];
@@ -129,7 +132,7 @@ final class HeadDecoder extends DefaultHttp2HeadersDecoder {
         for (int at = 0; at < length; ) {
             int first = bytes[at++];
             int index = first & (first < 0 ? FULL_PREFIX : FULL_NAME_PREFIX);
-TableEntry entry = entry(first >= 0 && index == FULL_NAME_PREFIX ? index + bytes[at++] : index);
+            TableEntry entry = entry(first >= 0 && index == FULL_NAME_PREFIX ? index + bytes[at++] : index);
             if (entry.kind == Kind.UNUSUAL || (last != null && entry.kind != last && entry.kind != Kind.ORDINARY)) {
                 return false;
             }

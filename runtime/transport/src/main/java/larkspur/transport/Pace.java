@@ -35,11 +35,13 @@ public final class Pace {
     /** The period of a tick that begins now. */
     Duration next(long nowNanos, double busyShare) {
         long elapsedNanos = nowNanos - lastNanos;
-        requestsANanosecond += (requests - requestsBefore - requestsANanosecond * elapsedNanos) / Math.max(elapsedNanos, MEMORY.toNanos());
+        requestsANanosecond += (requests - requestsBefore - requestsANanosecond * elapsedNanos)
+                / Math.max(elapsedNanos, MEMORY.toNanos());
         requestsBefore = requests;
         lastNanos = nowNanos;
         double traffic = Math.min(1, 1e9 * requestsANanosecond / USUAL_REQUESTS_A_SECOND);
         double fullness = busyShare / USUAL_SHARE;
-        return Duration.ofNanos(Math.min(LONGEST.toNanos(), (long) (USUAL.toNanos() * Math.max(traffic, fullness * fullness))));
+        return Duration.ofNanos(
+                Math.min(LONGEST.toNanos(), (long) (USUAL.toNanos() * Math.max(traffic, fullness * fullness))));
     }
 }

@@ -1,16 +1,16 @@
 package larkspur.transport;
 
-import java.util.List;
-import java.util.Arrays;
-import java.util.SplittableRandom;
-import java.util.stream.Collectors;
-import io.netty.handler.codec.http2.DefaultHttp2HeadersDecoder;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.Unpooled;
+import io.netty.handler.codec.http2.DefaultHttp2HeadersDecoder;
 import io.netty.handler.codec.http2.Http2Exception;
 import io.netty.handler.codec.http2.Http2Headers;
+import java.util.Arrays;
 import java.util.HexFormat;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 
 class HeadDecoderTest {
@@ -42,8 +42,29 @@ class HeadDecoderTest {
     @Test
     void agreesWithNettyOnRandomHeads() {
         List<String> fields = List.of(
-                "82", "86", "88", "81", "90", "b9", "be", "bf", "c0", "04022f61", "0400", "14022f62", "0f0d0131", "0f0d0178", "1f2f0161",
-                "0f300162", "0000", "0001610162", "4002746508747261696c657273", "4001410162", "4001610162", ADD_STATUS_503, "7f2f0163");
+                "82",
+                "86",
+                "88",
+                "81",
+                "90",
+                "b9",
+                "be",
+                "bf",
+                "c0",
+                "04022f61",
+                "0400",
+                "14022f62",
+                "0f0d0131",
+                "0f0d0178",
+                "1f2f0161",
+                "0f300162",
+                "0000",
+                "0001610162",
+                "4002746508747261696c657273",
+                "4001410162",
+                "4001610162",
+                ADD_STATUS_503,
+                "7f2f0163");
         SplittableRandom random = new SplittableRandom(1);
         Head expected = new Head();
         HeadDecoder small = new HeadDecoder(180);
@@ -54,7 +75,9 @@ class HeadDecoderTest {
             }
         };
         for (int round = 0; round < 50_000; round++) {
-            String hex = random.ints(random.nextInt(6), 0, fields.size()).mapToObj(fields::get).collect(Collectors.joining())
+            String hex = random.ints(random.nextInt(6), 0, fields.size())
+                            .mapToObj(fields::get)
+                            .collect(Collectors.joining())
                     + (random.nextInt(20) == 0 ? HexFormat.of().toHexDigits((short) random.nextInt()) : "");
             for (int times = random.nextInt(1, 3); times > 0; times--) {
                 assertThat(outcome(small, hex)).as(hex).isEqualTo(outcome(netty, hex));
@@ -64,8 +87,14 @@ class HeadDecoderTest {
 
     private static List<?> outcome(DefaultHttp2HeadersDecoder decoder, String hex) {
         try {
-            Head head = (Head) decoder.decodeHeaders(1, Unpooled.wrappedBuffer(HexFormat.of().parseHex(hex)));
-            return Arrays.asList(head.method(), head.path(), head.statusCode(), head.contentLength(), List.of(head.fields().encoded()));
+            Head head = (Head) decoder.decodeHeaders(
+                    1, Unpooled.wrappedBuffer(HexFormat.of().parseHex(hex)));
+            return Arrays.asList(
+                    head.method(),
+                    head.path(),
+                    head.statusCode(),
+                    head.contentLength(),
+                    List.of(head.fields().encoded()));
         } catch (Http2Exception e) {
             return List.of(e.getClass(), e.error());
         }

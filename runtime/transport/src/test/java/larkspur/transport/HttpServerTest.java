@@ -1,6 +1,5 @@
 package larkspur.transport;
 
-import java.util.Arrays;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -19,6 +18,7 @@ import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
@@ -132,9 +132,9 @@ class HttpServerTest {
         URI url = Rig.url(rig.serve(exchange -> {
             String size = exchange.request().query();
             byte[] body = size.repeat(Integer.parseInt(size)).getBytes(ISO_8859_1);
-System.arraycopy(body, 0, buffer, 0, body.length);
+            System.arraycopy(body, 0, buffer, 0, body.length);
             exchange.respond(200, Headers.NONE, buffer, body.length);
-Arrays.fill(buffer, (byte) 0);
+            Arrays.fill(buffer, (byte) 0);
         }));
         try (var client = jdkClient(version)) {
             for (int size : new int[] {1, 900, 4096, 7, 8192, 9000, 50_000, 0, 3}) {

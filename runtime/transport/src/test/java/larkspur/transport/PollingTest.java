@@ -14,7 +14,9 @@ import org.junit.jupiter.api.Test;
 class PollingTest {
     @Test
     void everyCallIsAnsweredAsTheConnectionGoesFromBusyToQuietAndBack() throws Exception {
-        try (NettyLoop loop = new NettyLoop("polling", _ -> Duration.ofMillis(12), true, bug -> { throw new AssertionError(bug); });
+        try (NettyLoop loop = new NettyLoop("polling", _ -> Duration.ofMillis(12), true, bug -> {
+                    throw new AssertionError(bug);
+                });
                 HttpServer server = HttpServer.start(
                         loop, new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 1 << 20, Rig::echo);
                 Http2Client client = new Http2Client(
