@@ -43,6 +43,8 @@ class EarlierReleasesIT {
                 .map(order -> order.path("status").asString())
                 .contains("pending", "stuck", "confirmed", "rejected", "cancelled");
 
+        // Only releases from 0.4.0 on have fences, and the file that names them.
+        boolean recovered = Files.notExists(dir.resolve("release"));
         try (var cluster = TestCluster.up(dir, "--archive=" + dir.resolve("archive"))) {
             Storefront shop = cluster.storefront(0);
             for (JsonNode kept : orders) {
@@ -51,9 +53,11 @@ class EarlierReleasesIT {
                 if (isStuck(kept)) {
                     shop.awaitField(kept, "charge", "uncharged");
                 }
-                requireSame(kept, shop.read(kept));
-                requireSame(kept, Storefront.body(shop.place(customer, "basket-1", basket), 202));
-                assertThat(shop.list(customer)).singleElement().satisfies(listed -> requireSame(kept, listed));
+                requireSame(kept, shop.read(kept), recovered);
+                requireSame(kept, Storefront.body(shop.place(customer, "basket-1", basket), 202), recovered);
+                assertThat(shop.list(customer))
+                        .singleElement()
+                        .satisfies(listed -> requireSame(kept, listed, recovered));
             }
 
             if (Files.exists(dir.resolve("feed.json"))) {
@@ -93,10 +97,10 @@ class EarlierReleasesIT {
     }
 
     /** An open order moves on as soon as the nodes start. Any order may have gained fields. */
-    private static void requireSame(JsonNode kept, JsonNode seen) {
+    private static void requireSame(JsonNode kept, JsonNode seen, boolean recovered) {
         boolean open = kept.path("customer").asString().startsWith("open");
         ObjectNode expected = (ObjectNode) kept.deepCopy();
-        if (isStuck(kept)) {
+        if (recovered && isStuck(kept)) {
             // The start marks it as unchecked, which takes its version to the time of day, and the providers' answer
             // clears the mark.
             assertThat(seen.path("version").asLong())
