@@ -74,7 +74,7 @@ public enum CallFormat implements Call.Format {
         return new Call(
                 operation,
                 loadRequest(subject, stored.getRequest()),
-                keyOf(stored, operation),
+                hasFirstKey(subject, stored, operation) ? CallKey.after(0) : keyOf(stored, operation),
                 stored.getReplay(),
                 stored.getInDoubt(),
                 stored.getDeadline());
@@ -89,6 +89,12 @@ public enum CallFormat implements Call.Format {
         CallRequest request = note.orElseGet(() -> CallRequest.lost((Operation) operation));
         // With a deadline that has passed, the key is closed and nothing is sent.
         return new Call(operation, request, key, stored.getReplay(), true, note.isPresent() ? 0 : Holds.GONE);
+    }
+
+    /** Nearly all of a backlog has. Such a key needs no text in memory or in the log. */
+    private static boolean hasFirstKey(Subject subject, StoredCall stored, Operation operation) {
+        return stored.getTries() == 1
+                && stored.getKey().equals(CallKey.after(0).text(new OrderRef(subject.key()).id(), operation));
     }
 
     private static CallKey keyOf(StoredCall stored, Call.Operation operation) {

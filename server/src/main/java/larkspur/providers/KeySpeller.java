@@ -10,21 +10,19 @@ import larkspur.spi.CallKey;
 
 /** Spells idempotency keys as bytes. Nearly all are first tries, which are an order's id and one ending for each operation. */
 final class KeySpeller {
-    private static final CallKey FIRST = CallKey.after(0);
     private static final Map<Operation, byte[]> FIRST_ENDINGS = new EnumMap<>(Operation.class);
 
     static {
         for (Operation operation : Operation.values()) {
-            FIRST_ENDINGS.put(operation, FIRST.text("", operation).getBytes(ISO_8859_1));
+            FIRST_ENDINGS.put(operation, CallKey.after(0).text("", operation).getBytes(ISO_8859_1));
         }
     }
 
     private KeySpeller() {}
 
-    @SuppressWarnings("ReferenceEquality") // An equal key is only spelt more slowly.
     static byte[] spell(CallKey key, byte[] orderId, Operation operation) {
         byte[] ending = FIRST_ENDINGS.get(operation);
-        if (key != FIRST || ending == null) {
+        if (!key.isFirst() || ending == null) {
             return key.text(new String(orderId, ISO_8859_1), operation).getBytes(ISO_8859_1);
         }
         byte[] text = Arrays.copyOf(orderId, orderId.length + ending.length);

@@ -13,8 +13,9 @@ public final class LoadMonitor {
     public enum Priority {
         /** Over 1, since a loop that never sleeps is still well if its turns are short. */
         NEW_ORDERS(1.03),
-        BACKLOG(0.82),
-        UPKEEP(0.78);
+        /** Leaves room for the checkpoints and merges that a backlog brings, which take a tenth of the core on other threads. */
+        BACKLOG(0.72),
+        UPKEEP(0.68);
 
         private final double mostBusy;
 

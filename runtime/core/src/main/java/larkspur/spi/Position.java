@@ -1,5 +1,7 @@
 package larkspur.spi;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import java.util.HexFormat;
 import java.util.regex.Pattern;
 
@@ -28,6 +30,15 @@ public record Position(Fence fence, int term, long index) implements Comparable<
 
     public String text() {
         return fence.text() + '-' + HEX.toHexDigits(term) + '-' + HEX.toHexDigits(index);
+    }
+
+    /** The text of the position that differs from a given one only in its index. */
+    public static String withIndex(String text, long index) {
+        byte[] digits = text.getBytes(ISO_8859_1);
+        for (int place = 0; place < 2 * Long.BYTES; place++) {
+            digits[digits.length - 1 - place] = (byte) Character.forDigit((int) (index >>> (4 * place)) & 0xf, 16);
+        }
+        return new String(digits, ISO_8859_1);
     }
 
     @Override

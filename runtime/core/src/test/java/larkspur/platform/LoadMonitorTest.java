@@ -54,7 +54,7 @@ class LoadMonitorTest {
     void workGivesWayInOrderOfPriority() {
         work(30, 5, 5);
         assertThat(mayGrow()).containsExactly(Priority.values());
-        work(30, 8, 2);
+        work(30, 7, 3);
         assertThat(mayGrow()).containsExactly(Priority.NEW_ORDERS, Priority.BACKLOG);
         work(30, 9, 1);
         assertThat(mayGrow()).containsExactly(Priority.NEW_ORDERS);

@@ -38,10 +38,7 @@ public final class Dispatcher {
     private final Scouting scouting;
     private final List<Task> arrivals = new ArrayList<>();
     private final WaitingCalls waiting;
-
-    /** Those that the open entry will commit. */
-    private List<CallAttempt> starting = new ArrayList<>();
-
+    private final Departures departures;
     private long forwardBytesInFlight;
 
     /** The providers are all those that the group calls. */
@@ -67,6 +64,7 @@ public final class Dispatcher {
         this.forward = new Lanes(store, outlet, fences, caller.forwardOperation());
         operations.add(forward);
         this.outage = new OutageTimer(store, outlet, forward.circuit);
+        this.departures = new Departures(store);
         this.laterSteps = new LaterSteps(store);
         this.waiting = new WaitingCalls(store, operations, laterSteps, new Starter());
         this.scouting = new Scouting(store, outlet);
@@ -131,9 +129,7 @@ public final class Dispatcher {
             }
         }
         arrivals.clear();
-        if (!starting.isEmpty()) {
-            departWhenCommitted();
-        }
+        departures.seal();
         waiting.pollWhileDue();
     }
 
@@ -292,17 +288,6 @@ public final class Dispatcher {
         waiting.add(lanesOf(task.call), task);
     }
 
-    /** All of an entry's calls leave together, so the code that writes them finds the CPU's caches warm. */
-    private void departWhenCommitted() {
-        List<CallAttempt> attempts = starting;
-        starting = new ArrayList<>(2 * attempts.size());
-        store.whenCommitted(() -> {
-            for (int index = 0; index < attempts.size(); index++) {
-                attempts.get(index).run();
-            }
-        });
-    }
-
     /**
      * A task whose budget is spent still gets its turn, unless a call that left after the budget's end has shown that turn to be
      * hopeless. The provider may have come back at the last moment.
@@ -379,7 +364,7 @@ public final class Dispatcher {
             task.subject = store.slots().pin(task.subject, task);
             task.attempt = new CallAttempt(context, task, permit, listener);
             addBytesInFlight(task.call, task.attempt.bytes);
-            starting.add(task.attempt);
+            departures.add(task.attempt);
         }
     }
 }

@@ -34,7 +34,7 @@ public final class RegionFence {
     private @Nullable Failure lastFailure;
     private boolean lost;
     private @Nullable Origin origin;
-    private long originIndex;
+    private Position position = Position.HIGHEST;
 
     private record Failure(long sentNanos, String error) {}
 
@@ -68,9 +68,16 @@ public final class RegionFence {
     /** For a request that leaves now. */
     public Origin origin() {
         LogPosition write = group.lastWrite();
-        if (origin == null || write.getIndex() != originIndex) {
-            originIndex = write.getIndex();
-            origin = new Origin(caller, new Position(group.fence(), write.getTerm(), write.getIndex()).text());
+        if (origin == null || write.getIndex() != position.index()) {
+            Position next = new Position(group.fence(), write.getTerm(), write.getIndex());
+            origin = new Origin(
+                    caller,
+                    origin != null
+                                    && next.term() == position.term()
+                                    && next.fence().equals(position.fence())
+                            ? Position.withIndex(origin.position(), next.index())
+                            : next.text());
+            position = next;
         }
         return origin;
     }

@@ -20,6 +20,11 @@ public final class CatchUp {
     /** The greatest extra that is taken in one step, as a part of the new calls. While those wait, they cost less than they will. */
     private static final double MOST_AT_ONCE = 1;
 
+    /** Between these headrooms the extra is withheld at once, since a node that is tipping over can't wait for it to fall. */
+    private static final double NO_BRAKE = 0.97;
+
+    private static final double FULL_BRAKE = 0.75;
+
     /** An extra that is not used is halved in 7 s. */
     private static final double FADE = 0.1;
 
@@ -119,6 +124,9 @@ public final class CatchUp {
                 LEAST_PER_SECOND / stores - joinsPerSecond,
                 joinsPerSecond * (afterOutage && holdsBack ? GROWING : SHRINKING));
         extraPerSecond = Math.max(least, Math.min(extraPerSecond, MOST_EXTRA_PER_SECOND));
-        credit = Math.min(mostCredit, credit + extraPerSecond * seconds);
+        double unbraked = Math.clamp((headroom - FULL_BRAKE) / (NO_BRAKE - FULL_BRAKE), 0, 1);
+        double alwaysPerSecond = Math.min(extraPerSecond, Math.max(0, least));
+        credit = Math.min(
+                mostCredit, credit + (alwaysPerSecond + unbraked * (extraPerSecond - alwaysPerSecond)) * seconds);
     }
 }

@@ -31,6 +31,15 @@ class CatchUpTest {
     }
 
     @Test
+    void aNodeThatIsSuddenlyFullSlowsItsBacklogAtOnce() {
+        Node node = new Node(0, 10_000);
+        node.run(30);
+        node.otherLoad = 1;
+
+        assertThat(node.run(1)).isLessThan(1500);
+    }
+
+    @Test
     void aNodeThatIsNearlyFullStillGainsOnItsBacklog() {
         Node node = new Node(2000, 1_000_000);
         node.otherLoad = 0.8;
