@@ -16,6 +16,7 @@ import java.time.Duration;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.random.RandomGenerator;
 import larkspur.intake.orders.PageRoom;
 import larkspur.intake.v1.Verb;
@@ -31,6 +32,9 @@ import org.slf4j.LoggerFactory;
 public final class HttpApi implements HttpHandler {
     /** The limit to give the server. */
     public static final int MAX_BODY_BYTES = PageRoom.MOST_ORDER_BYTES;
+
+    /** A balancer or a supervisor would take a node that doesn't answer here for dead. */
+    public static final Set<String> MONITORED_PATHS = Set.of("/livez", "/healthz", "/readyz", "/metrics");
 
     private static final Logger LOG = LoggerFactory.getLogger(HttpApi.class);
 
@@ -184,7 +188,7 @@ public final class HttpApi implements HttpHandler {
     @Override
     public HttpResponse refuse(int status, String cause) {
         metrics.record(RequestMetrics.UNROUTED, status, metrics.nowNanos());
-        return Problem.unreadable(status, cause).toResponse(random);
+        return status == 503 ? Problem.overloaded(Duration.ZERO, random) : Problem.unreadable(status, cause).toResponse(random);
     }
 
     /** Each route has a share of its own, so that a flood of lists can't keep a job from being stopped. */

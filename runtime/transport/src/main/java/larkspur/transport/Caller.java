@@ -44,6 +44,7 @@ final class Caller extends ByteToMessageDecoder {
     private @Nullable Protocol protocol;
     private boolean lacksTls;
     private boolean vouchedFor;
+    private boolean onlyMonitors = true;
     private long requests;
     private long keyedBodyBytes;
     private boolean resting;
@@ -119,8 +120,14 @@ final class Caller extends ByteToMessageDecoder {
         return sentAfterNanos;
     }
 
-    void noteRequest() {
+    void noteRequest(String target) {
         requests++;
+        onlyMonitors = onlyMonitors && server.isReserved(target);
+    }
+
+    /** Whether it has asked at the {@linkplain HttpServer#reserveFor reserved paths}, and nowhere else. */
+    boolean isMonitor() {
+        return requests > 0 && onlyMonitors;
     }
 
     /** From now on, a request that offers no key is not handled. */

@@ -10,7 +10,7 @@ public interface HttpHandler {
     /**
      * Words the answer to a request that was not read to its end.
      *
-     * @param status 400 malformed, 408 too slow, 413 body too large, 414 or 431 head too large
+     * @param status 400 malformed, 408 too slow, 413 body too large, 414 or 431 head too large, 503 no room for its connection
      */
     default HttpResponse refuse(int status, String cause) {
         return HttpResponse.of(status, "text/plain; charset=utf-8", (cause + "\n").getBytes(UTF_8));

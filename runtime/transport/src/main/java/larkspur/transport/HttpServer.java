@@ -11,6 +11,7 @@ import java.util.Date;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
+import java.util.Set;
 import java.util.function.LongConsumer;
 import larkspur.platform.MemoryBudget;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +28,9 @@ public final class HttpServer implements AutoCloseable {
     /** How many connections a full server looks at for an idle one, so that a flood of new ones stays cheap. */
     private static final int EVICTION_TRIES = 16;
 
+    /** A full server takes one more connection for this many, to see whether it asks at a reserved path. */
+    private static final int CONNECTIONS_PER_OVERFLOW = 16;
+
     private static final long MAX_HELD_BYTES = 128 << 20;
     /** For requests that were on their way when their caller was told to go. */
     private static final Duration NOTICE = Duration.ofMillis(250);
@@ -42,10 +46,19 @@ public final class HttpServer implements AutoCloseable {
     @Nullable
     Strangers strangers;
 
+    /** The share of those who ask only at the {@linkplain #reserveFor reserved paths}. */
+    final Strangers monitors;
+
+    /** Tests lower it. */
+    int maxConnections = Descriptors.forCallers();
+
     private final Duration second;
     private final SequencedSet<Caller> callers = new LinkedHashSet<>();
-    private final int maxConnections = Descriptors.forCallers();
+    /** Those of the callers that came while the server was full, oldest first. */
+    private final SequencedSet<Caller> overflow = new LinkedHashSet<>();
+
     private final Channel listener;
+    private Set<String> reservedPaths = Set.of();
     private long seconds;
     private long warnedAt = -1;
     private long heldBytes;
@@ -85,6 +98,7 @@ public final class HttpServer implements AutoCloseable {
         this.handler = handler;
         this.maxBodyBytes = maxBodyBytes;
         this.second = second;
+        this.monitors = new Strangers(loop.nanoTime());
         this.listener = Sockets.listen(loop, address, this::accept);
         loop.execute(this::sweep);
     }
@@ -104,6 +118,23 @@ public final class HttpServer implements AutoCloseable {
         strangers = new Strangers(loop.nanoTime());
     }
 
+    /**
+     * From now on, requests for these paths are answered whatever crowd is at the others: on a full server too, and from a share of the
+     * loop's time of their own. Call it on the loop.
+     */
+    public void reserveFor(Set<String> paths) {
+        reservedPaths = paths;
+    }
+
+    boolean isReserved(String path) {
+        return reservedPaths.contains(path);
+    }
+
+    /** Whether the caller may ask at any path. One that came while the server was full may do so once there is room. */
+    boolean hasRoomFor(Caller caller) {
+        return overflow.isEmpty() || !overflow.contains(caller) || (makeRoom() && overflow.remove(caller));
+    }
+
     /** Stops listening and closes every connection. Call it from any thread, before closing the loop. */
     @Override
     public void close() {
@@ -119,12 +150,11 @@ public final class HttpServer implements AutoCloseable {
      */
     public void drain(Runnable done) {
         draining = true;
-        listener.close();
         List.copyOf(callers).forEach(caller -> caller.dismiss(false));
-        loop.schedule(NOTICE, () -> {
+        Sockets.stopListening(loop, listener, () -> loop.schedule(NOTICE, () -> {
             List.copyOf(callers).forEach(caller -> caller.dismiss(true));
             closeIdle(done);
-        });
+        }));
     }
 
     private void closeIdle(Runnable done) {
@@ -170,14 +200,17 @@ public final class HttpServer implements AutoCloseable {
     }
 
     private void accept(Channel channel) {
-        if (callers.size() >= maxConnections && !closeOneIdle()) {
-            channel.close();
-            return;
-        }
         Caller caller = new Caller(this, channel);
+        if (!makeRoom()) {
+            if (overflow.size() > maxConnections / CONNECTIONS_PER_OVERFLOW) {
+                overflow.getFirst().channel.close();
+            }
+            overflow.add(caller);
+        }
         callers.add(caller);
         channel.closeFuture().addListener(_ -> {
             callers.remove(caller);
+            overflow.remove(caller);
             hold(-caller.heldBytes());
         });
         channel.pipeline().addLast(caller);
@@ -189,12 +222,16 @@ public final class HttpServer implements AutoCloseable {
         }
     }
 
+    private boolean makeRoom() {
+        return callers.size() - overflow.size() < maxConnections || closeOneIdle();
+    }
+
     /** Connections that are only kept open, or opened again and again, must not shut others out. The oldest goes first. */
     private boolean closeOneIdle() {
         for (int i = 0; i < EVICTION_TRIES; i++) {
             Caller caller = callers.getFirst();
             callers.addLast(caller);
-            if (caller.isQuiet() || caller.hasNeverSpoken()) {
+            if ((caller.isQuiet() || caller.hasNeverSpoken()) && !overflow.contains(caller)) {
                 caller.closeIfIdle();
                 if (!caller.channel.isOpen()) {
                     return true;

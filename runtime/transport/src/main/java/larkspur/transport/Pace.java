@@ -32,6 +32,11 @@ public final class Pace {
         requests++;
     }
 
+    /** How many have been counted. Call it on the loop. */
+    public long requests() {
+        return requests;
+    }
+
     /** The period of a tick that begins now. */
     Duration next(long nowNanos, double busyShare) {
         long elapsedNanos = nowNanos - lastNanos;

@@ -87,7 +87,7 @@ abstract class ServerExchange implements Exchange {
             refuse(Unreadable.PLAIN_TEXT);
             return;
         }
-        caller.noteRequest();
+        caller.noteRequest(target);
         if (caller.mustPostpone() && !offersKey()) {
             holdMemory();
             caller.postpone(this::handle);
@@ -99,9 +99,14 @@ abstract class ServerExchange implements Exchange {
 
     private void handle() {
         setHeld(0);
-        if (!abandoned) {
-            request = toRequest();
+        if (abandoned) {
+            return;
+        }
+        request = toRequest();
+        if (caller.server.hasRoomFor(caller) || caller.server.isReserved(target)) {
             caller.server.loop.guard(() -> caller.server.handler.handle(this));
+        } else {
+            refuse(Unreadable.NO_ROOM);
         }
     }
 

@@ -4,6 +4,7 @@ import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
+import io.netty.channel.nio.AbstractNioChannel;
 import io.netty.channel.ChannelFactory;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
@@ -33,6 +34,7 @@ final class Sockets {
     /** A busy loop has ten turns a second. At Netty's own 16, a caller behind a full backlog would wait for 25 s. */
     private static final int ACCEPTS_IN_A_TURN = 128;
 
+    private static final Duration NEXT_TURN = Duration.ofMillis(5);
     private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(1);
     private static final int LEAST_READ_BYTES = 16 << 10;
     private static final int MOST_BYTES_IN_A_TURN = 1 << 20;
@@ -53,6 +55,20 @@ final class Sockets {
                 .childHandler(onRegistered(accepted))
                 .register()
                 .channel();
+    }
+
+    /**
+     * Closes a listener after taking the connections that wait for it. The system would reset those, though their requests may have been
+     * sent. A socket that a selector still has would go on queueing new ones until the loop's next turn, so it leaves that first.
+     */
+    static void stopListening(NettyLoop loop, Channel listener, Runnable done) {
+        listener.deregister().addListener(_ -> loop.schedule(NEXT_TURN, () -> {
+            for (int taken = 0; taken <= ACCEPT_BACKLOG && listener.isOpen(); taken += ACCEPTS_IN_A_TURN) {
+                ((AbstractNioChannel) listener).unsafe().read();
+            }
+            listener.close();
+            done.run();
+        }));
     }
 
     private static ServerSocketChannel bind(InetSocketAddress address) {

@@ -118,7 +118,8 @@ final class StrangersInput extends ChannelInboundHandlerAdapter {
     }
 
     private void settle(long now) {
-        Duration rest = strangers.charge(now - owedNanos, now);
+        Strangers account = caller.isMonitor() ? caller.server.monitors : strangers;
+        Duration rest = account.charge(now - owedNanos, now);
         requestsCharged = caller.requests();
         keyedBodyBytesCharged = caller.keyedBodyBytes();
         owedNanos = 0;
@@ -126,12 +127,12 @@ final class StrangersInput extends ChannelInboundHandlerAdapter {
         readBytes = 0;
         if (!rest.isZero()) {
             caller.beginWaiting();
-            loop.schedule(rest, this::wake);
+            loop.schedule(rest, () -> wake(account));
         }
     }
 
-    private void wake() {
-        strangers.woke();
+    private void wake(Strangers account) {
+        account.woke();
         chargedUntil = loop.nanoTime();
         caller.endWaiting();
         if (caller.channel.isOpen()) {

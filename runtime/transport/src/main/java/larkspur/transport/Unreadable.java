@@ -17,6 +17,8 @@ record Unreadable(int status, String cause) {
     static final Unreadable PLAIN_TEXT =
             new Unreadable(HttpServer.NEEDS_TLS, "This port speaks only TLS: use https://, with the cluster's CA.");
 
+    static final Unreadable NO_ROOM = new Unreadable(503, "The server has too many connections.");
+
     static Unreadable bodyOver(int maxBytes) {
         return new Unreadable(413, "The body is larger than " + maxBytes + " bytes.");
     }

@@ -7,6 +7,10 @@ import static org.awaitility.Awaitility.await;
 
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.Set;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.net.InetAddress;
@@ -351,6 +355,59 @@ class HttpServerTest {
             assertThat(new String(socket.getInputStream().readAllBytes(), ISO_8859_1))
                     .containsSubsequence("200 OK", "POST /a", "200 OK")
                     .endsWith("GET /b");
+        }
+    }
+
+    @Test
+    void aServerThatStopsAnswersTheConnectionsThatItHadNotYetAccepted() throws IOException {
+        HttpServer server = rig.serve(Rig::echo);
+        try (Socket queued = rig.loop.call(() -> {
+            Socket socket = ask(server, "/queued");
+            server.drain(() -> {});
+            return socket;
+        })) {
+            assertThat(queued.getInputStream()).asString(ISO_8859_1).endsWith("GET /queued");
+        }
+    }
+
+    @Test
+    void aServerThatIsFullOfBusyCallersAnswersAtItsReservedPathsAndRefusesTheOthers() throws Exception {
+        BlockingQueue<Exchange> held = new LinkedBlockingQueue<>();
+        HttpServer server = rig.serve(exchange -> {
+            if (exchange.request().path().equals("/wait")) {
+                held.add(exchange);
+            } else {
+                Rig.echo(exchange);
+            }
+        });
+        rig.loop.call(() -> {
+            server.reserveFor(Set.of("/health"));
+            return server.maxConnections = 1;
+        });
+        try (Socket busy = ask(server, "/wait")) {
+            Exchange waiting = held.take();
+            try (Socket silent = Rig.connect(server.address().getPort());
+                    Socket check = ask(server, "/health")) {
+                assertThat(check.getInputStream()).asString(ISO_8859_1).endsWith("GET /health");
+                assertThat(silent.getInputStream().read()).isEqualTo(-1);
+            }
+            try (Socket other = ask(server, "/other")) {
+                assertThat(other.getInputStream()).asString(ISO_8859_1).startsWith("HTTP/1.1 503");
+            }
+
+            rig.loop.execute(() -> Rig.echo(waiting));
+            assertThat(busy.getInputStream()).asString(ISO_8859_1).endsWith("GET /wait");
+        }
+    }
+
+    private static Socket ask(HttpServer server, String path) {
+        try {
+            Socket socket = Rig.connect(server.address().getPort());
+            socket.getOutputStream()
+                    .write(("GET " + path + " HTTP/1.1\r\nHost: a\r\nConnection: close\r\n\r\n").getBytes(ISO_8859_1));
+            return socket;
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
         }
     }
 

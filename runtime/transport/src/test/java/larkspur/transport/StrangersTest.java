@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.PriorityQueue;
+import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -130,7 +131,25 @@ class StrangersTest {
     }
 
     @Test
-    void norDoesOneWithALargeBody() throws IOException {
+    void aHealthCheckOnAKeptConnectionDoesNotWaitBehindOtherStrangers() throws IOException {
+        try (Rig rig = new Rig()) {
+            List<String> handled = new CopyOnWriteArrayList<>();
+            HttpServer server = serveWithEndlessRests(rig, handled);
+            rig.loop.call(() -> {
+                server.reserveFor(Set.of("/health"));
+                return server;
+            });
+            try (Socket socket = Rig.connect(server.address().getPort())) {
+                write(socket, "/health", "");
+                write(socket, "/health", "Connection: close\r\n");
+                socket.getInputStream().readAllBytes();
+            }
+            assertThat(handled).containsExactly("/health", "/health");
+        }
+    }
+
+    @Test
+    void aRequestWithAKeyAndALargeBodyDoesNotWait() throws IOException {
         try (Rig rig = new Rig()) {
             List<String> handled = new CopyOnWriteArrayList<>();
             HttpServer server = serveWithEndlessRests(rig, handled);
