@@ -65,8 +65,8 @@ class Cluster:
         return ["--storefront-key", self.storefront_key, "--operator-key", self.operator_key,
                 "--payment-url", self.provider("payment"), "--warehouse-url", self.provider("warehouse")]
 
-    def tool(self, name, *flags):
-        return self.spawn(name, [self.options.larkspur, name, "--url", self.url(0), *self.shared_flags(),
+    def tool(self, name, url, *flags):
+        return self.spawn(name, [self.options.larkspur, name, "--url", url, *self.shared_flags(),
                                  "--history-dir", self.folder / "histories", *flags])
 
     def up(self):
@@ -76,7 +76,29 @@ class Cluster:
         self.build("slow_disk", "-shared", "-fPIC")
         self.spawn("init", [self.options.larkspur, "init", "--data-dir", self.folder / "node-0"]).wait()
         self.start_nodes(range(3))
-        wait_for(lambda: all(self.ask(self.url(node) + "/readyz") is not None for node in range(3)))
+        self.await_ready(range(3))
+
+    def start_nginx(self):
+        """Returns its URL."""
+        nodes = [self.url(node).removeprefix("http://") for node in range(3)]
+        port = self.options.port + 30
+        (self.folder / "nginx.conf").write_text(
+            (HERE / "nginx.conf").read_text().replace("PORT", str(port))
+            .replace("SERVERS", " ".join(f"server {node};" for node in nodes))
+            .replace("ADDRESSES", " ".join(f"sub_filter {node} 127.0.0.1:{port};" for node in nodes)))
+        self.spawn("nginx", ["nginx", "-e", "stderr", "-p", self.folder.resolve(), "-c", "nginx.conf"])
+        wait_for(lambda: self.ask(f"http://127.0.0.1:{port}/livez"))
+        return f"http://127.0.0.1:{port}"
+
+    def await_ready(self, nodes):
+        wait_for(lambda: all(self.ask(self.url(node) + "/readyz") is not None for node in nodes))
+
+    def restart(self, nodes, signal):
+        for node in nodes:
+            self.nodes[node].send_signal(signal)
+        for node in nodes:
+            self.nodes[node].wait()
+        self.start_nodes(nodes)
 
     def start_nodes(self, nodes):
         peers = ",".join(f"{host}:{self.options.port + 10 + node}" for node, host in enumerate(self.hosts))

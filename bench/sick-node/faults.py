@@ -1,11 +1,12 @@
 """Each fault is a context in which something is wrong."""
+import json
 import signal
 import subprocess
 import threading
 import time
 from contextlib import contextmanager
 
-from cluster import SICK
+from cluster import SICK, wait_for
 
 
 @contextmanager
@@ -92,13 +93,37 @@ def killed(cluster):
 
 
 @contextmanager
-def blackout(cluster):
-    """All nodes are killed, and started again at once."""
-    for node in cluster.nodes.values():
-        node.kill()
-        node.wait()
-    cluster.start_nodes(range(3))
+def absent(cluster):
+    """One node is killed. Once it is lost the other two are killed and started in turn, and then it returns. Give it 150 s."""
+    cluster.nodes[SICK].kill()
+    wait_for(lambda: json.loads(cluster.ask(cluster.url(0) + "/v1/nodes"))["nodes"][SICK]["holds"] == 0)
+    for node in 0, 1:
+        cluster.restart([node], signal.SIGKILL)
+        cluster.await_ready([node])
+    yield
+    cluster.start_nodes([SICK])
+
+
+@contextmanager
+def rolling(cluster):
+    """Each node in turn gets SIGTERM, and is started again."""
+    for node in range(3):
+        cluster.restart([node], signal.SIGTERM)
+        cluster.await_ready([node])
     yield
 
 
-FAULTS = {fault.__name__: fault for fault in (none, stolen, starved, disk, link, crowded, outage, frozen, killed, blackout)}
+@contextmanager
+def surge(_):
+    """The load rises to --surge-rate."""
+    yield
+
+
+@contextmanager
+def blackout(cluster):
+    """All nodes are killed, and started again at once."""
+    cluster.restart(range(3), signal.SIGKILL)
+    yield
+
+
+FAULTS = {fault.__name__: fault for fault in (none, stolen, starved, disk, link, crowded, outage, frozen, killed, absent, rolling, surge, blackout)}
