@@ -51,8 +51,11 @@ import picocli.CommandLine.TypeConversionException;
             "In a checkout, `./larkspur test` runs the lint and every test."
         },
         synopsisSubcommandLabel = "COMMAND",
-        versionProvider = Larkspur.Version.class,
-        subcommands = {
+        versionProvider = Larkspur.Version.class)
+public final class Larkspur {
+    static final String IGNORE_VARIABLES = "--ignore-variables";
+
+    private static final List<Class<?>> COMMANDS = List.of(
             DemoCommand.class,
             UpCommand.class,
             DownCommand.class,
@@ -72,10 +75,7 @@ import picocli.CommandLine.TypeConversionException;
             SimulateCommand.class,
             CheckProviderCommand.class,
             ShopCommand.class,
-            CommandLine.HelpCommand.class
-        })
-public final class Larkspur {
-    static final String IGNORE_VARIABLES = "--ignore-variables";
+            CommandLine.HelpCommand.class);
 
     @Option(
             names = "--config",
@@ -118,17 +118,25 @@ public final class Larkspur {
             System.err.println("larkspur: " + e.getMessage());
             System.exit(ExitCode.USAGE);
         }
-        if (List.of(args).indexOf("node") == 0) {
+        boolean isNode = List.of(args).indexOf("node") == 0;
+        if (isNode) {
             Logging.neverWaitForTheReader();
         }
-        int exitCode = commandLine(System.getenv()).execute(args);
+        // Describing the other commands would keep a shop that has lost power closed for another second.
+        int exitCode = commandLine(System.getenv(), isNode ? List.of(NodeCommand.class) : COMMANDS)
+                .execute(args);
         System.err.flush();
         System.exit(exitCode);
     }
 
     static CommandLine commandLine(Map<String, String> environment) {
+        return commandLine(environment, COMMANDS);
+    }
+
+    private static CommandLine commandLine(Map<String, String> environment, List<Class<?>> commands) {
         var root = new Larkspur();
         var commandLine = new CommandLine(root);
+        commands.forEach(commandLine::addSubcommand);
         addHelp(commandLine);
         return commandLine
                 .registerConverter(Duration.class, new DurationConverter())

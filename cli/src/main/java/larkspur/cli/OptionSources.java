@@ -112,7 +112,8 @@ final class OptionSources implements IDefaultValueProvider {
     private static Map<String, String> read(Path file, CommandLine command) {
         try {
             return ConfigFile.read(
-                    file, option -> exists(option, command.getCommandSpec().root()));
+                    file,
+                    option -> exists(option, command.getCommandSpec().root()) || exists(option, AllCommands.SPEC));
         } catch (CharacterCodingException e) {
             throw new ParameterException(command, file + " is not UTF-8 text; save it as UTF-8", e);
         } catch (IOException e) {
@@ -120,6 +121,11 @@ final class OptionSources implements IDefaultValueProvider {
         } catch (IllegalArgumentException e) {
             throw new ParameterException(command, file + ", " + e.getMessage(), e);
         }
+    }
+
+    /** A node describes only its own command, until its file names another option. */
+    private static final class AllCommands {
+        static final CommandSpec SPEC = Larkspur.commandLine(Map.of()).getCommandSpec();
     }
 
     private static boolean exists(String option, CommandSpec command) {

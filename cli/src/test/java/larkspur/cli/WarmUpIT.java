@@ -88,9 +88,9 @@ class WarmUpIT {
         }
     }
 
-    /** A node that joined would otherwise ask the founders for their settings while their ports are still closed. */
+    /** After a power cut its shards have nobody else to serve them. */
     @Test
-    void whileNoOtherNodeWorksAJoinedNodeWarmsUpBeforeItAsksForItsSettings() throws Exception {
+    void whileNoOtherNodeWorksAJoinedNodeOpensBeforeItWarmsUp() throws Exception {
         try (var cluster = TestCluster.up(dir, "--shards=1")) {
             cluster.run("up", "--nodes=4", "--warm-up=0s").succeeded();
             cluster.run("down").succeeded();
@@ -101,9 +101,10 @@ class WarmUpIT {
             assertThat(log)
                     .content()
                     .containsSubsequence(
-                            "Warmed up",
                             "No member has answered",
                             "Starting with addresses that may be old",
+                            "Opening the HTTP port",
+                            "Warmed up",
                             "Started node 3");
         }
     }

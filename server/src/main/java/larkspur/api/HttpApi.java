@@ -188,7 +188,9 @@ public final class HttpApi implements HttpHandler {
     @Override
     public HttpResponse refuse(int status, String cause) {
         metrics.record(RequestMetrics.UNROUTED, status, metrics.nowNanos());
-        return status == 503 ? Problem.overloaded(Duration.ZERO, random) : Problem.unreadable(status, cause).toResponse(random);
+        return status == 503
+                ? Problem.overloaded(Duration.ZERO, random)
+                : Problem.unreadable(status, cause).toResponse(random);
     }
 
     /** Each route has a share of its own, so that a flood of lists can't keep a job from being stopped. */

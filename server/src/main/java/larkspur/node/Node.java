@@ -9,6 +9,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import larkspur.api.Cluster;
 import larkspur.archive.Archive;
 import larkspur.backup.Backup;
@@ -67,17 +68,22 @@ public record Node(
         }));
     }
 
-    /** Whether a replica is still at its start gate, and so has nobody to serve with. */
-    boolean waitsForPeers() {
-        return stores.status().stream()
+    Opening.Replicas replicas() {
+        List<Stores.ReplicaStatus> replicas = stores.status();
+        if (replicas.stream()
                 .anyMatch(replica ->
-                        replica.leadership() == null && !replica.waitingFor().isEmpty());
-    }
-
-    /** Whether it knows its leaders, and the keys of those who place orders. */
-    boolean isFit() {
-        return settings.acceptsStorefronts()
-                && stores.status().stream().allMatch(replica -> replica.leadership() != null);
+                        replica.leadership() == null && !replica.waitingFor().isEmpty())) {
+            return Opening.Replicas.AWAITING_PEERS;
+        }
+        List<Integer> leaders = replicas.stream()
+                .filter(Stores.ReplicaStatus::ready)
+                .flatMap(replica -> Stream.ofNullable(replica.leadership()))
+                .map(Stores.Leadership::node)
+                .toList();
+        if (leaders.size() < replicas.size() || !settings.acceptsStorefronts()) {
+            return Opening.Replicas.STARTING;
+        }
+        return leaders.contains(cluster.self()) ? Opening.Replicas.LEADING : Opening.Replicas.FOLLOWING;
     }
 
     /** Opens the node's stores and sets to work. Call it on the loop. */

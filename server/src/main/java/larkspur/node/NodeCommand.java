@@ -79,7 +79,7 @@ public final class NodeCommand implements Callable<Integer> {
             defaultValue = "20s",
             paramLabel = "TIME",
             description =
-                    "The longest that it prepares its log and warms its JVM up on made-up orders before it takes requests; 0s for none"
+                    "The longest that it prepares its log and warms its JVM up on made-up orders before it is ready; 0s for none"
                             + " (default: ${DEFAULT-VALUE}).")
     Duration warmUp;
 
@@ -114,18 +114,19 @@ public final class NodeCommand implements Callable<Integer> {
                 Archive.Setup.real(address -> requirePrivate(address).open());
         OptionalLong diskLimitBytes = checked(archiveOptions::diskLimitBytes);
         DataFolder.makePrivate(dataDir);
+        boolean hasRunBefore = LayoutFile.nodeOf(dataDir).isPresent();
         if (joining.members.isEmpty()) {
             NodeSettings settings = settings();
             Security security = checked(() -> tls.open(settings));
             Optional<JoinResponse> running = claimAsFounder(settings, security);
             DiskRoom room = new DiskRoom(dataDir, diskLimitBytes);
-            boolean clusterWorks = showsClusterAtWork(running);
+            boolean clusterWorks = running.filter(JoinResponse::getConfirmed).isPresent();
             WarmUp begun = WarmUp.begin(
                     dataDir,
                     room,
                     quickColdStart && !clusterWorks ? Duration.ZERO : warmUp,
                     !quickColdStart,
-                    clusterWorks);
+                    clusterWorks || hasRunBefore);
             NodeProcess.run(settings, security, Optional.empty(), archive, room, begun, clusterWorks);
         } else {
             Profile profile = checked(() -> joining.profile(tls, listen, zone()));
@@ -135,10 +136,7 @@ public final class NodeCommand implements Callable<Integer> {
             // Callers learn of a node as soon as it has entered, so it must be ready to listen by then.
             applicant.knock(security.members());
             DiskRoom room = new DiskRoom(dataDir, diskLimitBytes);
-            boolean returns = warmUp.isPositive()
-                    && !DataFolder.isEmpty(dataDir)
-                    && showsClusterAtWork(applicant.enquire(security.members()));
-            WarmUp begun = WarmUp.begin(dataDir, room, warmUp, true, returns);
+            WarmUp begun = WarmUp.begin(dataDir, room, warmUp, true, hasRunBefore);
             JoinResponse welcome = applicant.enter(security.members());
             NodeSettings settings = checked(() -> settingsOfJoined(welcome, profile));
             claim(settings, false);
@@ -167,10 +165,6 @@ public final class NodeCommand implements Callable<Integer> {
                 .map(URI::create)
                 .ifPresent(tls::checkBucket);
         return archive;
-    }
-
-    private static boolean showsClusterAtWork(Optional<JoinResponse> answer) {
-        return answer.filter(JoinResponse::getConfirmed).isPresent();
     }
 
     /** Ties the data folder to the cluster, unless the folder or the other founders speak against it. Returns what a running node said. */

@@ -15,7 +15,6 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import larkspur.api.HttpApi;
 import larkspur.archive.Archive;
@@ -50,11 +49,6 @@ final class NodeProcess {
     /** With the time that the process takes to end, that is within the promised 8 s. */
     private static final Duration LONGEST_STOP = Duration.ofSeconds(7);
 
-    /** Several times as long as it takes to pass the start gates and hear a heartbeat. */
-    private static final Duration PEERS_PATIENCE = Duration.ofSeconds(2);
-
-    private static final Duration LOOK = Duration.ofMillis(20);
-
     private static final String WARMING_UP = "It is warming up.";
 
     /**
@@ -66,7 +60,7 @@ final class NodeProcess {
             Disk disk,
             Optional<JoinedAddresses> addresses,
             HttpApi api,
-            JoinEndpoint reception,
+            Opening opening,
             AtomicReference<@Nullable HttpServer> server,
             AtomicBoolean warmingUp) {}
 
@@ -114,21 +108,22 @@ final class NodeProcess {
                 regions,
                 settings.clusterSecret(),
                 security.identity());
-        boolean listensLater = warmUp.isPending() || clusterWorks;
-        Consumer<Running> listen = started -> listen(settings, security, loop, started);
         Running running = loop.call(() -> {
             Running started = start(settings, security, admission, archive, room, loop, pace, network, regions);
-            setWarmingUp(started, listensLater);
-            if (!listensLater) {
-                listen.accept(started);
+            started.warmingUp.set(clusterWorks || warmUp.isPending());
+            // If all nodes start together none is warmer than another, and the first to finish must not be given every
+            // group.
+            started.node.stores().setWarmingUp(clusterWorks);
+            if (!started.warmingUp.get()) {
+                started.opening.open();
             }
             return started;
         });
         Thread hook = new Thread(() -> stop(loop, running), "stop");
         Runtime.getRuntime().addShutdownHook(hook);
         try {
-            if (listensLater) {
-                listenWhenFit(loop, running, warmUp, listen);
+            if (running.warmingUp.get()) {
+                finishWarmUp(loop, running, warmUp, clusterWorks);
             }
             LOG.info("Started {}", settings);
             ThreadPriorities.start();
@@ -146,36 +141,24 @@ final class NodeProcess {
         }
     }
 
-    /**
-     * Opens the port once the node is warm and has heard from its leaders, since it would hold a request that came sooner. If a peer
-     * stays away the port opens all the same, even in mid-rehearsal, so that the node can say whom it waits for.
-     */
-    private static void listenWhenFit(NettyLoop loop, Running running, WarmUp warmUp, Consumer<Running> listen)
+    private static void finishWarmUp(NettyLoop loop, Running running, WarmUp warmUp, boolean clusterWorks)
             throws InterruptedException {
-        CountDownLatch patience = new CountDownLatch(1);
-        loop.execute(() -> loop.schedule(PEERS_PATIENCE, () -> {
-            if (running.server.get() == null && running.node.waitsForPeers()) {
-                LOG.info("Opening the HTTP port, though some replicas still wait for their peers");
-                listen.accept(running);
+        CountDownLatch settled = new CountDownLatch(1);
+        loop.execute(() -> {
+            if (clusterWorks) {
+                running.opening.rejoin(settled::countDown);
+            } else {
+                running.opening.startCold(settled::countDown);
             }
-            patience.countDown();
-        }));
-        warmUp.finish(running.disk);
-        boolean fit = loop.call(running.node::isFit);
-        while (!fit && !patience.await(LOOK.toMillis(), TimeUnit.MILLISECONDS)) {
-            fit = loop.call(running.node::isFit);
-        }
-        LOG.info(fit ? "All replicas have a leader" : "Some replicas have no leader yet, or the keys are not known");
+        });
+        settled.await();
+        warmUp.finish(running.disk, () -> loop.call(running.opening::isInDemand));
         loop.call(() -> {
-            listen.accept(running);
-            setWarmingUp(running, false);
+            running.warmingUp.set(false);
+            running.opening.open();
+            running.node.stores().setWarmingUp(false);
             return running;
         });
-    }
-
-    private static void setWarmingUp(Running running, boolean cold) {
-        running.warmingUp.set(cold);
-        running.node.stores().setWarmingUp(cold);
     }
 
     private static Running start(
@@ -254,8 +237,15 @@ final class NodeProcess {
                 settings, admission.isEmpty(), regions.regions(), list, node.directory(), pace, new Pages(api));
         Optional<JoinedAddresses> addresses =
                 admission.map(given -> new JoinedAddresses(given.welcome(), node, network, providers, reception));
-        Running running = new Running(
-                node, folder.disk(), addresses, api, reception, new AtomicReference<>(), new AtomicBoolean());
+        AtomicReference<@Nullable HttpServer> server = new AtomicReference<>();
+        AtomicBoolean warmingUp = new AtomicBoolean();
+        Opening opening = new Opening(loop, node::replicas, pace::requests, () -> {
+            if (warmingUp.get()) {
+                node.requests().expectColdCode();
+            }
+            server.set(listen(settings, security, loop, reception, node));
+        });
+        Running running = new Running(node, folder.disk(), addresses, api, opening, server, warmingUp);
         node.cluster().addToReports(report -> {
             if (running.warmingUp.get()) {
                 report.setDoubt(WARMING_UP);
@@ -264,10 +254,8 @@ final class NodeProcess {
         return running;
     }
 
-    private static void listen(NodeSettings settings, Security security, NettyLoop loop, Running running) {
-        if (running.server.get() != null) {
-            return;
-        }
+    private static HttpServer listen(
+            NodeSettings settings, Security security, NettyLoop loop, JoinEndpoint reception, Node node) {
         HttpServer server = HttpServer.start(
                 loop,
                 new InetSocketAddress(
@@ -275,10 +263,11 @@ final class NodeProcess {
                         URI.create(settings.profile().getUrl()).getPort()),
                 security.identity(),
                 HttpApi.MAX_BODY_BYTES,
-                running.reception);
+                reception);
         server.paceStrangers();
-        server.countIn(running.node.cluster().budget());
-        running.server.set(server);
+        server.reserveFor(HttpApi.MONITORED_PATHS);
+        server.countIn(node.cluster().budget());
+        return server;
     }
 
     static InetSocketAddress peer(String address) {

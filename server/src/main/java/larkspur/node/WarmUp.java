@@ -2,6 +2,7 @@ package larkspur.node;
 
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.function.BooleanSupplier;
 import larkspur.platform.Disk;
 import larkspur.replication.Limits;
 import larkspur.storage.FileDisk;
@@ -24,8 +25,7 @@ record WarmUp(Path dataDir, DiskRoom room, Duration left) {
      * Does all that must come before the node's start.
      *
      * @param writesLog if so, that gets half of the time at most. A slow disk does the rest at later starts, or as the log grows
-     * @param replicasFirst for a node that returns to a cluster at work, whose groups have no vote to spare. Not if all nodes start
-     *     together, since each asks the others' HTTP ports for its settings
+     * @param replicasFirst for a node whose groups may be waiting for it
      */
     static WarmUp begin(Path dataDir, DiskRoom room, Duration longest, boolean writesLog, boolean replicasFirst)
             throws InterruptedException {
@@ -41,7 +41,7 @@ record WarmUp(Path dataDir, DiskRoom room, Duration left) {
             if (replicasFirst) {
                 return rest;
             }
-            rest.finish(disk);
+            rest.finish(disk, () -> false);
             return new WarmUp(dataDir, room, Duration.ZERO);
         }
     }
@@ -50,10 +50,11 @@ record WarmUp(Path dataDir, DiskRoom room, Duration left) {
         return left.isPositive();
     }
 
-    /** Blocks for the time that is left at most. */
-    void finish(Disk disk) throws InterruptedException {
-        if (isPending() && hasRoom()) {
-            Rehearsal.run(disk, dataDir, left, this::hasRoom);
+    /** Blocks for the time that is left at most, or until callers need the CPU. */
+    void finish(Disk disk, BooleanSupplier inDemand) throws InterruptedException {
+        BooleanSupplier mayGoOn = () -> hasRoom() && !inDemand.getAsBoolean();
+        if (isPending() && mayGoOn.getAsBoolean()) {
+            Rehearsal.run(disk, dataDir, left, mayGoOn);
             room.measure();
         }
     }

@@ -38,6 +38,9 @@ final class Replica {
     private static final int ENTRIES_KEPT_IN_HEAP = 8;
 
     private static final int MOST_VOTERS_FOR_A_MAJORITY_OF_TWO = 3;
+    /** When all nodes start, the one with the longest logs wins most groups. They go back at once, before callers have come. */
+    private static final int UNPACED_PULSES = 3 * RaftClock.PER_SECOND;
+
     private static final int BUSY_ENTRIES_A_SECOND = 10;
     private static final int BUSY_BYTES_A_SECOND = 16 << 10;
 
@@ -72,6 +75,7 @@ final class Replica {
     private StartGate gate;
     private Rows rows;
     private Checkpointer checkpointer;
+    private long unpacedUntil;
     private long lineage;
     private long notedEpoch = Epochs.NONE;
     private int notesUnderWay;
@@ -184,6 +188,7 @@ final class Replica {
         // A sole voter asks nobody for a vote, so its floor would not keep it from beginning again empty.
         boolean lostAlone = !group.hasPeers() && group.assignment().started() && log.lastIndex() == 0;
         if (!host.gatesHeld && !lostAlone && gate.tryOpen()) {
+            unpacedUntil = gate.foundAllStarting() ? host.pulse.now() + UNPACED_PULSES : 0;
             startConsensus();
         }
     }
@@ -688,6 +693,7 @@ final class Replica {
     boolean needsTurn() {
         // Behind a stalled link a busy group seems quiet.
         return (busy || rate.lastingBytesPerSecond() > BUSY_BYTES_A_SECOND)
+                && host.pulse.now() >= unpacedUntil
                 && outranksLeader()
                 && isReady()
                 && isVoter();

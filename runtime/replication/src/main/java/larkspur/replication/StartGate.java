@@ -271,8 +271,12 @@ final class StartGate {
      */
     private int termAfterLeap() {
         int last = Math.max(floor().term(), log.last().term());
-        boolean cold = !witnesses.isEmpty() && witnesses.stream().noneMatch(node -> peer(node).stayedUp);
-        return cold && last > 0 && last <= LAST_TERM_TO_LEAP_FROM ? last + TERM_LEAP : last;
+        return foundAllStarting() && last > 0 && last <= LAST_TERM_TO_LEAP_FROM ? last + TERM_LEAP : last;
+    }
+
+    /** Whether it has opened, and no peer had stayed up. */
+    boolean foundAllStarting() {
+        return !witnesses.isEmpty() && witnesses.stream().noneMatch(node -> peer(node).stayedUp);
     }
 
     boolean isOpen() {

@@ -151,10 +151,13 @@ public final class HttpServer implements AutoCloseable {
     public void drain(Runnable done) {
         draining = true;
         List.copyOf(callers).forEach(caller -> caller.dismiss(false));
-        Sockets.stopListening(loop, listener, () -> loop.schedule(NOTICE, () -> {
-            List.copyOf(callers).forEach(caller -> caller.dismiss(true));
-            closeIdle(done);
-        }));
+        Sockets.stopListening(
+                loop,
+                listener,
+                () -> loop.schedule(NOTICE, () -> {
+                    List.copyOf(callers).forEach(caller -> caller.dismiss(true));
+                    closeIdle(done);
+                }));
     }
 
     private void closeIdle(Runnable done) {

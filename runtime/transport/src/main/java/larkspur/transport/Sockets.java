@@ -4,7 +4,6 @@ import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
-import io.netty.channel.nio.AbstractNioChannel;
 import io.netty.channel.ChannelFactory;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
@@ -13,6 +12,7 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.RecvByteBufAllocator;
 import io.netty.channel.ServerChannelRecvByteBufAllocator;
+import io.netty.channel.nio.AbstractNioChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import java.io.IOException;
@@ -62,13 +62,14 @@ final class Sockets {
      * sent. A socket that a selector still has would go on queueing new ones until the loop's next turn, so it leaves that first.
      */
     static void stopListening(NettyLoop loop, Channel listener, Runnable done) {
-        listener.deregister().addListener(_ -> loop.schedule(NEXT_TURN, () -> {
-            for (int taken = 0; taken <= ACCEPT_BACKLOG && listener.isOpen(); taken += ACCEPTS_IN_A_TURN) {
-                ((AbstractNioChannel) listener).unsafe().read();
-            }
-            listener.close();
-            done.run();
-        }));
+        listener.deregister()
+                .addListener(_ -> loop.schedule(NEXT_TURN, () -> {
+                    for (int taken = 0; taken <= ACCEPT_BACKLOG && listener.isOpen(); taken += ACCEPTS_IN_A_TURN) {
+                        ((AbstractNioChannel) listener).unsafe().read();
+                    }
+                    listener.close();
+                    done.run();
+                }));
     }
 
     private static ServerSocketChannel bind(InetSocketAddress address) {

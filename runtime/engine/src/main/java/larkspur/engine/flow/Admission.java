@@ -38,6 +38,9 @@ public final class Admission {
 
     private static final long PEACE_NANOS = 1_000_000_000;
 
+    /** By then a crowd has found a node that has opened. */
+    private static final long COLD_NANOS = 5_000_000_000L;
+
     private final Loop loop;
     private final LoadMonitor load;
     private final int floorPerSecond;
@@ -45,11 +48,12 @@ public final class Admission {
     private double refusedPerSecond;
     private int[] refusedKeys = {};
     private double reserve;
-    private double credit;
+    private double credit = Double.POSITIVE_INFINITY;
     private long countedAt;
     private boolean inSpell;
     private long spellBeganAt;
     private long refusedAt;
+    private long peaceAt;
 
     public Admission(Loop loop, int floorPerSecond) {
         this.loop = loop;
@@ -57,6 +61,19 @@ public final class Admission {
         this.floorPerSecond = floorPerSecond;
         this.reserve = LEAST_RESERVE_SECONDS * floorPerSecond;
         this.countedAt = loop.nanoTime();
+    }
+
+    /**
+     * Has the node begin at its floor, with no reserve. Code that is not yet compiled would need seconds for the orders that come before
+     * its saturation shows.
+     */
+    public void expectColdCode() {
+        reserve = 0;
+        inSpell = true;
+        countedAt = loop.nanoTime();
+        spellBeganAt = countedAt;
+        refusedAt = countedAt;
+        peaceAt = countedAt + COLD_NANOS;
     }
 
     /** A no counts as a refusal. */
@@ -101,6 +118,7 @@ public final class Admission {
                 spellBeganAt = countedAt;
             }
             refusedAt = countedAt;
+            peaceAt = countedAt + PEACE_NANOS;
         }
         return room;
     }
@@ -108,7 +126,7 @@ public final class Admission {
     private void accrue(long now) {
         double seconds = (now - countedAt) / 1e9;
         countedAt = now;
-        inSpell &= now - refusedAt < PEACE_NANOS;
+        inSpell &= now - peaceAt < 0;
         double fading = 1 + seconds / MEMORY_SECONDS;
         takenPerSecond /= fading;
         refusedPerSecond /= fading;

@@ -122,6 +122,11 @@ public final class Requests<Q extends MessageLite, R extends MessageLite> {
         return admission.hasRoom() ? Optional.empty() : Optional.of(admission.spell());
     }
 
+    /** See {@link Admission#expectColdCode}. */
+    public void expectColdCode() {
+        admission.expectColdCode();
+    }
+
     /** See {@link Admission#makesRoomFor}. */
     public boolean makesRoomFor(int keyHash) {
         return admission.makesRoomFor(keyHash);

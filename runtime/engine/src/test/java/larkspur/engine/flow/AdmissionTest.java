@@ -67,6 +67,15 @@ class AdmissionTest {
     }
 
     @Test
+    void aColdNodeBeginsAtItsFloorAndSoonTakesAllThatItCan() {
+        admission.expectColdCode();
+        assertThat(offer(50, 100)).isBetween(75, 150);
+
+        offer(4, 5000);
+        assertThat(offer(4, 1000)).isEqualTo(4000);
+    }
+
+    @Test
     void aNodeThatStaysSlowTakesItsFloorEvenInBursts() {
         slow = true;
         for (int pause = 0; pause < 50; pause++) {
