@@ -39,6 +39,8 @@ public final class Ticker {
     /** After joining, the next tick waits this part of a period longer, so that the peer's batch comes first even if a little late. */
     private static final double GRACE = 1 / 6.0;
 
+    private static final int PERIODS_REMEMBERED = 3;
+
     private final Loop loop;
     private final Supplier<Duration> period;
     private final Map<Phase, List<Job>> requested = new EnumMap<>(Phase.class);
@@ -48,6 +50,9 @@ public final class Ticker {
     private boolean hurryingAll;
     private boolean joining;
     private long periodNanos;
+    private long wantedNanos;
+    private long peersWantNanos;
+    private long peersWantUntilNanos;
     private long nextNanos;
     /** Null unless a tick is waiting for its time. */
     private Loop.@Nullable Timer timer;
@@ -67,6 +72,11 @@ public final class Ticker {
         return periodNanos;
     }
 
+    /** The period that it would have had without peers. */
+    public long wantedNanos() {
+        return wantedNanos;
+    }
+
     /** Makes a job, which does nothing until it is requested. */
     public Job job(Phase phase, Runnable work) {
         return new Job(queueOf(phase), work);
@@ -80,13 +90,22 @@ public final class Ticker {
 
     /**
      * A peer's batch has come, and will be synced and acknowledged at once. If a tick is near it runs now, and shares that sync and
-     * that packet. So nodes that follow each other fall into step, with no common clock.
+     * that packet. So nodes that follow each other fall into step, with no common clock. They can stay so only with one period, which is
+     * the longest that any of them wants.
      */
-    public void joinPeer() {
+    public void joinPeer(long peerWantsNanos) {
+        if (peerWantsNanos >= wantedByPeers()) {
+            peersWantNanos = peerWantsNanos;
+            peersWantUntilNanos = loop.recentNanos() + PERIODS_REMEMBERED * peerWantsNanos;
+        }
         if (timer != null && nextNanos - loop.nanoTime() < MOST_EARLY * periodNanos) {
             joining = true;
             runHurriedSoon();
         }
+    }
+
+    private long wantedByPeers() {
+        return loop.recentNanos() - peersWantUntilNanos < 0 ? peersWantNanos : 0;
     }
 
     private void runHurriedSoon() {
@@ -123,7 +142,8 @@ public final class Ticker {
     private void tick() {
         timer = null;
         if (hasWork()) {
-            periodNanos = period.get().toNanos();
+            wantedNanos = period.get().toNanos();
+            periodNanos = Math.max(wantedNanos, wantedByPeers());
             nextNanos = loop.nanoTime() + periodNanos + (joining ? (long) (GRACE * periodNanos) : 0);
             PHASES.forEach(phase -> run(phase, true));
         }

@@ -1,6 +1,6 @@
 package larkspur.replication;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.google.protobuf.ByteString;
@@ -104,7 +104,7 @@ final class GroupCommit {
             message.setStamp(stamp.get());
         }
         if (sealingTick && message.getRaft().getAppend().getEntriesCount() > 0) {
-            message.setTickMillis((int) NANOSECONDS.toMillis(ticker.periodNanos()));
+            message.setTickMicros((int) NANOSECONDS.toMicros(ticker.wantedNanos()));
             gathering.noteBatch(self, ticker.periodNanos());
         }
         held.add(new Held(
@@ -145,9 +145,10 @@ final class GroupCommit {
     }
 
     /** The entries of a leader's tick have come. A tick that is near runs now, and shares their sync. */
-    void joinLeader(int node, int periodMillis) {
-        gathering.noteBatch(node, MILLISECONDS.toNanos(periodMillis));
-        ticker.joinPeer();
+    void joinLeader(int node, int wantedMicros) {
+        long wantedNanos = MICROSECONDS.toNanos(wantedMicros);
+        gathering.noteBatch(node, Math.max(wantedNanos, ticker.periodNanos()));
+        ticker.joinPeer(wantedNanos);
     }
 
     /** Lets the answers and calls that a commit has released leave without waiting for a tick. */

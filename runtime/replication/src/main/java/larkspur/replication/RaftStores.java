@@ -367,8 +367,8 @@ public final class RaftStores implements Stores {
             case CHUNK -> fetcher.receive(message.getChunk());
             case HEARTBEAT, HEARTBEAT_ANSWER, BODY_NOT_SET -> {}
         }
-        if (message.getTickMillis() > 0) {
-            host.commit.joinLeader(from, message.getTickMillis());
+        if (message.getTickMicros() > 0) {
+            host.commit.joinLeader(from, message.getTickMicros());
         }
         host.commit.hurryMessages();
     }

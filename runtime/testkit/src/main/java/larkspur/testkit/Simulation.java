@@ -1,6 +1,8 @@
 package larkspur.testkit;
 
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
@@ -26,6 +28,7 @@ public final class Simulation {
     private final SplittableRandom random;
     private final SimulatedNetwork network;
     private final SimulatedLoop loop;
+    private final Map<Integer, Duration> ownTickPeriods = new HashMap<>();
     private Duration tickPeriod = Duration.ZERO;
     private long nowNanos;
     private long sequence;
@@ -61,6 +64,10 @@ public final class Simulation {
         tickPeriod = period;
     }
 
+    public void setTickPeriod(int node, Duration period) {
+        ownTickPeriods.put(node, period);
+    }
+
     /** Starts a process on a node. At most one of its earlier processes may still run. */
     public SimulatedProcess start(int node) {
         return start(node, network);
@@ -69,7 +76,10 @@ public final class Simulation {
     SimulatedProcess start(int node, SimulatedNetwork wires) {
         // Each process counts from its own origin, as System.nanoTime does.
         return new SimulatedProcess(
-                node, new SimulatedLoop(this, random.nextLong(-1L << 50, 1L << 50)), wires, () -> tickPeriod);
+                node,
+                new SimulatedLoop(this, random.nextLong(-1L << 50, 1L << 50)),
+                wires,
+                () -> ownTickPeriods.getOrDefault(node, tickPeriod));
     }
 
     public void runFor(Duration time) {

@@ -50,6 +50,19 @@ class SharedSyncTest {
         assertThat(Duration.ofNanos(slowestCommitNanos)).isPositive().isLessThan(Duration.ofMillis(1));
     }
 
+    @Test
+    void allNodesTakeTheLongestPeriodThatOneWantsForAsLongAsItDoes() {
+        simulation.setTickPeriod(1, Duration.ofMillis(20));
+        run(200);
+        run(1000);
+        assertThat(syncs).isBetween(3 * 45, 3 * 52);
+
+        simulation.setTickPeriod(1, Duration.ofMillis(10));
+        run(200);
+        run(1000);
+        assertThat(syncs).isBetween(3 * 90, 3 * 102);
+    }
+
     private void run(int millis) {
         syncs = 0;
         slowestCommitNanos = 0;

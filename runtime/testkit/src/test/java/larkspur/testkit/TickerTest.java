@@ -61,9 +61,9 @@ class TickerTest {
         seal.request();
         runFor(3);
         seal.request();
-        ticker.joinPeer();
+        ticker.joinPeer(0);
         runFor(4);
-        ticker.joinPeer();
+        ticker.joinPeer(0);
         runFor(1);
         seal.request();
         runFor(30);
