@@ -129,7 +129,7 @@ public enum CallFormat implements Call.Format {
         subject.learn(stored.getBasket(), "");
         return new CallRequest(
                 stored.getAmount(),
-                stored.getCurrency(),
+                stored.getCurrency().intern(),
                 stored.getPaymentToken(),
                 stored.hasBasket() ? null : new CallKey(0, stored.getOf()),
                 stored.getKeyDigest(),

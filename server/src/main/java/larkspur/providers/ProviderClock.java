@@ -44,6 +44,11 @@ final class ProviderClock implements InstantSource {
     private long nextWatchMillis = Long.MIN_VALUE;
     private long answers;
 
+    /** The node's time of day less the loop's. Each call asks several times, so the two are read once a millisecond. */
+    private long ownOffset;
+
+    private long offsetAtMillis = Long.MIN_VALUE;
+
     ProviderClock(Loop loop, InstantSource own) {
         this.loop = loop;
         this.own = own;
@@ -87,8 +92,12 @@ final class ProviderClock implements InstantSource {
 
     @Override
     public long millis() {
-        long steady = steadyMillis();
-        long offset = own.millis() - steady;
+        if (recentMillis() != offsetAtMillis) {
+            offsetAtMillis = steadyMillis();
+            ownOffset = own.millis() - offsetAtMillis;
+        }
+        long steady = offsetAtMillis;
+        long offset = ownOffset;
         if (bounds == null) {
             return steady + Math.max(offset, hearsayOffset);
         }

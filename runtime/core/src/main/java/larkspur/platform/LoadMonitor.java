@@ -55,6 +55,7 @@ public final class LoadMonitor {
     private final Samples lateness = new Samples(RECENT_BEATS);
     private final Samples lastSecondsDelays = new Samples(BEATS_A_SECOND);
     private final Samples delays = new Samples(5 * BEATS_A_SECOND);
+    private final Samples turns = new Samples(8 * BEATS_A_SECOND);
     private final Samples syncs = new Samples(16);
 
     private long beatAt;
@@ -75,6 +76,7 @@ public final class LoadMonitor {
     private long longestStretchNanos;
 
     private long queueNanos;
+    private long longestRecentTurnNanos;
     private long usualDelayNanos;
     private long pauseNanos;
     private long stalledNanos;
@@ -142,6 +144,11 @@ public final class LoadMonitor {
      */
     public Duration usualDelay() {
         return Duration.ofNanos(usualDelayNanos);
+    }
+
+    /** The longest that input had to wait for one turn of the loop in the last 8 s. On a busy node that is its last collection. */
+    public Duration longestRecentTurn() {
+        return Duration.ofNanos(longestRecentTurnNanos);
     }
 
     /** The longest pause that the loop is still catching up on, or zero. What it reads now may have lain in a socket all that time. */
@@ -214,6 +221,8 @@ public final class LoadMonitor {
         longestStretchNanos = Math.max(longestStretchInBeatNanos, now - wokeAt);
         long longestTurnNanos = Math.max(longestTurnInBeatNanos, now - polledAt);
         queueNanos = Math.max(longestTurnNanos, longestStretchNanos / STRETCH_PER_QUEUE);
+        turns.add(longestTurnNanos);
+        longestRecentTurnNanos = turns.reachedBy(0);
         longestStretchInBeatNanos = 0;
         longestTurnInBeatNanos = 0;
         long delayNanos = Math.max(longestStretchNanos, syncs.reachedBy(0.25));

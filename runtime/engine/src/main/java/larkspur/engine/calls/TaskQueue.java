@@ -34,8 +34,10 @@ final class TaskQueue {
     private static final Logger LOG = LoggerFactory.getLogger(TaskQueue.class);
     private static final int MOST_IN_MEMORY = 2048;
 
-    /** For one lane of one operation, in all the stores that a node leads. */
+    /** These two are for one lane of one operation, in all the stores that a node leads. A collection may have to copy them all. */
     private static final int MOST_BYTES_IN_MEMORY = 4 << 20;
+
+    private static final int MOST_ON_A_NODE = 4096;
 
     private static final int READS_AT_A_TIME = 256;
 
@@ -116,7 +118,8 @@ final class TaskQueue {
         }
         if (unread == null || task.place().compareTo(unread) < 0) {
             remember(task);
-            while (head.size() > MOST_IN_MEMORY || (isLarge(headBytes) && head.size() > 1)) {
+            int most = Math.clamp(MOST_ON_A_NODE / store.share().stores(), READS_AT_A_TIME, MOST_IN_MEMORY);
+            while (head.size() > most || (isLarge(headBytes) && head.size() > 1)) {
                 unread = head.lastKey();
                 forget(unread);
             }

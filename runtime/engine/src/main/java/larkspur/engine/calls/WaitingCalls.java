@@ -123,6 +123,7 @@ final class WaitingCalls {
         long setAt = loop.nanoTime();
         loop.schedule(delay, () -> {
             polling = false;
+            catchUp.stalled(loop.load().longestRecentTurn());
             catchUp.polled(
                     setAt,
                     loop.nanoTime(),

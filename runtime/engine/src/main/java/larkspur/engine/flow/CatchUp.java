@@ -1,5 +1,7 @@
 package larkspur.engine.flow;
 
+import java.time.Duration;
+
 /**
  * Holds the work on a store's backlog to what the node can spare. The gate protects the provider, but a provider may take
  * far more than the node, and then a backlog would crowd out the shoppers.
@@ -17,8 +19,11 @@ public final class CatchUp {
     /** The part by which the whole rate grows in a second on an idle node. Faster growth would outrun its effect on the load. */
     private static final double GAIN = 0.25;
 
-    /** The greatest extra that is taken in one step, as a part of the new calls. While those wait, they cost less than they will. */
-    private static final double MOST_AT_ONCE = 1;
+    /** As a part of the new calls, the extra that ends a backlog a little sooner than it grew. */
+    private static final double ENOUGH = 1.25;
+
+    /** With a commit on top, a shopper who meets a longer stall waits over 50 ms. */
+    private static final Duration LONGEST_GOOD_STALL = Duration.ofMillis(30);
 
     /** Between these headrooms the extra is withheld at once, since a node that is tipping over can't wait for it to fall. */
     private static final double NO_BRAKE = 0.97;
@@ -56,6 +61,7 @@ public final class CatchUp {
     /** Since the last poll. */
     private boolean ranOut;
 
+    private boolean stalls;
     private long polledAt;
     private long lastSetAt;
     /** What a new leader finds may be an outage's. */
@@ -84,6 +90,11 @@ public final class CatchUp {
     public void started(int weight) {
         credit -= weight;
         ranOut |= !allows();
+    }
+
+    /** Collections copy the calls in flight, so they grow with the pace. Long ones hold it to what is enough, though CPU be spare. */
+    public void stalled(Duration longestOfLate) {
+        stalls = longestOfLate.compareTo(LONGEST_GOOD_STALL) > 0;
     }
 
     /** Calls are waiting for a provider that is down. */
@@ -115,10 +126,12 @@ public final class CatchUp {
         boolean holdsBack = ranOut || credit < mostCredit / 2;
         ranOut = false;
         double newPerSecond = joinsPerSecond + overtakesPerSecond;
-        extraPerSecond += seconds * (holdsBack ? slope * (newPerSecond + extraPerSecond) : -FADE * extraPerSecond);
+        double change = holdsBack ? slope * (newPerSecond + extraPerSecond) : -FADE * extraPerSecond;
+        boolean tooMuch = stalls && extraPerSecond > ENOUGH * newPerSecond;
+        extraPerSecond += seconds * (tooMuch ? Math.min(change, -FADE * extraPerSecond) : change);
         if (headroom > 1 && extraPerSecond >= 0) {
             // New calls explain at most all of the load, so this many more are known to fit, without feeling for it.
-            extraPerSecond = Math.max(extraPerSecond, newPerSecond * Math.min(headroom - 1, MOST_AT_ONCE));
+            extraPerSecond = Math.max(extraPerSecond, newPerSecond * Math.min(headroom - 1, ENOUGH));
         }
         double least = Math.max(
                 LEAST_PER_SECOND / stores - joinsPerSecond,

@@ -20,7 +20,7 @@ final class Room {
     private static final double PART_FOR_OTHER_KINDS = 0.05;
 
     /** Less than any part that can fill up. A healthy provider's calls stay under it, and so cost only a count. */
-    private static final double PART_UNLISTED = 0.2;
+    private static final double PART_UNLISTED = 0.3;
 
     private static final double MOST = 0.75;
     private static final long LOOK_AGAIN_NANOS = 100_000_000;

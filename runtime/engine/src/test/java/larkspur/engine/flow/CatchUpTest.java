@@ -2,6 +2,7 @@ package larkspur.engine.flow;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.stream.IntStream;
@@ -37,6 +38,18 @@ class CatchUpTest {
         node.otherLoad = 1;
 
         assertThat(node.run(1)).isLessThan(1500);
+    }
+
+    @Test
+    void longCollectionsHoldABacklogToThePaceThatIsEnough() {
+        Node node = new Node(2000, 20_000);
+        node.overtaking = true;
+        node.run(20);
+        assertThat(node.run(1)).isGreaterThan(10_000);
+
+        node.catchUp.stalled(Duration.ofMillis(40));
+        node.run(20);
+        assertThat(node.run(10)).isBetween(2400.0, 2600.0);
     }
 
     @Test
