@@ -188,6 +188,11 @@ public final class Intake implements RequestHandler<Request, Reply> {
     }
 
     @Override
+    public boolean isAtRest(Transaction tx) {
+        return loans.shortage(tx).isEmpty();
+    }
+
+    @Override
     public boolean upkeep(Transactions store) {
         // A job would count the orders that an upgrade has yet to decide as refused.
         boolean upgrading =

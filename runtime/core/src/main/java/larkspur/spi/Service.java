@@ -41,6 +41,11 @@ public interface Service {
     /** An event has been parked. It stays until {@link Transaction#takeParked}. If this throws, it is tried again instead. */
     void onParked(Transaction tx, Message event, String error);
 
+    /** False if it has background work that writes nothing for now. A store whose services are at rest does its upkeep only every few seconds. */
+    default boolean isAtRest(Transaction tx) {
+        return true;
+    }
+
     /** The part of {@link #upkeep} that deletes rows. It goes on while the rest waits for room on the disks. */
     default void prune(Transactions store) {}
 

@@ -230,7 +230,8 @@ final class ServiceRuntime implements ServiceStore.Outputs {
         return store.elapsedMillis() - writtenMillis >= DORMANT_AFTER.toMillis()
                 && store.fence().isWorking()
                 && store.header().trimmed() == store.header().lastBatch()
-                && (dispatcher == null || dispatcher.isIdle());
+                && (dispatcher == null || dispatcher.isIdle())
+                && store.attemptPiece(store.service()::isAtRest).orElse(false);
     }
 
     private void wake() {

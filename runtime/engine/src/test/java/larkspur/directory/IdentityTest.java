@@ -445,7 +445,8 @@ class IdentityTest {
         Map<Integer, SimulatedDisk> monday = town.backUp(0, 1, 2);
         for (int election = 0; election < 2; election++) {
             town.directoryIsCut = true;
-            town.run(5);
+            // The nodes still hear each other, which an idle group takes for its heartbeats for 9 s.
+            town.run(15);
             town.directoryIsCut = false;
             town.run(5);
         }
