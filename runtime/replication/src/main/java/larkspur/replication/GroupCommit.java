@@ -12,6 +12,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Queue;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import larkspur.platform.Loop;
 import larkspur.platform.Network;
@@ -71,6 +72,7 @@ final class GroupCommit {
     private boolean sealingTick;
     private boolean syncing;
     private long syncBeganNanos;
+    private BooleanSupplier leadsAny = () -> false;
     private Duration lastSync = Duration.ZERO;
     private Supplier<ByteString> stamp = ByteString::empty;
 
@@ -88,6 +90,10 @@ final class GroupCommit {
         this.sealingEarly = ticker.job(Ticker.Phase.SEAL, this::sealHurried);
         this.committing = ticker.job(Ticker.Phase.COMMIT, this::commit);
         this.applying = ticker.job(Ticker.Phase.APPLY, this::apply);
+    }
+
+    void knowLeading(BooleanSupplier leadsAny) {
+        this.leadsAny = leadsAny;
     }
 
     void stampGateMessages(Supplier<ByteString> stamp) {
@@ -182,7 +188,10 @@ final class GroupCommit {
     }
 
     private void commit() {
-        if (log.hasUnwritten() && areTurnsLong()) {
+        if (log.barrierFrame() > log.syncedFrame() && !leadsAny.getAsBoolean()) {
+            // This holds up no order, and saves the election a turn.
+            log.sync();
+        } else if (log.hasUnwritten() && areTurnsLong()) {
             long startNanos = loop.nanoTime();
             log.sync();
             noteTime(Duration.ofNanos(loop.nanoTime() - startNanos));

@@ -85,6 +85,7 @@ public final class RaftStores implements Stores {
         unopened.addAll(log.groupsWithEntries());
         StoreFolder.inspectAfterDamage(machine.disk(), machine.engine());
         StoreExport.deleteLeftovers(machine.disk());
+        host.commit.knowLeading(() -> replicas.values().stream().anyMatch(Replica::leads));
         upkeep = new Upkeep(host);
         fetcher = new SnapshotFetcher(host);
         sender = new SnapshotSender(host);
