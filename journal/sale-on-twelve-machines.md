@@ -1,0 +1,46 @@
+# The sale on twelve machines
+
+## The first question
+
+[Three machines](rehearsing-on-three-machines.md) missed the limits in the seconds in which they handed groups over, and two of them can't carry a third one's load.
+Among twelve a node has more peers, so more packets and more heirs, and the slowest host is slower. What breaks the limits there, and do smaller shards make a move harmless? Only twelve machines can say.
+
+## Method
+
+Each node had one core of a virtual AMD EPYC, 4 GiB and an 8 GiB disk, and no machine was swapped. The machines' traffic went through tunnels that use the node's core, and their speeds differ from run to run.
+Each provider had four regions on machines of three cores, and the load four machines of eight. `bench/fleet` played every part, with new processes and data for each run.
+
+## The first answer
+
+Both runs are of a22c2dc1 on the same machines, at 3,000 `flash` orders a second for a minute and then at 25,000. `verify` passed in both.
+
+| Run | Minutes at the peak | Undecided | Tries told `overloaded` | Accept p99, ms | In the worst minute | The load's own lag in its worst minute |
+|---|---|---|---|---|---|---|
+| 1. Default settings | 4 | 1,479 | 81,752 | 1,114 | 6,193 | 19 |
+| 2. 48 shards, the heap touched at the start, up to 60 s of warm-up, and `PerMethodTrapLimit=1` on six nodes | 3 | 0 | 0 | 75 | 93 | 18 |
+
+The second run changed four things at once, on machines whose memory had been used before, so it does not say what each gained. One load machine lost up to half of its cores to its host in that run's worst minute.
+The logs do show each cause apart.
+
+- **Memory that was never used is slow.** In run 1 the first two collections under load took 76 to 125 ms on the three nodes that I read, and the later ones mostly 11 to 35. With the heap touched, the first two took 16 to 62 ms on four nodes.
+- **The warm-up was too short.** In 20 s the nodes got through 442 to 12,233 made-up orders. Given 60 s, eleven reached the 30,000 at which it ends.
+- **A guest is full when its loop has 52% of the core.** The tunnel takes 15%, the disk's kernel threads about 7%, and the node's other threads 6%. Whenever no idle time is left, the host withholds another 10% to 12%, probably for its own work under one quota.
+- **Packets and syncs cost more than bytes.** A node that led nothing still spent 10% on its loop, 10% on the tunnel and 11% on its disk.
+- **A node has only two heirs.** I had expected more, but the planner puts twelve nodes into four sets of three. A node took 31% for its own two shards, and was full with four. So when a host took 30% of one node's core, its two peers could only just carry its shards.
+- **Every new turn of events throws compiled code away.** See below.
+
+Once warm, most seconds of run 1 had a p99 of 36 to 47 ms.
+
+## Compiled code that guessed wrong
+
+The optimizing compiler leaves out each branch and type that it has not seen. When one comes, the method goes back to the interpreter, and is compiled again seconds later.
+A node's first hand-over did that to dozens of its hottest methods, just as it had been given more work.
+
+| Option | Wrong guesses on one node in 10 s after a first hand-over; after a first outage | µs an order in the engine, beside a control |
+|---|---|---|
+| The JVM's defaults | 90 to 101; 94 to 95 | |
+| No guesses at all (`PerMethodTrapLimit=0`, `PerBytecodeTrapLimit=0`) | Not run. A calm run had 4 after its first 40 s, against 81 | 64.3 against 52.8. With more inlining, 48.2 against 41.8 |
+| **One wrong guess for each method (`PerMethodTrapLimit=1`)** | 38; 22 | 42.0 against 41.8 |
+
+Each cell is one run on one machine. The rehearsal now also passes the lead back and forth every 3 s, has two regions, and gives the verdicts their real fields.
+The serial collector was tried again beside these: its young pauses took 16 to 24 ms, where G1's took 11 to 16.
