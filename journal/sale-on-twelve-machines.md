@@ -43,4 +43,9 @@ A node's first hand-over did that to dozens of its hottest methods, just as it h
 | **One wrong guess for each method (`PerMethodTrapLimit=1`)** | 38; 22 | 42.0 against 41.8 |
 
 Each cell is one run on one machine. The rehearsal now also passes the lead back and forth every 3 s, has two regions, and gives the verdicts their real fields.
+That gained less than I had hoped. In one run after a rehearsal of 20 s, the first hand-over cost 74 wrong guesses with the JVM's defaults, and still 38 to 40 with the limit.
 The serial collector was tried again beside these: its young pauses took 16 to 24 ms, where G1's took 11 to 16.
+
+## The second question
+
+The heap is now claimed in the warm-up, which may take 40 s. Orders are cheaper, and forwarded requests wait for one tick less, at the price of more packets. Only these machines charge for packets and steal time. Do the limits hold on them now?

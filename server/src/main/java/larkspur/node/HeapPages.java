@@ -36,7 +36,8 @@ final class HeapPages {
         void populate(BooleanSupplier mayGoOn) {
             for (long address = start; address < end && mayGoOn.getAsBoolean(); address += STEP_BYTES) {
                 try {
-                    int _ = (int) MADVISE.invokeExact(address, Math.min(STEP_BYTES, end - address), MADV_POPULATE_WRITE);
+                    int _ = (int)
+                            MADVISE.invokeExact(address, Math.min(STEP_BYTES, end - address), MADV_POPULATE_WRITE);
                 } catch (Throwable e) {
                     throw new AssertionError("madvise throws nothing", e);
                 }
@@ -48,7 +49,9 @@ final class HeapPages {
 
     static void populate(BooleanSupplier mayGoOn) {
         try {
-            heapIn(Files.readAllLines(MAPPINGS, ISO_8859_1), Runtime.getRuntime().totalMemory())
+            heapIn(
+                            Files.readAllLines(MAPPINGS, ISO_8859_1),
+                            Runtime.getRuntime().totalMemory())
                     .ifPresent(heap -> heap.populate(mayGoOn));
         } catch (IOException _) {
             // Other systems have no such file.

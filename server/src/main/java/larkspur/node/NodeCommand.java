@@ -76,7 +76,7 @@ public final class NodeCommand implements Callable<Integer> {
 
     @Option(
             names = "--warm-up",
-            defaultValue = "20s",
+            defaultValue = "40s",
             paramLabel = "TIME",
             description =
                     "The longest that it prepares its log and warms its JVM up on made-up orders before it is ready; 0s for none"

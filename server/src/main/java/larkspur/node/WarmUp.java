@@ -11,11 +11,11 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * What a node does before it takes requests, so that a sale finds nothing cold: it writes its log's files, and has its code compiled.
+ * What a node does before it takes requests, so that a sale finds nothing cold: it writes its log's files, claims its heap's memory, and has its code compiled.
  *
  * @param left how long it may still rehearse, once its replicas run
  */
-record WarmUp(Path dataDir, DiskRoom room, Duration left) {
+record WarmUp(Path dataDir, DiskRoom room, Duration left, boolean claimsAhead) {
     private static final Logger LOG = LoggerFactory.getLogger(WarmUp.class);
 
     /** More than a rehearsal writes between two measurements of the folder. */
@@ -24,10 +24,10 @@ record WarmUp(Path dataDir, DiskRoom room, Duration left) {
     /**
      * Does all that must come before the node's start.
      *
-     * @param writesLog if so, that gets half of the time at most. A slow disk does the rest at later starts, or as the log grows
+     * @param claimsAhead whether to take the log's room and the heap's memory now. The log gets half of the time at most. A slow disk does the rest at later starts, or as the log grows
      * @param replicasFirst for a node whose groups may be waiting for it
      */
-    static WarmUp begin(Path dataDir, DiskRoom room, Duration longest, boolean writesLog, boolean replicasFirst)
+    static WarmUp begin(Path dataDir, DiskRoom room, Duration longest, boolean claimsAhead, boolean replicasFirst)
             throws InterruptedException {
         long startNanos = System.nanoTime();
         // This also refuses at once a folder that another node is using.
@@ -35,14 +35,14 @@ record WarmUp(Path dataDir, DiskRoom room, Duration left) {
             // A node that was stopped in its rehearsal has left these files.
             disk.delete(Rehearsal.FOLDER);
             // Even with no time to add spares, those that a smaller log has no use for must go.
-            prepareLog(disk, room, writesLog ? longest.dividedBy(2) : Duration.ZERO);
+            prepareLog(disk, room, claimsAhead ? longest.dividedBy(2) : Duration.ZERO);
             room.measure();
-            WarmUp rest = new WarmUp(dataDir, room, longest.minusNanos(System.nanoTime() - startNanos));
+            WarmUp rest = new WarmUp(dataDir, room, longest.minusNanos(System.nanoTime() - startNanos), claimsAhead);
             if (replicasFirst) {
                 return rest;
             }
             rest.finish(disk, () -> false);
-            return new WarmUp(dataDir, room, Duration.ZERO);
+            return new WarmUp(dataDir, room, Duration.ZERO, claimsAhead);
         }
     }
 
@@ -54,6 +54,9 @@ record WarmUp(Path dataDir, DiskRoom room, Duration left) {
     void finish(Disk disk, BooleanSupplier inDemand) throws InterruptedException {
         BooleanSupplier mayGoOn = () -> hasRoom() && !inDemand.getAsBoolean();
         if (isPending() && mayGoOn.getAsBoolean()) {
+            if (claimsAhead) {
+                HeapPages.populate(mayGoOn);
+            }
             Rehearsal.run(disk, dataDir, left, mayGoOn);
             room.measure();
         }

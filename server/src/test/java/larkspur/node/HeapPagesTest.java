@@ -32,7 +32,11 @@ class HeapPagesTest {
     @EnabledOnOs(OS.LINUX)
     void populatingAMappingLoadsEveryPageAndChangesNoByte(@TempDir Path folder) throws Exception {
         try (Arena arena = Arena.ofConfined();
-                FileChannel file = FileChannel.open(folder.resolve("sparse"), StandardOpenOption.CREATE, StandardOpenOption.READ, StandardOpenOption.WRITE)) {
+                FileChannel file = FileChannel.open(
+                        folder.resolve("sparse"),
+                        StandardOpenOption.CREATE,
+                        StandardOpenOption.READ,
+                        StandardOpenOption.WRITE)) {
             MemorySegment pages = file.map(FileChannel.MapMode.PRIVATE, 0, 100 << 20, arena);
             pages.set(JAVA_LONG, 0, 42);
             assertThat(pages.isLoaded()).isFalse();
