@@ -28,6 +28,7 @@ tests:
       - {series: larkspur_backup_groups_without_base, values: 8 8 0x78}
       - {series: larkspur_backup_lag_seconds, values: 1x77 40 55 1}
       - {series: larkspur_backup_failing, values: 0x80}
+      - {series: larkspur_purge_age_ratio, values: 0.7x80}
       - {series: 'larkspur_feed_on{instance="a", shard="0"}', values: 1x80}
       - {series: 'larkspur_feed_on{instance="c", shard="0"}', values: 0x80}
       - {series: 'larkspur_feed_lag_seconds{instance="a", shard="0"}', values: 0.2x78 20 0.2}
@@ -64,6 +65,7 @@ tests:
       - {series: larkspur_backup_groups_without_base, values: 8x80}
       - {series: larkspur_backup_lag_seconds, values: 0+15x80}
       - {series: larkspur_backup_failing, values: 1x80}
+      - {series: larkspur_purge_age_ratio, values: 1.1x80}
       - {series: 'larkspur_http_requests_seconds_count{method="POST", route="/v1/customers/{customer}/orders", status="202"}', values: 0+15000x80}
       - {series: 'larkspur_http_requests_seconds_count{method="POST", route="/v1/customers/{customer}/orders", status="503"}', values: 0+500x80}
       - {series: 'larkspur_http_requests_seconds_bucket{method="POST", route="/v1/customers/{customer}/orders", status="202", le="0.05"}', values: 0+10000x80}
@@ -98,6 +100,7 @@ tests:
           - {labels: '{alertname="LarkspurDiskFilling"}', value: 1}
           - {labels: '{alertname="LarkspurCertificateExpiring"}', value: 1}
           - {labels: '{alertname="LarkspurArchiveFailing"}', value: 1}
+          - {labels: '{alertname="LarkspurPurgeLate"}', value: 1}
           - {labels: '{alertname="LarkspurNoBackup"}', value: 1}
           - {labels: '{alertname="LarkspurBackupBehind"}', value: 1}
           - {labels: '{alertname="LarkspurBackupLacksBase"}', value: 1}

@@ -179,6 +179,14 @@ groups:
           summary: "{{ $labels.instance }} fails to {{ $labels.of }} archived orders"
           runbook: docs/runbook.md#archive-failing
 
+      - alert: LarkspurPurgeLate
+        expr: larkspur_purge_age_ratio > 1
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The files of {{ $labels.instance }} may hold erased data for longer than --erase-within"
+          runbook: docs/erasure.md#when-the-files-lose-it
+
       - alert: LarkspurNoBackup
         expr: max(larkspur_backup_on) == 0
         for: 10m

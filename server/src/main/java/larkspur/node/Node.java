@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiFunction;
+import java.util.function.DoubleSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -58,6 +59,7 @@ public record Node(
         Stores stores,
         Requests<Request, Reply> requests,
         Supplier<Duration> retryBudget,
+        DoubleSupplier purgeAge,
         LiveSettings settings) {
 
     /** Hands its leaderships on and ends all waits for a change. It still forwards requests when it runs the task. */
@@ -154,7 +156,7 @@ public record Node(
         });
 
         Supplier<Duration> eraseWithin = () -> live.privacy().eraseWithin();
-        stores.purgeWithin(eraseWithin, world.wallClock());
+        DoubleSupplier purgeAge = stores.purgeWithin(eraseWithin, world.wallClock());
         Supplier<Duration> retryBudget = () -> live.tuning().retryBudget();
         ClusterShape shape = Restore.shapeOf(settings.founding());
         Backup backup = new Backup(
@@ -224,7 +226,7 @@ public record Node(
             backup.lead(LedGroup.of(saga, group, store));
             return leader;
         });
-        return new Node(cluster, directory, archive, backup, stores, requests, retryBudget, live);
+        return new Node(cluster, directory, archive, backup, stores, requests, retryBudget, purgeAge, live);
     }
 
     private static List<Participant> participants(

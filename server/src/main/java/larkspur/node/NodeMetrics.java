@@ -80,6 +80,7 @@ final class NodeMetrics {
                         () -> node.retryBudget().get().toMillis() / 1e3)
                 .register(registry);
         Gauge.builder("larkspur.settings.number", node.settings()::number).register(registry);
+        Gauge.builder("larkspur.purge.age.ratio", node.purgeAge()::getAsDouble).register(registry);
         Archive archive = node.archive();
         registry.gauge("larkspur.archive.usable", archive, it -> it.status().usable() ? 1 : 0);
         registry.more().counter("larkspur.archive.orders", Tags.empty(), archive, it ->

@@ -39,7 +39,7 @@ final class Purger {
     /** Only the time of day outlasts a restart. A clock that jumps either way brings a purge forward, or delays it by one period. */
     private final NotedNumbers note;
 
-    private long lastBeganMillis;
+    private volatile long lastBeganMillis;
     private boolean warned;
 
     Purger(Host host, Collection<Replica> replicas, Supplier<Duration> within, InstantSource clock) {
@@ -51,13 +51,18 @@ final class Purger {
     }
 
     void start() {
-        long startMillis = clock.millis();
+        lastBeganMillis = clock.millis();
         host.machine
                 .loop()
                 .schedule(
                         FIRST_LOOK,
                         () -> host.rowsWorker.call(
-                                () -> note.list().stream().min(Long::compare).orElse(startMillis), this::restAfter));
+                                () -> note.list().stream().min(Long::compare).orElse(lastBeganMillis),
+                                this::restAfter));
+    }
+
+    double shareSinceLast() {
+        return shareSince(lastBeganMillis);
     }
 
     private void restAfter(long beganMillis) {
@@ -67,7 +72,7 @@ final class Purger {
     }
 
     private boolean isDue() {
-        double share = shareSince(lastBeganMillis);
+        double share = shareSinceLast();
         return share >= URGENT_SHARE
                 || (share >= DUE_SHARE && host.machine.loop().load().headroom(LoadMonitor.Priority.UPKEEP) > 1);
     }
@@ -116,7 +121,7 @@ final class Purger {
             next.run();
             return;
         }
-        if (!warned && shareSince(lastBeganMillis) > 1) {
+        if (!warned && shareSinceLast() > 1) {
             warned = true;
             LOG.warn(
                     "This node's files may still hold what was erased after {}, which is past --erase-within. A purge is under way."

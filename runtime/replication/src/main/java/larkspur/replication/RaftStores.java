@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.DoubleSupplier;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
@@ -309,8 +310,10 @@ public final class RaftStores implements Stores {
     }
 
     @Override
-    public void purgeWithin(Supplier<Duration> time, InstantSource wallClock) {
-        new Purger(host, replicas.values(), time, wallClock).start();
+    public DoubleSupplier purgeWithin(Supplier<Duration> time, InstantSource wallClock) {
+        Purger purger = new Purger(host, replicas.values(), time, wallClock);
+        purger.start();
+        return purger::shareSinceLast;
     }
 
     @Override

@@ -5,6 +5,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
+import java.util.function.DoubleSupplier;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
@@ -83,8 +84,12 @@ public interface Stores {
     /** Whether this node's links to all its peers are gravely slow, while theirs to each other are fast. */
     boolean isRemote();
 
-    /** From now on, what has been replaced or deleted in any store leaves this node's log and files within this time. */
-    void purgeWithin(Supplier<Duration> time, InstantSource wallClock);
+    /**
+     * From now on, what has been replaced or deleted in any store leaves this node's log and files within this time.
+     *
+     * @return how much of the time has passed for the oldest that may be left
+     */
+    DoubleSupplier purgeWithin(Supplier<Duration> time, InstantSource wallClock);
 
     /** Hands on every leadership that it can within a few seconds, takes no more, and then runs the task. */
     void handOver(Runnable done);

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
+import java.util.function.DoubleSupplier;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import larkspur.replication.GroupId;
@@ -115,7 +116,7 @@ public abstract class TappedStores implements Stores {
     }
 
     @Override
-    public void purgeWithin(Supplier<Duration> time, InstantSource wallClock) {
-        real.purgeWithin(time, wallClock);
+    public DoubleSupplier purgeWithin(Supplier<Duration> time, InstantSource wallClock) {
+        return real.purgeWithin(time, wallClock);
     }
 }
