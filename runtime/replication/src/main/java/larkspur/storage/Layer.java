@@ -29,6 +29,7 @@ final class Layer {
     private final Arena arena = new Arena();
     private final @Nullable RowMap[] tables = new RowMap[Key.TABLES];
     private final List<Range> ranges = new ArrayList<>();
+    private final long[] ahead = new long[2 * Arena.PREFETCHED_ROWS];
     private long heapBytes;
 
     long heapBytes() {
@@ -52,6 +53,23 @@ final class Layer {
             return arena.kind(row) == Kind.DELETE ? null : arena.value(row);
         }
         return ranges.isEmpty() || rangeHolding(key.toKey()) == null ? below.apply(key) : null;
+    }
+
+    /** Brings the places of an entry's first rows into the CPU's cache. No load waits for another, so their misses overlap. */
+    void prefetch(EffectReader effects) {
+        int count = 0;
+        while (count < ahead.length && effects.next()) {
+            ahead[count++] = (long) effects.hash << Integer.SIZE | effects.table();
+        }
+        for (int index = 0; index < count; index++) {
+            ahead[index] = table((int) ahead[index]).firstProbe((int) (ahead[index] >> Integer.SIZE));
+        }
+        int found = 0;
+        for (int index = 0; index < count; index++) {
+            ahead[found] = ahead[index];
+            found += ahead[index] != NONE && ahead[index] >>> Integer.SIZE == 0 ? 1 : 0;
+        }
+        arena.prefetch(ahead, 0, found, 1);
     }
 
     /** Stores a row, or the mark that one is deleted. */

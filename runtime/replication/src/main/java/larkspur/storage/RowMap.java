@@ -68,6 +68,11 @@ final class RowMap {
         return slot;
     }
 
+    /** The row in the first slot for this hash, below a high half that is zero only if it has that hash. It takes no branch. */
+    long firstProbe(int hash) {
+        return slots[wrap(hash)] ^ (long) hash << Integer.SIZE;
+    }
+
     int rowAt(int slot) {
         return (int) slots[slot];
     }

@@ -153,7 +153,10 @@ public final class Rows {
     /** Runs the action while the layers hold every committed effect, and no other. */
     private void withCommittedRows(Runnable action) {
         Runnable step = () -> {
-            gathered.forEach(effects -> store(incoming.load(effects), null));
+            for (ByteString effects : gathered) {
+                recent.prefetch(incoming.load(effects));
+                store(incoming.readAfter(0), null);
+            }
             gathered.clear();
             gatheredBytes = 0;
             incoming.clear();
