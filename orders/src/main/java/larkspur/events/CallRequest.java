@@ -108,4 +108,9 @@ public record CallRequest(
     public CallRequest renewing() {
         return new CallRequest(amount, currency, paymentToken, of, keyDigest, reason, holdExpiresAt, true, true);
     }
+
+    @Override
+    public long prefetch() {
+        return amount + paymentToken.length();
+    }
 }

@@ -1,5 +1,6 @@
 package larkspur.step;
 
+import larkspur.spi.Prefetchable;
 import java.util.Objects;
 import larkspur.events.CallRequest;
 import larkspur.events.Operation;
@@ -27,7 +28,7 @@ record StepState(
         int endedInReplay,
         Tries tries,
         Hold hold,
-        Cancellation cancellation) {
+        Cancellation cancellation) implements Prefetchable {
     /** An order that meets no trouble has these states in turn, but for payment's request. All orders share them, so they stay in the CPU's cache. */
     private static final StepState CALLING = healthy(Phase.CALLING, null, Tries.NONE, Hold.NONE);
 
@@ -133,5 +134,10 @@ record StepState(
 
     CallKey madeKey() {
         return Objects.requireNonNull(made, "the step has made nothing");
+    }
+
+    @Override
+    public long prefetch() {
+        return request == null ? 0 : request.amount();
     }
 }

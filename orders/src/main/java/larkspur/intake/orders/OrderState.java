@@ -1,5 +1,6 @@
 package larkspur.intake.orders;
 
+import larkspur.spi.Prefetchable;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import larkspur.events.Decision;
@@ -17,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * All that intake knows of an order, but for its name and basket. Arrays, lists and records are replaced and never changed, so a shallow
  * copy is a whole one. Times are milliseconds since 1970, with 0 for none.
  */
-final class OrderState implements Cloneable {
+final class OrderState implements Cloneable, Prefetchable {
     long version;
     Status status = Status.PENDING;
     Step step = Step.PAYMENT;
@@ -163,5 +164,10 @@ final class OrderState implements Cloneable {
         } catch (CloneNotSupportedException e) {
             throw new AssertionError(e);
         }
+    }
+
+    @Override
+    public long prefetch() {
+        return history.length + countedAt + shipments.size();
     }
 }

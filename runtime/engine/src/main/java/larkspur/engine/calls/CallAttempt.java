@@ -115,7 +115,7 @@ final class CallAttempt implements Runnable, Consumer<Answer> {
 
     /** Reads a word of each object that a verdict will need. The sum means nothing. */
     long prefetch() {
-        return task.number + task.call.deadline() + task.subject.bodyBytes();
+        return task.number + task.call.request().prefetch() + task.subject.bodyBytes();
     }
 
     void take(Answer answer) {

@@ -1,5 +1,6 @@
 package larkspur.engine.transactions;
 
+import larkspur.spi.Prefetchable;
 import com.google.protobuf.ByteString;
 import larkspur.spi.RecordReader;
 import larkspur.spi.RecordWriter;
@@ -79,10 +80,11 @@ public final class Slot extends Subject {
     public int prefetch() {
         int sum = 0;
         for (int service = 0; service < TableByte.MOST_SERVICES; service++) {
-            sum += states[service] instanceof Record ? 1 : 0;
+            sum += states[service] instanceof Prefetchable state ? (int) state.prefetch() : 0;
         }
         return sum;
     }
+
 
     static @Nullable Object[] newStates() {
         return new Object[2 * TableByte.MOST_SERVICES];
