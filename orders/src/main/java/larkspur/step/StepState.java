@@ -1,11 +1,11 @@
 package larkspur.step;
 
-import larkspur.spi.Prefetchable;
 import java.util.Objects;
 import larkspur.events.CallRequest;
 import larkspur.events.Operation;
 import larkspur.spi.Call;
 import larkspur.spi.CallKey;
+import larkspur.spi.Prefetchable;
 import larkspur.step.v1.StepRow.Cancellation;
 import larkspur.step.v1.StepRow.Phase;
 import org.jspecify.annotations.Nullable;
@@ -28,7 +28,8 @@ record StepState(
         int endedInReplay,
         Tries tries,
         Hold hold,
-        Cancellation cancellation) implements Prefetchable {
+        Cancellation cancellation)
+        implements Prefetchable {
     /** An order that meets no trouble has these states in turn, but for payment's request. All orders share them, so they stay in the CPU's cache. */
     private static final StepState CALLING = healthy(Phase.CALLING, null, Tries.NONE, Hold.NONE);
 

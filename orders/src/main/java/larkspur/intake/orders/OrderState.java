@@ -1,6 +1,5 @@
 package larkspur.intake.orders;
 
-import larkspur.spi.Prefetchable;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import larkspur.events.Decision;
@@ -12,6 +11,7 @@ import larkspur.intake.v1.Charge;
 import larkspur.intake.v1.Hold;
 import larkspur.intake.v1.Shipment;
 import larkspur.intake.v1.Status;
+import larkspur.spi.Prefetchable;
 import org.jspecify.annotations.Nullable;
 
 /**

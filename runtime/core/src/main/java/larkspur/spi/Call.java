@@ -24,8 +24,10 @@ public record Call(Operation operation, Request request, CallKey key, int replay
 
     /** What a call says besides its subject's body. Only the service and its provider look inside. */
     public interface Request {
- /** See {@link Prefetchable}. */
- default long prefetch() { return 0; }
+        /** See {@link Prefetchable}. */
+        default long prefetch() {
+            return 0;
+        }
 
         /** Whether the call must wait for the fence at every provider, and not only at its own. */
         default boolean needsBothFences(Operation operation) {

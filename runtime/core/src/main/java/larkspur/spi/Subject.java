@@ -12,6 +12,7 @@ public class Subject {
     private String traceparent = "";
     private int bodyBytes;
 
+    /** @param key a leader finds the subjects in its memory by the last four bytes, so few should share those */
     public Subject(ByteString key) {
         this.key = key;
     }

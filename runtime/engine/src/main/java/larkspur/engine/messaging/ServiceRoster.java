@@ -22,6 +22,7 @@ public final class ServiceRoster {
 
     private final Set<Integer> warned = new HashSet<>();
     private final int own;
+    private final String ownWord;
     private final IntFunction<List<Integer>> nodesOfShard;
     private final ShardGossip peers;
 
@@ -33,7 +34,8 @@ public final class ServiceRoster {
                 .flatMap(group -> placement.nodesOf(group).stream())
                 .distinct()
                 .toList();
-        Optional<String> word = Optional.of(Integer.toString(own));
+        ownWord = Integer.toString(own);
+        Optional<String> word = Optional.of(ownWord);
         peers = new ShardGossip(
                 world, Topic.SERVICES, () -> placement.nodesSharingShardsWith(world.node()), nodesOfShard, () -> word);
     }
@@ -43,6 +45,9 @@ public final class ServiceRoster {
      * that had it have only left the shard, its roll-out may still go on.
      */
     void update(int shard, Header header) {
+        if (header.services() == own && header.upgradedNodes().isEmpty() && peers.allSay(ownWord)) {
+            return;
+        }
         List<String> words = peers.heardOf(shard);
         int heard = words.stream().mapToInt(Integer::parseInt).reduce(own, (some, more) -> some | more);
         List<Integer> upgraded = header.upgradedNodes();

@@ -69,6 +69,16 @@ public final class ShardGossip {
         return word != null && word.text.equals(text);
     }
 
+    /** Whether no node of any shard says anything else. */
+    public boolean allSay(String text) {
+        for (Word word : words.values()) {
+            if (!word.text.equals(text)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
     private void repeat() {
         long now = world.loop().nanoTime();
         words.values().removeIf(word -> now - word.heardNanos > REMEMBERED.toNanos());

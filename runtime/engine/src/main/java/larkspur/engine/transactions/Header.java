@@ -10,8 +10,10 @@ import larkspur.engine.v1.StoreHeader;
 import larkspur.platform.Loop;
 import larkspur.replication.Store;
 import larkspur.spi.Bytes;
+import larkspur.spi.RecordWriter;
 import larkspur.spi.Rows;
 import larkspur.spi.Table;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The runtime's numbers for one store: its clock, the outbox's bounds, the inbox's marks and the last task's number. They share
@@ -28,7 +30,10 @@ public final class Header {
 
     private static final int FORMAT = 6;
 
-    private static final int TASKS_RESERVED_AT_A_TIME = 1024;
+    /** How Protocol Buffers begin that field, which is a varint. */
+    private static final int CLOCK_TAG = StoreHeader.ELAPSED_MILLIS_FIELD_NUMBER << 3;
+
+    private static final int TASKS_RESERVED_AT_A_TIME = 1 << 14;
 
     private final Loop loop;
     private final Rows rows;
@@ -52,6 +57,9 @@ public final class Header {
     private int services;
     private List<Integer> upgradedNodes;
     private boolean changed;
+
+    /** The row's other fields as they were last encoded, unless one has changed. Mostly only the clock has. */
+    private @Nullable ByteString besideClock;
 
     Header(Loop loop, Rows rows, boolean coldStart, Runnable requestSeal) {
         StoreHeader stored = HEADER.get(rows, ByteString.EMPTY);
@@ -158,6 +166,7 @@ public final class Header {
     /** It is stored with the next change, which is no later than the deletion of those batches. */
     public void acknowledge(int subscriber, long mark) {
         acknowledged[subscriber] = Math.max(acknowledged[subscriber], mark);
+        besideClock = null;
     }
 
     /** The last batch that the inbox took from a sender. */
@@ -218,7 +227,7 @@ public final class Header {
 
     public void saveClockAfter(Duration age) {
         if (!changed && elapsedMillis() - savedMillis >= age.toMillis()) {
-            change();
+            save();
         }
     }
 
@@ -228,9 +237,17 @@ public final class Header {
         }
         changed = false;
         savedMillis = elapsedMillis();
+        if (besideClock == null) {
+            besideClock = rowWithoutClock().toByteString();
+        }
+        RecordWriter row =
+                new RecordWriter(0).append(besideClock).number(CLOCK_TAG).number(savedMillis);
+        HEADER.putEncoded(rows, ByteString.EMPTY, row.view());
+    }
+
+    private StoreHeader rowWithoutClock() {
         StoreHeader.Builder row = StoreHeader.newBuilder()
                 .setFormat(FORMAT)
-                .setElapsedMillis(savedMillis)
                 .setOutbox(OutboxBounds.newBuilder()
                         .setTrimmed(trimmed)
                         .setLast(lastBatch)
@@ -248,11 +265,16 @@ public final class Header {
         if (Arrays.stream(acknowledged).anyMatch(mark -> mark != 0)) {
             Arrays.stream(acknowledged).forEach(row.getOutboxBuilder()::addAcknowledged);
         }
-        HEADER.put(rows, ByteString.EMPTY, row.build());
+        return row.build();
     }
 
     /** What has changed commits with whatever else is written before the next seal. */
     private void change() {
+        besideClock = null;
+        save();
+    }
+
+    private void save() {
         if (!changed) {
             changed = true;
             requestSeal.run();

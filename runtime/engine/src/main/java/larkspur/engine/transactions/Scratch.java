@@ -21,6 +21,9 @@ final class Scratch {
 
     ByteString value(MessageLite row) {
         int size = row.getSerializedSize();
+        if (size == 0) {
+            return ByteString.EMPTY;
+        }
         value = roomFor(size, value);
         try {
             row.writeTo(CodedOutputStream.newInstance(value, 0, size));

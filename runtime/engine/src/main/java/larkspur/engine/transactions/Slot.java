@@ -1,7 +1,7 @@
 package larkspur.engine.transactions;
 
-import larkspur.spi.Prefetchable;
 import com.google.protobuf.ByteString;
+import larkspur.spi.Prefetchable;
 import larkspur.spi.RecordReader;
 import larkspur.spi.RecordWriter;
 import larkspur.spi.Subject;
@@ -84,7 +84,6 @@ public final class Slot extends Subject {
         }
         return sum;
     }
-
 
     static @Nullable Object[] newStates() {
         return new Object[2 * TableByte.MOST_SERVICES];

@@ -79,7 +79,11 @@ final class SlotIndex {
     }
 
     private static int hashOf(ByteString key) {
-        return key.hashCode() * SPREAD | 1;
+        int end = 0;
+        for (int size = key.size(), at = Math.max(0, size - Integer.BYTES); at < size; at++) {
+            end = end << Byte.SIZE | Byte.toUnsignedInt(key.byteAt(at));
+        }
+        return end * SPREAD | 1;
     }
 
     private int homeOf(int hash) {
