@@ -28,3 +28,9 @@ Nodes hear of a raise at different moments. So for a moment a new leader may wri
 `tests/upgrade/test` rolls forward, kills and rolls back, rolls forward and raises, all under load. Then come `verify`, and a restore from the backup, which holds both formats.
 The same script builds the last release from its commit, and does the same from there. A kept binary would add its libraries to the repository at each release.
 Until 0.4.0 is cut, `last-commit` says `HEAD`.
+
+| Run, at 100 orders a second on two shared cores | Result |
+|---|---|
+| To the made-up release, with 11 stops of a node | 15,000 of 15,000 orders accepted, and `verify` passed |
+| From a build of the last commit | The same, with 9 stops |
+| A control, whose writer does not wait for the raise | Fails at the second node, since an old follower halts on "a log entry of format version 100" |
