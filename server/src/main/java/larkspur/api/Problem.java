@@ -100,7 +100,7 @@ final class Problem extends RuntimeException {
     static Problem of(Refusal refusal) {
         return switch (refusal) {
             case NOT_FOUND -> notFound("This customer has no such order.");
-            case KEY_REUSED -> keyReused("an order or a refund");
+            case KEY_REUSED -> keyReused("an order, a refund or a shipment");
             case NOT_A_REPEAT -> invalid(IdempotencyKey.NAME, "can't be used for a new order");
             case KEY_EXPIRED ->
                 new Problem(

@@ -69,8 +69,11 @@ class SharedLogTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {1, 60, 62, 65})
+    @ValueSource(ints = {1, 240, 250, 270})
     void noByteOfARetiredSegmentStaysEvenAtTheEndOfAReusedFile(int entries) {
+        // A frame is padded to a page, which would hide what a segment of one page had held.
+        log.close();
+        log = new SharedLog(disk, IMMEDIATE, 4 * Segment.PAGE_BYTES, KEPT_SEGMENTS);
         for (long index = 1; index <= entries; index++) {
             log.group("a").append(new Position(1, index), text("a secret"), index - 1);
             log.sync();

@@ -1,5 +1,6 @@
 package larkspur.simulation;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 
@@ -197,12 +198,22 @@ final class Leaders {
 
     /** Counts the rows of every store, by table. */
     SortedMap<Character, Integer> rows() {
+        return rowsWith("");
+    }
+
+    /** The same for the rows that hold this text. */
+    SortedMap<Character, Integer> rowsWith(String text) {
         SortedMap<Character, Integer> rows = new TreeMap<>();
         for (int shard = 0; shard < plan.shards(); shard++) {
             for (String service : Plan.SERVICES) {
                 Term term = Objects.requireNonNull(newest.get(plan.groupOf(service, shard)));
                 for (char table : TableByte.TABLES.toCharArray()) {
-                    scan(term, service, table, (_, _) -> rows.merge(table, 1, Integer::sum) > 0);
+                    scan(
+                            term,
+                            service,
+                            table,
+                            (_, row) ->
+                                    !row.toString(ISO_8859_1).contains(text) || rows.merge(table, 1, Integer::sum) > 0);
                 }
             }
         }

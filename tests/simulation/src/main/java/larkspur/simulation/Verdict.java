@@ -1,5 +1,6 @@
 package larkspur.simulation;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.stream.Collectors.toMap;
 
 import java.time.Duration;
@@ -11,6 +12,9 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import larkspur.events.v1.Address;
+import larkspur.load.history.OrderJson;
+import larkspur.load.v1.Contents;
 import larkspur.load.v1.Exchange;
 import larkspur.simulators.v1.Call;
 import larkspur.verify.checks.Budgets;
@@ -58,6 +62,7 @@ final class Verdict {
         checkCrowding(kept);
         checkKeys(ordersIn(audit) - ordersIn(kept.audit()));
         checkLookUps(calls);
+        checkErasedRows(history, audit);
         new Evidence(history, audit, calls).tellFirst(failures, world.story);
         return failures;
     }
@@ -118,6 +123,34 @@ final class Verdict {
                 || (!world.vaults.isInUse() && keys.ordersWithoutOne().size() != displaced)) {
             failures.add("The keys that never expire are not those of the orders on the nodes: " + keys);
         }
+    }
+
+    /** No two requests have the same name, and a stored address goes on with its first line. */
+    private void checkErasedRows(List<Exchange> history, List<Exchange> audit) {
+        Set<Long> erased = new HashSet<>();
+        Set<Long> whole = new HashSet<>();
+        audit.forEach(page -> page.getOrdersList()
+                .forEach(order -> (order.getErased() ? erased : whole).add(order.getContentsDigest())));
+        history.stream()
+                .map(exchange -> exchange.getPlace().getContents())
+                .distinct()
+                .filter(contents ->
+                        erased.contains(OrderJson.digest(contents)) && !whole.contains(OrderJson.digest(contents)))
+                .map(Contents::getShipTo)
+                .forEach(address -> {
+                    Address start = Address.newBuilder()
+                            .setName(address.getName())
+                            .setLine1(address.getLine1())
+                            .build();
+                    Set<Character> tables = world.fleet
+                            .leaders()
+                            .rowsWith(start.toByteString().toString(ISO_8859_1))
+                            .keySet();
+                    if (!tables.isEmpty()) {
+                        failures.add("P31: the tables " + tables + " still have the address of the erased "
+                                + address.getName());
+                    }
+                });
     }
 
     private static long ordersIn(List<Exchange> pages) {

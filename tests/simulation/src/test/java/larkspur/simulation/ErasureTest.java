@@ -18,6 +18,7 @@ import larkspur.load.v1.Contents;
 import larkspur.load.v1.Exchange;
 import larkspur.load.v1.SeenOrder;
 import larkspur.platform.Disk;
+import larkspur.simulators.Provider;
 import larkspur.testkit.SimulatedDisk;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -77,6 +78,51 @@ class ErasureTest {
             assertThat(shop.read(later)).noneMatch(SeenOrder::getErased);
             assertThat(shop.decide(Clients.shipping(order, "a")).getReplayed()).isTrue();
             assertThat(shop.get("/v1/actions").at("/actions/0/verb").asString()).isEqualTo("erase");
+        });
+    }
+
+    @Test
+    void aFailedCaptureKeepsItsTokenUntilItIsDismissed() {
+        run(shop -> {
+            shop.world.providers.put(Provider.PAYMENT, "settings", "{'hold_lifetime_s':30}");
+            SeenOrder order = shop.placeHeldUpBy("refuse capture");
+            shop.idle(35);
+            shop.heal();
+            shop.idle(60);
+            assertThat(shop.read(order).getCharge()).isEqualTo("failed");
+            assertThat(erase(shop, ERASED).getProblem()).isEqualTo("not_erasable");
+            assertThat(shop.world.fleet.leaders().rowsWith("tok_")).isNotEmpty();
+
+            shop.intervene("dismiss", order);
+
+            assertThat(erase(shop, ERASED).getHttpStatus()).isEqualTo(202);
+            assertThat(shop.world.fleet.leaders().rowsWith("tok_")).isEmpty();
+        });
+    }
+
+    @Test
+    void newsOfAnUndoThatOutlastedTheErasureBringsNothingBack() {
+        run(shop -> {
+            shop.fail("refuse release");
+            Exchange.Builder undeliverable = orderWithSecrets(shop, ERASED);
+            undeliverable
+                    .getPlaceBuilder()
+                    .getContentsBuilder()
+                    .getShipToBuilder()
+                    .setPostalCode("00000");
+            SeenOrder order = shop.ask(undeliverable).getOrders(0);
+            shop.idle(3);
+            assertThat(erase(shop, ERASED).getHttpStatus()).isEqualTo(202);
+
+            shop.world.providers.setLosingKeys(Provider.WAREHOUSE, true);
+            shop.heal();
+            shop.await(Operators.DEAD_LETTERS, page -> !page.get("dead_letters").isEmpty());
+            shop.world.providers.setLosingKeys(Provider.WAREHOUSE, false);
+            shop.intervene("replay", order);
+            shop.idle(5);
+
+            assertThat(shop.executed()).contains("release");
+            assertThat(shop.world.fleet.leaders().rowsWith(secretOf(ERASED))).isEmpty();
         });
     }
 
@@ -171,16 +217,19 @@ class ErasureTest {
     private static List<Exchange> place(Shop shop, String customer, int orders) {
         List<Exchange> placed = new ArrayList<>();
         while (placed.size() < orders) {
-            Exchange.Builder order = shop.world.shoppers.newOrder(customer);
-            Contents.Builder contents = order.getPlaceBuilder().getContentsBuilder();
-            contents.putMetadata("note", secretOf(customer)).getShipToBuilder().setLine2(secretOf(customer));
-            contents.getLinesBuilder(0).putMetadata("engraving", secretOf(customer));
-            order.getPlaceBuilder()
-                    .setPaymentToken(
-                            "tok_" + secretOf(customer) + order.getPlace().getKey());
-            placed.add(shop.ask(order));
+            placed.add(shop.ask(orderWithSecrets(shop, customer)));
         }
         return placed;
+    }
+
+    private static Exchange.Builder orderWithSecrets(Shop shop, String customer) {
+        Exchange.Builder order = shop.world.shoppers.newOrder(customer);
+        Contents.Builder contents = order.getPlaceBuilder().getContentsBuilder();
+        contents.putMetadata("note", secretOf(customer)).getShipToBuilder().setLine2(secretOf(customer));
+        contents.getLinesBuilder(0).putMetadata("engraving", secretOf(customer));
+        order.getPlaceBuilder()
+                .setPaymentToken("tok_" + secretOf(customer) + order.getPlace().getKey());
+        return order;
     }
 
     private static String secretOf(String customer) {
