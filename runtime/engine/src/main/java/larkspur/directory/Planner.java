@@ -9,6 +9,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import larkspur.directory.v1.GroupPlacement;
@@ -34,9 +36,7 @@ final class Planner {
         int[] held = new int[atlas.seats().size()];
         List<ReplicaSpread> replicas = services.stream()
                 .map(berths -> ReplicaSpread.plan(
-                        berths.stream()
-                                .map(berth -> GroupPlacements.targetWithRoom(berth, shortOfDisk))
-                                .toList(),
+                        startingPoint(atlas, berths, shortOfDisk, hot),
                         berths.stream()
                                 .map(berth -> hot.getOrDefault(GroupPlacements.idOf(berth), 1))
                                 .toList(),
@@ -57,6 +57,25 @@ final class Planner {
                     .forEach(berth -> goals.put(GroupPlacements.idOf(berth), goal(atlas, berth, spread.next())));
         }
         return goals;
+    }
+
+    /** While any node is in trouble, nothing is copied for the sake of fewer peers. */
+    private static List<List<Integer>> startingPoint(
+            ClusterMap atlas, List<GroupPlacement> berths, Set<Integer> shortOfDisk, Map<GroupId, Integer> hot) {
+        List<List<Integer>> targets = berths.stream()
+                .map(berth -> GroupPlacements.targetWithRoom(berth, shortOfDisk))
+                .toList();
+        SortedMap<Integer, String> zones = new TreeMap<>();
+        atlas.seats().stream()
+                .filter(seat -> seat.getState() == NodeRecord.State.ACTIVE
+                        && atlas.serves(seat, berths.getFirst().getService()))
+                .forEach(seat -> zones.put(seat.getNode(), seat.getProfile().getZone()));
+        boolean calm = shortOfDisk.isEmpty()
+                && hot.isEmpty()
+                && targets.stream()
+                        .flatMap(List::stream)
+                        .allMatch(node -> zones.containsKey(node) || atlas.stateOf(node) == NodeRecord.State.DRAINING);
+        return calm && zones.size() % Founding.COPIES == 0 ? Trios.regroup(targets, zones) : targets;
     }
 
     /** A drain waits while the active nodes are too few for every copy. */

@@ -261,4 +261,23 @@ class PlannerTest {
             }
         }
     }
+
+    @Test
+    void triosFormAgainAfterRepairsAndAfterGrowingOneNodeAtATime() {
+        ClusterMap atlas = founded(3, 96);
+        for (int node = 3; node < 12; node++) {
+            seat(atlas, node, node + 1, NodeRecord.State.ACTIVE, _ -> "");
+            settle(atlas);
+        }
+        assertThat(mostPeers(atlas)).isEqualTo(2);
+        for (int node : List.of(7, 4)) {
+            seat(atlas, node, node + 1, NodeRecord.State.LOST, _ -> "");
+            settle(atlas);
+            seat(atlas, node, node + 1, NodeRecord.State.ACTIVE, _ -> "");
+            assertThat(settle(atlas)).isLessThan(32);
+            assertThat(mostPeers(atlas)).isEqualTo(2);
+            assertEven(atlas);
+            assertThat(settle(atlas)).isZero();
+        }
+    }
 }
