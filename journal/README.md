@@ -81,6 +81,8 @@ Each bug that was fixed has its story in [bugs](bugs/).
 ## The network, the API and the pages
 
 - [Links between nodes](peer-links.md)
+- [Nothing grows with the square of the fleet](growing-fleets.md)
+- [Idle groups sleep](idle-groups.md)
 - [TLS under the packing, with the JDK's provider](tls.md)
 - [HTTP/2, where Netty leaves it to us](http2-rules.md)
 - [HTTP/2 without Netty's stream objects](http2-streams.md)
