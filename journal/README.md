@@ -88,6 +88,7 @@ Each bug that was fixed has its story in [bugs](bugs/).
 - [HTTP/2 without Netty's stream objects](http2-streams.md)
 - [The way of a request, and the JSON of an order](request-path.md)
 - [Shorter reads, and 304](shorter-reads.md)
+- [Are a request's layers its cost?](request-path-again.md)
 - [An order's state, with its rare parts in records](order-state.md)
 - [Ordinary storefronts: nginx, TLS and large baskets](ordinary-storefronts.md)
 - [One budget for what clients make a node hold](memory-budget.md)
@@ -107,6 +108,7 @@ Each bug that was fixed has its story in [bugs](bugs/).
 - [Logging slots as changes, and what a verdict still costs](slot-log.md)
 - [What an HTTP request costs](request-cost.md)
 - [Fewer packets and syncs](fewer-packets.md)
+- [One tick for each request, and one sync for each tick](one-tick-a-request.md)
 - [Polling, and what else was tried on the loop](polling.md)
 - [The JVM on one core](jvm-on-one-core.md)
 - [What the collector copies](what-the-collector-copies.md)
