@@ -58,4 +58,33 @@ The later rules were run with faults of 20 s, and with syncs off the loop.
 The hot shard's seven neighbours left in 12 s, and `verify` passed. While two nodes carry the load of three, about a fifth of the later seconds have a p99 over 50 ms, against a tenth otherwise.
 
 The delayed link stalled its connections for 5 s, probably while TCP's window grew. The groups left after 2 s, but both sides then forgot each other's reports, and four went back. Reports are now remembered for a minute.
-In one more run no order went undecided and `verify` passed, but the slowest accept took 5.2 s, and the p99 was over 50 ms until the link was mended, 110 ms in the median second. So a slow link still misses its goal.
+In one more run no order went undecided and `verify` passed, but the slowest accept took 5.2 s, and the p99 was over 50 ms until the link was mended, 110 ms in the median second.
+
+## A slow link
+
+Three things were still wrong, and none was the choice of an heir.
+
+- **The connections clog.** `ss` showed wide receive windows, and congestion windows that stayed at 40 packets or shrank. The kernel's BBR goes on sizing them by the shortest round trip of the last ten seconds. So queues grew, and a hand-over
+  or a load report waited behind them. Java can't choose another algorithm, and a client's socket is not ours.
+- **Clients kept using the node.** It still answered, and requests that went through it took four crossings of its link. They were enough to set the p99 for as long as the fault lasted.
+- **The node doubted itself for 0.6 s**, though its peers' reports already showed that they were near each other.
+
+| Option | Why not, or why |
+|---|---|
+| Dial again, for a fresh estimate | Three more round trips, and it drops what is queued. It does nothing for clients |
+| **Followers give up a leader whose link is 430 ms behind** | They need nothing from it. It is only a pre-vote, so one mistaken follower changes nothing |
+| The client leaves any node that is slow | That would spread an overload |
+| The node refuses what it would forward | A node that is far away by design would serve nobody |
+| **The node fails its health check, and a client asks that when answers come late** | Only the node can tell a link from a load, and stock balancers follow too. The check has its own connection, since the usual one is behind |
+
+A clog shows as a report that is overdue while other messages keep coming, which a frozen node can't mimic. Two early versions moved groups wrongly. One took the first round trip after a stall of 0.5 s for a clog. The other did the same with the echo of a
+report from before a restart.
+
+These are single runs at 6,250 orders a second with 24 shards. In both the node handed over by itself, so only `SickNodeTest` shows the followers' rule.
+
+| Build | Slowest accept | Undecided | The median second's p99 | First second within 50 ms again |
+|---|---|---|---|---|
+| The followers' rule and the health check | 2.0 s | 0 | 90 ms | 10 |
+| Also without the doubt, and with [shorter waits](one-tick-a-request.md) and cheaper orders | 1.2 s | 0 | 32 ms | 6 |
+
+The second run passed `verify`. Five of its 19 later seconds had a p99 over 50 ms, and the worst had 155.

@@ -6,12 +6,12 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import larkspur.intake.v1.ListOrders;
 import larkspur.intake.v1.Reply;
 import larkspur.intake.v1.Request;
 import larkspur.platform.Buckets;
 import org.junit.jupiter.api.Test;
-import java.util.stream.IntStream;
 
 /** Of six nodes, the first three hold shard 0, and node 0 leads it. A message takes a quarter of a millisecond. */
 class ForwardedReadTest {
@@ -29,7 +29,8 @@ class ForwardedReadTest {
         Shop.run(6, Map.of(), shop -> {
             shop.idle(2);
             assertThat(isAnswered(shop, FOLLOWER, ONE_ROUND_TRIP)).isTrue();
-            assertThat(isAnswered(shop, OUTSIDER, ONE_ROUND_TRIP.multipliedBy(2))).isTrue();
+            assertThat(isAnswered(shop, OUTSIDER, ONE_ROUND_TRIP.multipliedBy(2)))
+                    .isTrue();
             assertThat(isAnswered(shop, OUTSIDER, ONE_ROUND_TRIP)).isFalse();
         });
     }
@@ -47,7 +48,9 @@ class ForwardedReadTest {
 
     private static boolean isAnswered(Shop shop, int node, Duration within) {
         List<Reply> replies = new ArrayList<>();
-        Request list = Request.newBuilder().setList(ListOrders.newBuilder().setCustomer(CUSTOMER).setLimit(1)).build();
+        Request list = Request.newBuilder()
+                .setList(ListOrders.newBuilder().setCustomer(CUSTOMER).setLimit(1))
+                .build();
         shop.world.fleet.node(node).requests().ask(0, list, Duration.ZERO, replies::add, _ -> {});
         shop.world.simulation.runFor(within);
         return !replies.isEmpty();
