@@ -352,7 +352,7 @@ public final class AdaptiveGate implements Gate {
                 if (probe) {
                     probes.hurry(now);
                 }
-                reopen(silence.answered(watch(), sample, probe, now), now);
+                reopen(silence.answered(watch(), sentAt, sample, probe, now), now);
             }
         }
     }

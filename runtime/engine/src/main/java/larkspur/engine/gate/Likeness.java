@@ -18,6 +18,7 @@ final class Likeness {
 
     private final long lastsNanos;
     private final ArrayDeque<int[]> calls = new ArrayDeque<>();
+    private final Map<Integer, Integer> counts = new HashMap<>();
     private long addedAt;
 
     /** Null until it is asked for. A mark has a bit for each of these. */
@@ -31,17 +32,43 @@ final class Likeness {
         this.lastsNanos = lastsNanos;
     }
 
+    /** An outage begins with thousands of failures in code that is not compiled yet, so most must cost little. */
     void add(Traits traits, long now) {
-        if (size(now) == MOST_CALLS) {
+        boolean full = size(now) == MOST_CALLS;
+        boolean crossed = count(traits.hashes(), 1);
+        if (full) {
+            crossed |= count(calls.getFirst(), -1);
             calls.removeFirst();
         }
         calls.addLast(traits.hashes());
         addedAt = now;
-        frequent = null;
+        if (!full || crossed) {
+            frequent = null;
+        } else if (frequent != null) {
+            System.arraycopy(marks, 1, marks, 0, MOST_CALLS - 1);
+            marks[MOST_CALLS - 1] = markOf(traits.hashes(), frequent);
+            countAlike();
+        }
+    }
+
+    /** Returns whether any of the traits has become frequent, or ceased to be. */
+    private boolean count(int[] traits, int change) {
+        boolean crossed = false;
+        for (int trait : traits) {
+            int before = counts.getOrDefault(trait, 0);
+            if (before + change == 0) {
+                counts.remove(trait);
+            } else {
+                counts.put(trait, before + change);
+            }
+            crossed |= Math.max(before, before + change) == least();
+        }
+        return crossed;
     }
 
     void clear() {
         calls.clear();
+        counts.clear();
         frequent = null;
     }
 
@@ -68,12 +95,6 @@ final class Likeness {
 
     private int[] frequent() {
         if (frequent == null) {
-            Map<Integer, Integer> counts = new HashMap<>();
-            for (int[] call : calls) {
-                for (int trait : call) {
-                    counts.merge(trait, 1, Integer::sum);
-                }
-            }
             int[] common = counts.entrySet().stream()
                     .filter(entry -> entry.getValue() >= least())
                     .mapToInt(Map.Entry::getKey)
@@ -81,10 +102,17 @@ final class Likeness {
                     .limit(Long.SIZE)
                     .toArray();
             marks = calls.stream().mapToLong(call -> markOf(call, common)).toArray();
-            alike = (int) Arrays.stream(marks).filter(this::isFrequent).count();
+            countAlike();
             frequent = common;
         }
         return frequent;
+    }
+
+    private void countAlike() {
+        alike = 0;
+        for (long mark : marks) {
+            alike += mark != 0 && isFrequent(mark) ? 1 : 0;
+        }
     }
 
     private boolean isFrequent(long mark) {

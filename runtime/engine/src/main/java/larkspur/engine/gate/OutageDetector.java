@@ -65,6 +65,7 @@ final class OutageDetector {
     private long nextSampleAt;
     private long judgedCalls;
     private long judgedFirsts;
+    private long newestAnsweredAt;
     private long answeredCall;
     private long answeredFirst;
     /** Since the last answer: those that were judged overdue, and then turned out never to have been sent. */
@@ -129,21 +130,25 @@ final class OutageDetector {
     }
 
     /** Returns the length of the silence that this answer ends, or zero. */
-    long answered(Watch watch, boolean sample, boolean probe, long now) {
-        while (watch.call < 0) {
-            judgeOldest();
+    long answered(Watch watch, long sentAt, boolean sample, boolean probe, long now) {
+        // Most answers come after that of a later call. Their watches say nothing new, and are not fetched from memory.
+        if (sentAt >= newestAnsweredAt) {
+            newestAnsweredAt = sentAt;
+            while (watch.call < 0) {
+                judgeOldest();
+            }
+            answeredCall = Math.max(answeredCall, watch.call);
+            answeredFirst = Math.max(answeredFirst, watch.first);
         }
         unansweredOrders = 0;
         unsentCalls = 0;
         unsentFirsts = 0;
-        answeredCall = Math.max(answeredCall, watch.call);
-        answeredFirst = Math.max(answeredFirst, watch.first);
 
-        long latency = now - watch.sentAt;
+        long latency = now - sentAt;
         if (sample) {
             patienceNanos *= latency > patienceNanos ? 1 + PATIENCE_STEP : 1 - 3 * PATIENCE_STEP;
         }
-        if (probe && silentSince != NOT_SILENT && watch.sentAt >= silentSince) {
+        if (probe && silentSince != NOT_SILENT && sentAt >= silentSince) {
             // The operation works, perhaps only slowly. Then the probes since this one were judged too soon, and would
             // keep it silent for as long as it stays slow.
             patienceNanos = Math.max(patienceNanos, (double) latency);
