@@ -67,6 +67,8 @@ public final class CatchUp {
     /** What a new leader finds may be an outage's. */
     private boolean afterOutage = true;
 
+    private boolean sawOutage;
+
     public CatchUp(long nowNanos) {
         this.polledAt = nowNanos;
         this.lastSetAt = nowNanos;
@@ -99,11 +101,13 @@ public final class CatchUp {
 
     /** Calls are waiting for a provider that is down. */
     public void outage() {
+        sawOutage = true;
         afterOutage = true;
     }
 
     /** No call is due. */
     public void caughtUp() {
+        sawOutage = false;
         afterOutage = false;
     }
 
@@ -122,7 +126,8 @@ public final class CatchUp {
         double seconds = (now - waitingSince) / 1e9;
         double slope = Math.clamp(GAIN * (1 - 1 / headroom), -STEEPEST_FALL, GAIN);
 
-        double mostCredit = Math.max(BURST, joinsPerSecond);
+        // An outage ends for all stores at once, and their bursts together would swamp the node.
+        double mostCredit = sawOutage ? Math.max(1, BURST / stores) : Math.max(BURST, joinsPerSecond);
         boolean holdsBack = ranOut || credit < mostCredit / 2;
         ranOut = false;
         double newPerSecond = joinsPerSecond + overtakesPerSecond;
