@@ -25,7 +25,7 @@ record VersionStatus(JsonNode cluster) {
                                         : " on node "
                                                 + Table.few(
                                                         each.getValue().stream().map(node -> node.path("id")))))
-                        .collect(joining(" and ")),
+                        .collect(joining("; ")),
                 version() == 0 ? "" : ", at cluster version " + version());
         if (newestShared() > version()) {
             out.printf(
