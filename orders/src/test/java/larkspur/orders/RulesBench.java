@@ -1,7 +1,6 @@
 package larkspur.orders;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.MessageLite;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -292,14 +291,13 @@ public final class RulesBench {
         }
 
         @Override
-        public <M extends MessageLite> M get(Table<M> table, ByteString key) {
+        public <M> M get(Table<M> table, ByteString key) {
             ByteString value = rows.get(locate(table, key));
             return value == null ? null : table.decode(value);
         }
 
         @Override
-        public <M extends MessageLite> void scan(
-                Table<M> table, ByteString from, ByteString to, BiPredicate<ByteString, M> visitor) {
+        public <M> void scan(Table<M> table, ByteString from, ByteString to, BiPredicate<ByteString, M> visitor) {
             for (var row : rows.subMap(locate(table, from), locate(table, to)).entrySet()) {
                 if (!visitor.test(row.getKey().substring(1), table.decode(row.getValue()))) {
                     return;
@@ -308,15 +306,15 @@ public final class RulesBench {
         }
 
         @Override
-        public <M extends MessageLite> void insert(Table<M> table, ByteString key, M row) {
-            if (rows.put(locate(table, key), row.toByteString()) != null) {
+        public <M> void insert(Table<M> table, ByteString key, M row) {
+            if (rows.put(locate(table, key), table.encode(row)) != null) {
                 throw new AssertionError("inserted a row that exists: " + key);
             }
         }
 
         @Override
-        public <M extends MessageLite> void put(Table<M> table, ByteString key, M row) {
-            rows.put(locate(table, key), row.toByteString());
+        public <M> void put(Table<M> table, ByteString key, M row) {
+            rows.put(locate(table, key), table.encode(row));
         }
 
         @Override
@@ -471,7 +469,7 @@ public final class RulesBench {
         }
 
         @Override
-        public <M extends MessageLite> void awaitChange(Table<M> table, ByteString key, Predicate<M> matters) {}
+        public <M> void awaitChange(Table<M> table, ByteString key, Predicate<M> matters) {}
 
         @Override
         public long providerMillis(Subject subject) {

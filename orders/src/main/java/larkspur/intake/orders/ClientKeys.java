@@ -12,7 +12,6 @@ import java.util.OptionalLong;
 import larkspur.events.OrderRef;
 import larkspur.intake.tables.Tables;
 import larkspur.intake.v1.KeyRow;
-import larkspur.intake.v1.OrderRow;
 import larkspur.intake.v1.PlaceOrder;
 import larkspur.spi.Subject;
 import larkspur.spi.Transaction;
@@ -147,7 +146,7 @@ public final class ClientKeys {
     }
 
     /** Takes a key back from its epoch, since its order is on the nodes. */
-    static void reinstate(Transaction tx, OrderRef order, OrderRow stored, ByteString name) {
+    static void reinstate(Transaction tx, OrderRef order, ByteString stored, ByteString name) {
         if (keepAgain(tx, name)) {
             // The version stays, since neither a reader nor the archive sees the digest.
             Subject subject = tx.subject(order.key());

@@ -8,7 +8,6 @@ import larkspur.events.OrderRef;
 import larkspur.intake.tables.Tables;
 import larkspur.intake.v1.KeyEpoch;
 import larkspur.intake.v1.KeyRow;
-import larkspur.intake.v1.OrderRow;
 import larkspur.intake.v1.SoughtKey;
 import larkspur.platform.Buckets;
 import larkspur.spi.Bytes;
@@ -64,13 +63,13 @@ final class EpochCheck {
 
     private static KeyEpoch.Builder matchOrders(Transaction tx, KeyEpoch.Builder epoch) {
         int endBucket = new OrderRef(epoch.getNextOrder()).bucket() + BUCKETS_A_STEP;
-        List<Map.Entry<OrderRef, OrderRow>> orders = new ArrayList<>();
+        List<Map.Entry<OrderRef, ByteString>> orders = new ArrayList<>();
         tx.scan(
-                Tables.ORDERS,
+                OrderLayout.ROWS,
                 epoch.getNextOrder(),
                 OrderKeys.startOf(endBucket),
                 (key, row) -> orders.add(Map.entry(new OrderRef(key), row)) && orders.size() < ROWS_A_STEP);
-        for (Map.Entry<OrderRef, OrderRow> order : orders) {
+        for (Map.Entry<OrderRef, ByteString> order : orders) {
             OrderRef ref = order.getKey();
             SoughtKey sought = Tables.SOUGHT_KEYS.get(tx, bucketAndStamp(ref.key(), ref.stamp()));
             if (sought != null) {

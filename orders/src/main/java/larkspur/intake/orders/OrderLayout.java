@@ -16,6 +16,7 @@ import larkspur.spi.RecordReader;
 import larkspur.spi.RecordWriter;
 import larkspur.spi.Rows;
 import larkspur.spi.Subject;
+import larkspur.spi.Table;
 import larkspur.spi.Transaction;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +26,8 @@ import org.jspecify.annotations.Nullable;
  */
 enum OrderLayout implements Layout<OrderState> {
     ORDERS;
+
+    static final Table<ByteString> ROWS = Tables.ORDERS.encoded();
 
     private static final OrderState BLANK = new OrderState();
     private static final int USUAL_BYTES_BESIDE_BASKET = 128;
@@ -60,16 +63,17 @@ enum OrderLayout implements Layout<OrderState> {
 
     @Override
     public @Nullable OrderState load(Rows rows, Subject subject) {
-        ByteString row = Tables.ORDERS.getEncoded(rows, subject.key());
-        if (row == null) {
-            return null;
-        }
+        ByteString row = ROWS.get(rows, subject.key());
+        return row == null ? null : stateIn(row, subject);
+    }
+
+    private static OrderState stateIn(ByteString row, Subject subject) {
         OrderState plain = PlainRows.read(row, subject);
         return plain != null ? plain : stateIn(Tables.ORDERS.decode(row), subject);
     }
 
     /** The state of an order whose row a scan has met. That row is empty or out of date while the order is in a slot. */
-    static OrderState latest(Transaction tx, Subject subject, OrderRow row) {
+    static OrderState latest(Transaction tx, Subject subject, ByteString row) {
         OrderState inSlot = tx.getIfInSlot(ORDERS, subject);
         return inSlot != null ? inSlot : stateIn(row, subject);
     }
@@ -140,7 +144,7 @@ enum OrderLayout implements Layout<OrderState> {
             // Two encoded messages in a row are read as one that has the fields of both.
             row.append(otherFields(subject, order).toByteString());
         }
-        Tables.ORDERS.putEncoded(rows, subject.key(), row.view());
+        ROWS.put(rows, subject.key(), row.view());
     }
 
     /** All but those of {@link PlainRows}. */

@@ -7,7 +7,6 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import larkspur.events.OrderRef;
-import larkspur.intake.tables.Tables;
 import larkspur.intake.v1.Copy;
 import larkspur.intake.v1.Order;
 import larkspur.intake.v1.OrderPage;
@@ -35,7 +34,7 @@ public final class OrderSearches {
         List<StoredOrder> found = new ArrayList<>();
         PageRoom room = new PageRoom(search.getLimit());
         int[] rows = {0};
-        tx.scan(Tables.ORDERS, search.getFrom(), end, (key, row) -> {
+        tx.scan(OrderLayout.ROWS, search.getFrom(), end, (key, row) -> {
             boolean goesOn = ++rows[0] <= MOST_ROWS;
             if (goesOn && mayMatch(search, new OrderRef(key).stamp())) {
                 StoredOrder order = StoredOrder.scanned(tx, key, row);

@@ -13,7 +13,6 @@ import larkspur.events.v1.Basket;
 import larkspur.intake.backlog.Backlogs;
 import larkspur.intake.feed.FeedOutbox;
 import larkspur.intake.recovery.Versions;
-import larkspur.intake.tables.Tables;
 import larkspur.intake.v1.Charge;
 import larkspur.intake.v1.Copy;
 import larkspur.intake.v1.FeedEvent;
@@ -83,7 +82,7 @@ public final class StoredOrder {
         if (fed) {
             announce(Milestones.placed(subject.body(), state.total));
         }
-        Tables.ORDERS.insert(tx, subject.key(), OrderRow.getDefaultInstance());
+        OrderLayout.ROWS.insert(tx, subject.key(), ByteString.EMPTY);
         write();
         return this;
     }
@@ -113,14 +112,14 @@ public final class StoredOrder {
     /** Those that the page takes, and the one beyond it. */
     public static List<StoredOrder> newest(Transaction tx, String customer, ByteString from, PageRoom room) {
         List<StoredOrder> orders = new ArrayList<>();
-        Tables.ORDERS.scan(tx, OrderRef.prefixOf(customer), from, (key, row) -> {
+        OrderLayout.ROWS.scan(tx, OrderRef.prefixOf(customer), from, (key, row) -> {
             orders.add(scanned(tx, key, row));
             return room.takes(orders.getLast());
         });
         return orders;
     }
 
-    static StoredOrder scanned(Transaction tx, ByteString key, OrderRow row) {
+    static StoredOrder scanned(Transaction tx, ByteString key, ByteString row) {
         Subject subject = tx.subject(key);
         return new StoredOrder(tx, subject, OrderLayout.latest(tx, subject, row));
     }

@@ -1,16 +1,19 @@
 package larkspur.spi;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.MessageLite;
 import java.util.function.Predicate;
 
 /** A table of one row. A leader keeps it decoded, and stores it once for each entry however many transactions change it. */
-public final class Cell<M extends MessageLite> {
+public final class Cell<M> {
     private final Table<M> table;
 
     /** Named as a {@link Table} is. It holds {@code empty} until it is set. */
     public Cell(char name, M empty) {
-        this.table = new Table<>(name, true, empty);
+        this(name, Codec.ofMessage(empty));
+    }
+
+    public Cell(char name, Codec<M> codec) {
+        this.table = new Table<>(name, null, true, false, codec);
     }
 
     public M get(Rows rows) {

@@ -1,13 +1,11 @@
 package larkspur.spi;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.MessageLite;
-import com.google.protobuf.Parser;
 import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** Rows of one type in a service's store. */
-public final class Table<M extends MessageLite> {
+public final class Table<M> {
     /** No key starts with this many 0xFF. */
     private static final ByteString END = Bytes.of(-1, -1);
 
@@ -16,35 +14,40 @@ public final class Table<M extends MessageLite> {
     private final boolean single;
     private final boolean lenient;
     private final M empty;
-    private final Parser<M> parser;
+    private final Codec<M> codec;
 
-    /** The name is stored in every key. Services use small letters, and the runtime uses capitals. */
+    /**
+     * A table of Protocol Buffers messages.
+     *
+     * @param name is stored in every key. Services use small letters, and the runtime uses capitals
+     * @param empty the message's default instance
+     */
     public Table(char name, M empty) {
-        this(name, false, empty);
+        this(name, null, false, false, Codec.ofMessage(empty));
     }
 
-    @SuppressWarnings("unchecked") // A generated message's parser is of its own type.
-    Table(char name, boolean single, M empty) {
-        this(name, null, single, false, empty, (Parser<M>) empty.getParserForType());
-    }
-
-    private Table(char name, @Nullable ByteString section, boolean single, boolean lenient, M empty, Parser<M> parser) {
+    Table(char name, @Nullable ByteString section, boolean single, boolean lenient, Codec<M> codec) {
         this.lenient = lenient;
         this.name = name;
         this.section = section;
         this.single = single;
-        this.empty = empty;
-        this.parser = parser;
+        this.empty = codec.decode(ByteString.EMPTY);
+        this.codec = codec;
+    }
+
+    /** The same table with its rows as they are stored, for a caller that can't afford to make their messages. */
+    public Table<ByteString> encoded() {
+        return new Table<>(name, section, false, false, Codec.BYTES);
     }
 
     /** The same table, in which a row that can't be decoded reads as empty. So a scan can go on past it. */
     public Table<M> lenient() {
-        return new Table<>(name, section, single, true, empty, parser);
+        return new Table<>(name, section, single, true, codec);
     }
 
     /** A table whose keys begin with a second letter. Such tables can share their first with each other, and with a {@link Cell}. */
     public Table<M> inSection(char letter) {
-        return new Table<>(name, Bytes.ofByte(letter), single, lenient, empty, parser);
+        return new Table<>(name, Bytes.ofByte(letter), single, lenient, codec);
     }
 
     public char name() {
@@ -56,9 +59,19 @@ public final class Table<M extends MessageLite> {
         return single;
     }
 
+    public ByteString encode(M row) {
+        return codec.encode(row);
+    }
+
+    /** A row that was written through this table, or through another view of it. */
+    @SuppressWarnings("unchecked") // One codec has one type.
+    public <O> M rowFrom(Table<O> view, O row) {
+        return codec.equals(view.codec) ? (M) row : decode(view.encode(row));
+    }
+
     public M decode(ByteString value) {
         try {
-            return Bytes.decode(parser, value);
+            return codec.decode(value);
         } catch (UnreadableException e) {
             if (lenient) {
                 return empty;
@@ -69,11 +82,6 @@ public final class Table<M extends MessageLite> {
 
     public @Nullable M get(Rows rows, ByteString key) {
         return rows.get(this, locate(key));
-    }
-
-    /** See {@link Rows#getEncoded}. */
-    public @Nullable ByteString getEncoded(Rows rows, ByteString key) {
-        return rows.getEncoded(this, locate(key));
     }
 
     public M getOrEmpty(Rows rows, ByteString key) {
@@ -88,10 +96,6 @@ public final class Table<M extends MessageLite> {
 
     public void put(Rows rows, ByteString key, M row) {
         rows.put(this, locate(key), row);
-    }
-
-    public void putEncoded(Rows rows, ByteString key, ByteString row) {
-        rows.putEncoded(this, locate(key), row);
     }
 
     public void delete(Rows rows, ByteString key) {

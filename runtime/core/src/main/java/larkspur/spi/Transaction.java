@@ -1,7 +1,6 @@
 package larkspur.spi;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.MessageLite;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -77,7 +76,7 @@ public interface Transaction extends Rows {
     }
 
     /** The same, but a new row that fails the test is let pass. It runs at each write for each request, so keep it trivial. */
-    <M extends MessageLite> void awaitChange(Table<M> table, ByteString key, Predicate<M> matters);
+    <M> void awaitChange(Table<M> table, ByteString key, Predicate<M> matters);
 
     /** The time of day in milliseconds since 1970, for people to read. It can jump either way. */
     long wallMillis();

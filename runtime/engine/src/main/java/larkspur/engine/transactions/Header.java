@@ -242,7 +242,7 @@ public final class Header {
         }
         RecordWriter row =
                 new RecordWriter(0).append(besideClock).number(CLOCK_TAG).number(savedMillis);
-        HEADER.putEncoded(rows, ByteString.EMPTY, row.view());
+        HEADER.encoded().put(rows, ByteString.EMPTY, row.view());
     }
 
     private StoreHeader rowWithoutClock() {

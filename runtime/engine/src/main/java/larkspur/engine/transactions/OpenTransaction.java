@@ -1,7 +1,6 @@
 package larkspur.engine.transactions;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.MessageLite;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -24,8 +23,8 @@ import org.jspecify.annotations.Nullable;
 /** What a rule has decided. None of it touches the store until the rule has returned, and then all joins one entry. */
 public final class OpenTransaction implements Transaction {
     /** A transaction's writes are a chain, which is cheaper to make and to search than any collection of so few. */
-    private static final class Write<M extends MessageLite> {
-        final Table<M> table;
+    private static final class Write<M> {
+        Table<M> table;
         final ByteString key;
         /** Whether the store lacks the row, which only the transaction's first write to it knows. */
         final boolean fresh;
@@ -135,31 +134,26 @@ public final class OpenTransaction implements Transaction {
     }
 
     @Override
-    public <M extends MessageLite> @Nullable M get(Table<M> table, ByteString key) {
+    public <M> @Nullable M get(Table<M> table, ByteString key) {
         Write<M> write = find(table, key);
-        return write == null ? store.rows().get(table, key) : write.row;
+        if (write == null) {
+            return store.rows().get(table, key);
+        }
+        return write.row == null ? null : table.rowFrom(write.table, write.row);
     }
 
     @Override
-    public @Nullable ByteString getEncoded(Table<?> table, ByteString key) {
-        return find(table, key) == null
-                ? store.rows().getEncoded(table, key)
-                : Transaction.super.getEncoded(table, key);
-    }
-
-    @Override
-    public <M extends MessageLite> void scan(
-            Table<M> table, ByteString from, ByteString to, BiPredicate<ByteString, M> visitor) {
+    public <M> void scan(Table<M> table, ByteString from, ByteString to, BiPredicate<ByteString, M> visitor) {
         store.rows().scan(table, from, to, visitor);
     }
 
     @Override
-    public <M extends MessageLite> void insert(Table<M> table, ByteString key, M row) {
+    public <M> void insert(Table<M> table, ByteString key, M row) {
         write(table, key, row, true);
     }
 
     @Override
-    public <M extends MessageLite> void put(Table<M> table, ByteString key, M row) {
+    public <M> void put(Table<M> table, ByteString key, M row) {
         write(table, key, row, false);
     }
 
@@ -294,9 +288,9 @@ public final class OpenTransaction implements Transaction {
 
     @Override
     @SuppressWarnings("unchecked") // It is shown only rows of this table.
-    public <M extends MessageLite> void awaitChange(Table<M> table, ByteString key, Predicate<M> matters) {
-        awaited = with(
-                awaited, new Watchers.Interest(new Watchers.Row(table.name(), key), (Predicate<MessageLite>) matters));
+    public <M> void awaitChange(Table<M> table, ByteString key, Predicate<M> matters) {
+        awaited =
+                with(awaited, new Watchers.Interest(new Watchers.Row(table.name(), key), (Predicate<Object>) matters));
     }
 
     @Override
@@ -376,7 +370,7 @@ public final class OpenTransaction implements Transaction {
         return state == null ? null : layout.copy((S) state);
     }
 
-    private <M extends MessageLite> void write(Table<M> table, ByteString key, @Nullable M row, boolean fresh) {
+    private <M> void write(Table<M> table, ByteString key, @Nullable M row, boolean fresh) {
         Write<M> write = find(table, key);
         if (write == null) {
             write = new Write<>(table, key, fresh);
@@ -395,11 +389,12 @@ public final class OpenTransaction implements Transaction {
                 }
             }
         }
+        write.table = table;
         write.row = row;
     }
 
     @SuppressWarnings("unchecked") // The write is to this table.
-    private <M extends MessageLite> @Nullable Write<M> find(Table<M> table, ByteString key) {
+    private <M> @Nullable Write<M> find(Table<M> table, ByteString key) {
         if (hashed != null) {
             return (Write<M>) hashed.get(new Watchers.Row(table.name(), key));
         }

@@ -1,8 +1,8 @@
 package larkspur.engine.transactions;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.MessageLite;
-import java.util.BitSet;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.BiPredicate;
 import larkspur.replication.Store;
@@ -20,9 +20,9 @@ final class StoreRows implements Rows {
     private final int service;
     private final Runnable requestSeal;
     /** The rows of the {@linkplain larkspur.spi.Cell cells} that have been read or set, by name. */
-    private final @Nullable MessageLite[] cells = new MessageLite[NAMES];
+    private final @Nullable Object[] cells = new Object[NAMES];
 
-    private final BitSet changedCells = new BitSet(NAMES);
+    private final List<Table<?>> changedCells = new ArrayList<>();
     private final Scratch scratch;
 
     StoreRows(Store store, int service, Runnable requestSeal, Scratch scratch) {
@@ -38,37 +38,22 @@ final class StoreRows implements Rows {
 
     /** Writes the cells that have changed, into the entry that holds the rest of their transactions. */
     void seal() {
-        for (int name = changedCells.nextSetBit(0); name >= 0; name = changedCells.nextSetBit(name + 1)) {
-            store.put(
-                    scratch.key(TableByte.of(service, (char) name), ByteString.EMPTY),
-                    scratch.value(Objects.requireNonNull(cells[name])));
-        }
+        changedCells.forEach(this::writeCell);
         changedCells.clear();
     }
 
     @Override
     @SuppressWarnings("unchecked") // Only a table's own type is kept for it.
-    public <M extends MessageLite> @Nullable M get(Table<M> table, ByteString key) {
+    public <M> @Nullable M get(Table<M> table, ByteString key) {
         if (!table.isSingle()) {
             return read(table, key);
         }
-        MessageLite kept = cells[table.name()];
+        Object kept = cells[table.name()];
         return kept != null ? (M) kept : keep(table);
     }
 
     @Override
-    public @Nullable ByteString getEncoded(Table<?> table, ByteString key) {
-        return store.get(locate(table, key));
-    }
-
-    @Override
-    public <M extends MessageLite> void putEncoded(Table<M> table, ByteString key, ByteString row) {
-        store.put(locate(table, key), row);
-    }
-
-    @Override
-    public <M extends MessageLite> void scan(
-            Table<M> table, ByteString from, ByteString to, BiPredicate<ByteString, M> visitor) {
+    public <M> void scan(Table<M> table, ByteString from, ByteString to, BiPredicate<ByteString, M> visitor) {
         store.scan(
                 locate(table, from),
                 locateEnd(table, to),
@@ -76,18 +61,20 @@ final class StoreRows implements Rows {
     }
 
     @Override
-    public <M extends MessageLite> void insert(Table<M> table, ByteString key, M row) {
-        store.insert(locate(table, key), scratch.value(row));
+    public <M> void insert(Table<M> table, ByteString key, M row) {
+        store.insert(locate(table, key), table.encode(row));
     }
 
     @Override
-    public <M extends MessageLite> void put(Table<M> table, ByteString key, M row) {
+    public <M> void put(Table<M> table, ByteString key, M row) {
         if (table.isSingle()) {
             cells[table.name()] = row;
-            changedCells.set(table.name());
+            if (!changedCells.contains(table)) {
+                changedCells.add(table);
+            }
             requestSeal.run();
         } else {
-            store.put(locate(table, key), scratch.value(row));
+            store.put(locate(table, key), table.encode(row));
         }
     }
 
@@ -101,14 +88,18 @@ final class StoreRows implements Rows {
         store.deleteRange(locate(table, from), locateEnd(table, to));
     }
 
-    private <M extends MessageLite> M keep(Table<M> cell) {
-        M row = cell.decode(Objects.requireNonNullElse(getEncoded(cell, ByteString.EMPTY), ByteString.EMPTY));
+    private <M> void writeCell(Table<M> cell) {
+        store.put(locate(cell, ByteString.EMPTY), cell.encode(cell.getOrEmpty(this, ByteString.EMPTY)));
+    }
+
+    private <M> M keep(Table<M> cell) {
+        M row = cell.decode(Objects.requireNonNullElse(store.get(locate(cell, ByteString.EMPTY)), ByteString.EMPTY));
         cells[cell.name()] = row;
         return row;
     }
 
-    private <M extends MessageLite> @Nullable M read(Table<M> table, ByteString key) {
-        ByteString value = getEncoded(table, key);
+    private <M> @Nullable M read(Table<M> table, ByteString key) {
+        ByteString value = store.get(locate(table, key));
         return value == null ? null : table.decode(value);
     }
 

@@ -1,7 +1,6 @@
 package larkspur.engine.transactions;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.MessageLite;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -22,9 +21,9 @@ public final class Watchers {
 
     record Row(char table, ByteString key) {}
 
-    public record Interest(Row row, Predicate<MessageLite> matters) {}
+    public record Interest(Row row, Predicate<Object> matters) {}
 
-    private final Map<Row, Map<Watch, Predicate<MessageLite>>> byRow = new HashMap<>();
+    private final Map<Row, Map<Watch, Predicate<Object>>> byRow = new HashMap<>();
     private final Queue<Runnable> woken = new ArrayDeque<>();
     private final Ticker.Job waking;
 
@@ -43,7 +42,7 @@ public final class Watchers {
     }
 
     /** A null row has been deleted, which matters to all. */
-    void changed(char table, ByteString key, @Nullable MessageLite row) {
+    void changed(char table, ByteString key, @Nullable Object row) {
         var watches = byRow.isEmpty() ? null : byRow.get(new Row(table, key));
         if (watches == null) {
             return;
