@@ -13,8 +13,10 @@ import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.stream.IntStream;
 import larkspur.platform.Buckets;
 import larkspur.spi.Bytes;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Names an order in every store and envelope: its bucket, its customer and its stamp, laid out so that a customer's orders
@@ -30,8 +32,29 @@ public record OrderRef(ByteString key) {
     private static final VarHandle INT = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
     private static final VarHandle LONG = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
     private static final byte[] HEX_DIGITS = "0123456789abcdef".getBytes(US_ASCII);
-    /** ASCII's digits have it too. */
-    private static final int LOWER_CASE_BIT = 0x20;
+    /** By character, or -1. A table has no branch to mispredict between digits and letters. */
+    private static final int[] DIGIT_VALUES = IntStream.range(0, 1 << Byte.SIZE)
+            .map(new String(HEX_DIGITS, US_ASCII)::indexOf)
+            .toArray();
+
+    private record Id(long stamp, int bucket) {
+        static @Nullable Id parse(String id) {
+            byte[] text = id.getBytes(ISO_8859_1);
+            if (text.length != ID_LENGTH || !id.startsWith(ID_PREFIX)) {
+                return null;
+            }
+            long stamp = 0;
+            int bucket = 0;
+            int allDigits = 0;
+            for (int at = ID_PREFIX.length(); at < ID_LENGTH; at++) {
+                int digit = DIGIT_VALUES[Byte.toUnsignedInt(text[at])];
+                allDigits |= digit;
+                stamp = stamp << 4 | bucket >>> 12;
+                bucket = (bucket << 4 | digit) & 0xffff;
+            }
+            return allDigits < 0 ? null : new Id(stamp, bucket);
+        }
+    }
 
     public static OrderRef of(String customer, long stamp) {
         byte[] key = startKey(customer, Long.BYTES);
@@ -41,12 +64,12 @@ public record OrderRef(ByteString key) {
 
     /** Empty if this can't be the id of an order of this customer. */
     public static Optional<OrderRef> parse(String customer, String id) {
-        OptionalInt bucket = bucketOf(id);
-        if (bucket.isEmpty()) {
+        Id parsed = Id.parse(id);
+        if (parsed == null) {
             return Optional.empty();
         }
-        OrderRef order = of(customer, stampOf(id));
-        return order.bucket() == bucket.getAsInt() ? Optional.of(order) : Optional.empty();
+        OrderRef order = of(customer, parsed.stamp);
+        return order.bucket() == parsed.bucket ? Optional.of(order) : Optional.empty();
     }
 
     /** Takes an id that has a {@linkplain #bucketOf bucket}. */
@@ -56,17 +79,8 @@ public record OrderRef(ByteString key) {
 
     /** Empty if this can't be an order's id. */
     public static OptionalInt bucketOf(String id) {
-        if (id.length() != ID_LENGTH || !id.startsWith(ID_PREFIX)) {
-            return OptionalInt.empty();
-        }
-        for (int index = ID_PREFIX.length(); index < ID_LENGTH; index++) {
-            // A table has no branch to mispredict between digits and letters.
-            char digit = id.charAt(index);
-            if (!HexFormat.isHexDigit(digit) || (digit & LOWER_CASE_BIT) == 0) {
-                return OptionalInt.empty();
-            }
-        }
-        return OptionalInt.of(HexFormat.fromHexDigits(id, ID_LENGTH - BUCKET_DIGITS, ID_LENGTH));
+        Id parsed = Id.parse(id);
+        return parsed == null ? OptionalInt.empty() : OptionalInt.of(parsed.bucket);
     }
 
     /** What the keys of all the customer's orders start with. It begins with the bucket, in two bytes, and the rest of the hash
