@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
 import larkspur.spi.Cell;
 import larkspur.spi.Table;
@@ -47,7 +48,10 @@ class TablesTest {
                 letters.add(table.name()
                         + (table.isSingle()
                                 ? "."
-                                : ((ByteString) read(Table.class.getDeclaredField("section"), table)).toStringUtf8()));
+                                : Objects.requireNonNullElse(
+                                                (ByteString) read(Table.class.getDeclaredField("section"), table),
+                                                ByteString.EMPTY)
+                                        .toStringUtf8()));
             case Cell<?> cell -> addLetters(read(Cell.class.getDeclaredField("table"), cell), letters);
             case Iterable<?> items -> {
                 for (Object item : items) {
