@@ -87,7 +87,7 @@ class Cluster:
             .replace("SERVERS", " ".join(f"server {node};" for node in nodes))
             .replace("ADDRESSES", " ".join(f"sub_filter {node} 127.0.0.1:{port};" for node in nodes)))
         self.spawn("nginx", ["nginx", "-e", "stderr", "-p", self.folder.resolve(), "-c", "nginx.conf"])
-        wait_for(lambda: self.ask(f"http://127.0.0.1:{port}/livez"))
+        wait_for((self.folder / "nginx.pid").exists)
         return f"http://127.0.0.1:{port}"
 
     def await_ready(self, nodes):
