@@ -34,6 +34,11 @@ final class LeaderBalancer {
     /** A loop that is no busier than this is not slow because of its load. */
     private static final double AT_EASE = 0.6;
 
+    /** From here on a node's ticks lengthen, so it has less room than its busy share suggests. */
+    private static final double NEAR_CAPACITY = 0.55;
+
+    private static final double CLEARLY_BUSIER = 0.1;
+
     /** Two more reports from each peer, which show whether the same trouble has hit them all. */
     private static final Duration DOUBT = Duration.ofMillis(600);
 
@@ -112,7 +117,16 @@ final class LeaderBalancer {
         boolean sick = NodeLoads.delayMillis(own) >= GRAVE_MILLIS && own.getBusyShare() <= AT_EASE;
         return loads.of(node)
                 .filter(peer -> NodeLoads.isFarSlower(own, peer))
+                .filter(peer -> !isBetterWaitedOut(own, peer))
                 .filter(peer -> sick || !(peer.getResting() || losesMoreCpu(peer, own)));
+    }
+
+    /** Near their capacity, each node in turn is a little slow for a moment. A hand-over would then overload its heir, and that one the next. */
+    private boolean isBetterWaitedOut(LoadReport own, LoadReport peer) {
+        return !rest.wouldRelapse()
+                && NodeLoads.delayMillis(own) < NodeLoads.GRAVE_MILLIS
+                && peer.getBusyShare() > NEAR_CAPACITY
+                && own.getBusyShare() < peer.getBusyShare() + CLEARLY_BUSIER;
     }
 
     private static boolean losesMoreCpu(LoadReport node, LoadReport peer) {

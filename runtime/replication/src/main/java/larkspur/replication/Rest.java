@@ -22,15 +22,18 @@ final class Rest {
         this.beganAt = loop.nanoTime();
     }
 
-    /** The node has given groups away. It is a relapse if it has held them for less than twice its last rest, and a minute. */
+    /** The node has given groups away. */
     void begin() {
         if (tried || isOver(1)) {
-            boolean relapse = loop.nanoTime() - beganAt
-                    < 3 * lengthNanos + Duration.ofMinutes(1).toNanos();
-            lengthNanos = Math.clamp(relapse ? GROWTH * lengthNanos : 0, SHORTEST.toNanos(), LONGEST.toNanos());
+            lengthNanos = Math.clamp(wouldRelapse() ? GROWTH * lengthNanos : 0, SHORTEST.toNanos(), LONGEST.toNanos());
         }
         tried = false;
         beganAt = loop.nanoTime();
+    }
+
+    /** Whether the node has rested before, and has since held its groups for less than twice that rest, and a minute. */
+    boolean wouldRelapse() {
+        return lengthNanos > 0 && loop.nanoTime() - beganAt < 3 * lengthNanos + Duration.ofMinutes(1).toNanos();
     }
 
     /** The node has asked for a group back. */

@@ -44,6 +44,7 @@ class SickNodeTest {
                             store -> new Writer(process, group, store))));
     private final List<Integer> leaders = new ArrayList<>(Collections.nCopies(GROUPS, -1));
     private final int[] slowness = {1, 1, 1};
+    private Duration costOfOtherWrites = WRITE_COST;
     private Duration costOfNodeOnesWrites = WRITE_COST;
     private int weightOfGroupZero = 1;
     private final List<Integer> stallsIfLeading = new ArrayList<>();
@@ -153,6 +154,16 @@ class SickNodeTest {
     }
 
     @Test
+    void aNodeThatIsOnlyALittleSlowKeepsItsGroupsIfItsPeersAreAsBusy() {
+        costOfNodeOnesWrites = WRITE_COST.multipliedBy(5).dividedBy(4);
+        costOfOtherWrites = costOfNodeOnesWrites;
+        run(10);
+        cluster.delaySyncs(0, Duration.ofMillis(60));
+        run(20);
+        assertThat(terms).isZero();
+    }
+
+    @Test
     void aStallMovesNothing() {
         cluster.process(0).spend(Duration.ofMillis(500));
         run(10);
@@ -249,7 +260,7 @@ class SickNodeTest {
                 return;
             }
             int weight = group == 0 ? weightOfGroupZero : 1;
-            Duration cost = process.node() == 1 ? costOfNodeOnesWrites : WRITE_COST;
+            Duration cost = process.node() == 1 ? costOfNodeOnesWrites : costOfOtherWrites;
             process.spend(cost.multipliedBy(weight).multipliedBy(slowness[process.node()]));
             store.put(ByteString.copyFromUtf8("row"), ByteString.copyFrom(new byte[200 * weight]));
             store.whenCommitted(
