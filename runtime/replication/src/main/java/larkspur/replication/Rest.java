@@ -33,7 +33,9 @@ final class Rest {
 
     /** Whether the node has rested before, and has since held its groups for less than twice that rest, and a minute. */
     boolean wouldRelapse() {
-        return lengthNanos > 0 && loop.nanoTime() - beganAt < 3 * lengthNanos + Duration.ofMinutes(1).toNanos();
+        return lengthNanos > 0
+                && loop.nanoTime() - beganAt
+                        < 3 * lengthNanos + Duration.ofMinutes(1).toNanos();
     }
 
     /** The node has asked for a group back. */
