@@ -70,6 +70,14 @@ public record Node(
         }));
     }
 
+    /** Whether each of its groups is led by the node that the map prefers. */
+    boolean isLedAsPlanned() {
+        return stores.status().stream()
+                .allMatch(replica -> replica.leadership() != null
+                        && replica.leadership().node()
+                                == directory.atlas().berth(replica.id()).getTarget(0));
+    }
+
     Opening.Replicas replicas() {
         List<Stores.ReplicaStatus> replicas = stores.status();
         if (replicas.stream()

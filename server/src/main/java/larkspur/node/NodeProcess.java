@@ -148,7 +148,7 @@ final class NodeProcess {
             if (clusterWorks) {
                 running.opening.rejoin(settled::countDown);
             } else {
-                running.opening.startCold(settled::countDown);
+                running.opening.startCold(running.node::isLedAsPlanned, settled::countDown);
             }
         });
         settled.await();

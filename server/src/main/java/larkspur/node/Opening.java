@@ -1,6 +1,7 @@
 package larkspur.node;
 
 import java.time.Duration;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import larkspur.platform.Loop;
@@ -18,7 +19,9 @@ final class Opening {
     private static final Duration PATIENCE_BESIDE_WORKING_PEERS = Duration.ofSeconds(2);
 
     /** Until the logs are applied and leaders elected, a crowd's requests could only be refused, and would take the CPU from that work. */
-    private static final Duration PATIENCE_IN_COLD_START = Duration.ofSeconds(8);
+    private static final Duration PATIENCE_IN_COLD_START = Duration.ofSeconds(6);
+
+    private static final Duration HAND_OVERS = Duration.ofSeconds(2);
 
     /** By default HAProxy takes a server back after two checks, 2 s apart. */
     private static final Duration CALLERS_RETURN = Duration.ofSeconds(5);
@@ -57,26 +60,39 @@ final class Opening {
 
     /** For a node that returns to a cluster at work. Runs the task when the node may rehearse. */
     void rejoin(Runnable mayRehearse) {
-        whenSettled(loop.nanoTime() + PATIENCE_BESIDE_WORKING_PEERS.toNanos(), () -> {
+        when(this::hasLeaders, after(PATIENCE_BESIDE_WORKING_PEERS), () -> {
             openIfNeeded();
             mayRehearse.run();
         });
     }
 
-    /** The same for a node that has found no cluster at work. */
-    void startCold(Runnable mayRehearse) {
-        whenSettled(loop.nanoTime() + PATIENCE_IN_COLD_START.toNanos(), () -> {
+    /**
+     * The same for a node that has found no cluster at work.
+     *
+     * @param ledAsPlanned becomes true on all of a shard's nodes at once. One that opened sooner would get the others' callers too
+     */
+    void startCold(BooleanSupplier ledAsPlanned, Runnable mayRehearse) {
+        Runnable serve = () -> {
             open();
             loop.schedule(CALLERS_RETURN, mayRehearse);
-        });
+        };
+        when(this::hasLeaders, after(PATIENCE_IN_COLD_START), () -> when(ledAsPlanned, after(HAND_OVERS), serve));
     }
 
-    private void whenSettled(long deadlineNanos, Runnable task) {
+    private boolean hasLeaders() {
         Replicas now = replicas.get();
-        if (now == Replicas.FOLLOWING || now == Replicas.LEADING || loop.nanoTime() - deadlineNanos >= 0) {
+        return now == Replicas.FOLLOWING || now == Replicas.LEADING;
+    }
+
+    private long after(Duration time) {
+        return loop.nanoTime() + time.toNanos();
+    }
+
+    private void when(BooleanSupplier condition, long deadlineNanos, Runnable task) {
+        if (condition.getAsBoolean() || loop.nanoTime() - deadlineNanos >= 0) {
             task.run();
         } else {
-            loop.schedule(LOOK, () -> whenSettled(deadlineNanos, task));
+            loop.schedule(LOOK, () -> when(condition, deadlineNanos, task));
         }
     }
 

@@ -24,7 +24,7 @@ class OpeningTest {
 
     @Test
     void afterAColdStartItOpensAsSoonAsItsShardsHaveLeadersAndLeavesCallersTimeToCome() {
-        opening.startCold(() -> mayRehearse = true);
+        opening.startCold(() -> true, () -> mayRehearse = true);
         run(Replicas.STARTING, 4);
         assertThat(openings).isZero();
 
@@ -38,8 +38,18 @@ class OpeningTest {
 
     @Test
     void afterAColdStartItOpensEvenIfAPeerStaysAway() {
-        opening.startCold(() -> {});
+        opening.startCold(() -> false, () -> {});
         run(Replicas.AWAITING_PEERS, 9);
+        assertThat(openings).isOne();
+    }
+
+    @Test
+    void afterAColdStartItWaitsALittleForItsGroupsToBeHandedOver() {
+        opening.startCold(() -> false, () -> {});
+        run(Replicas.LEADING, 1);
+        assertThat(openings).isZero();
+
+        run(Replicas.LEADING, 2);
         assertThat(openings).isOne();
     }
 
