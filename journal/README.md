@@ -40,6 +40,7 @@ Each bug that was fixed has its story in [bugs](bugs/).
 - [Where finished orders are kept](finished-orders.md)
 - [Cancelling an order that is still moving](cancelling.md)
 - [Withdrawing a call that waits](withdrawing-a-call.md)
+- [The healthy path of a provider call](path-of-a-call.md)
 - [Refunds](refunds.md)
 - [Tracking that comes later](shipments.md)
 - [Erasing a customer](erasure.md)
