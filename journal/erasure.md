@@ -35,6 +35,8 @@ The price is a merge of every store twice a day, at the merges' low priority, wh
 
 The log reuses its files, and a reused file keeps old bytes past its end. So deleting the old segments is not enough. The purge also leaves the current segment and the one that is prepared, and reuses none of them.
 
+A snapshot brings its sender's dead rows, perhaps just after the receiver has purged. Installing one therefore makes the next purge due within a twentieth of the time. Merging at once would have competed with the repair.
+
 ## In the archive
 
 Indexes name a file by its checksum and a block by its offset.
@@ -45,10 +47,14 @@ Indexes name a file by its checksum and a block by its offset.
 | Overwrite the file in place, padded to the same offsets | One damaged write destroys the only copy, and a deposed leader's late write brings erased data back |
 | **Put a replacement in a folder under the old name, with a table of where its blocks were** | A first read of it takes four requests and not one |
 
-Each sweeper deletes only the file that it read, after reading back its replacement. Two at once leave two replacements, and never none.
+Each sweeper deletes only the file that it read, after reading back its replacement. Two at once leave two replacements, and never none. We first took that for harmless, but each may lack the other's erasures. A sweeper now
+looks again after it has written, and erases in every version what any version has erased.
 
 An index names only an order's latest copy, and nothing names what a crash has left. So a sweep reads all of a shard's files, at 121 bytes an order. At its pace of 8 MB a second, twelve nodes would sweep a billion orders in
 21 minutes. Erasures wait for up to a quarter of the time, so that one sweep takes up to 4,096 of them.
+
+A leader can copy orders, freeze, and write their file after the sweep. It can't delete that file itself, since a shelving whose answer was lost may name it. So it reports each write with the number of erasures that the shard had when it
+copied, and the shard sweeps again for any later ones. A cluster that is restored from before its archive had a label draws a new id. It sweeps the old id's files too, once it has found one of its own orders there.
 
 ## How it is checked
 
@@ -57,6 +63,4 @@ each of the archive's faults, and restores a backup from before two erasures. Ha
 
 ## Limits
 
-- A snapshot from a peer that has not purged yet brings dead rows along, and they stay until this node's next purge.
-- A leader that is frozen for over an eighth of the time, between copying orders and writing their file, leaves a file that the sweep has missed. No read shows it, and a repeated erasure removes it.
-- A cluster that was restored from before its archive had a label has drawn a new id. Files under the old id are not swept.
+A node that was frozen across a whole sweep, writes its file on waking, and dies before its next step leaves a copy that only a repeated erasure removes. No read shows it.

@@ -212,7 +212,19 @@ final class Archivist {
                                         .orElseThrow());
                         return new Written(shelve, Packer.newestIndex(slices.getFirst()));
                     },
-                    written -> written.ifPresentOrElse(this::confirm, this::giveUp));
+                    written -> {
+                        reportWrite();
+                        written.ifPresentOrElse(this::confirm, this::giveUp);
+                    });
+        }
+
+        /** This node may have stood still since it gathered, and even a write that failed may have left a file. */
+        private void reportWrite() {
+            intakes.ask(sweep.shard, ArchiveRequest.newBuilder().setWroteBatch(first.getErasures()), reply -> {
+                if (reply.isEmpty()) {
+                    loop.schedule(REST, this::reportWrite);
+                }
+            });
         }
 
         private void confirm(Written written) {

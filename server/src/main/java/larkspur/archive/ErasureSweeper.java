@@ -3,10 +3,13 @@ package larkspur.archive;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import larkspur.intake.v1.ArchiveRequest;
 import larkspur.intake.v1.Label;
 import larkspur.intake.v1.Sweep;
@@ -35,6 +38,8 @@ record ErasureSweeper(
     private static final long REST_NANOS_A_BYTE = 125;
 
     private static final int FILES_BETWEEN_REPORTS = 16;
+
+    private record File(ShardFiles folder, ByteString name) {}
 
     void rest() {
         long nanos = Math.min(LONGEST_REST.toNanos(), eraseWithin.get().toNanos() / ROUNDS_IN_THE_TIME);
@@ -68,49 +73,55 @@ record ErasureSweeper(
         private final int shard;
         private final Label label;
         private final Sweep sweep;
-        private final ShardFiles orders;
+        private final List<ShardFiles> folders;
         private final FileEraser eraser;
 
         Run(int shard, Label label, Sweep sweep) {
             this.shard = shard;
             this.label = label;
             this.sweep = sweep;
-            this.orders = ShardFiles.orders(vault, label.getId(), shard);
-            this.eraser = new FileEraser(orders, sweep.getErasuresList(), () -> Labels.requireHome(vault, label));
+            this.folders = Stream.concat(Stream.of(label.getId()), sweep.getFormerArchivesList().stream())
+                    .map(id -> ShardFiles.orders(vault, id, shard))
+                    .toList();
+            this.eraser = new FileEraser(sweep.getErasuresList(), () -> Labels.requireHome(vault, label));
         }
 
         void start() {
             worker.run(this::filesLeft, files -> files.ifPresentOrElse(all -> next(all, 0), this::leave));
         }
 
-        private List<ByteString> filesLeft() throws IOException {
+        private List<File> filesLeft() throws IOException {
             // On both sides, since a folder that is unmounted would seem to have no files.
             Labels.requireHome(vault, label);
-            vault.deleteUnfinished(orders.folder());
-            List<ByteString> files = orders.list();
+            List<File> files = new ArrayList<>();
+            for (ShardFiles folder : folders) {
+                vault.deleteUnfinished(folder.folder());
+                folder.list().forEach(name -> files.add(new File(folder, name)));
+            }
             Labels.requireHome(vault, label);
             return files.stream()
-                    .filter(file -> Bytes.compare(file, sweep.getLastFile()) > 0)
+                    .filter(file -> Bytes.compare(file.name, sweep.getLastFile()) > 0)
+                    .sorted(Comparator.comparing(File::name, Bytes::compare))
                     .toList();
         }
 
-        private void next(List<ByteString> files, int done) {
+        private void next(List<File> files, int done) {
             if (done == files.size()) {
                 report(SweepProgress.newBuilder().setEnd(true), () -> {
                     LOG.info("Swept the archive of shard {} for {} erasures", shard, sweep.getErasuresCount());
                     leave();
                 });
             } else if (done > 0 && done % FILES_BETWEEN_REPORTS == 0) {
-                report(SweepProgress.newBuilder().setLastFile(files.get(done - 1)), () -> erase(files, done));
+                report(SweepProgress.newBuilder().setLastFile(files.get(done - 1).name), () -> erase(files, done));
             } else {
                 erase(files, done);
             }
         }
 
-        private void erase(List<ByteString> files, int index) {
+        private void erase(List<File> files, int index) {
             ByteString nonce = Bytes.of(random.nextLong(), random.nextLong());
             worker.run(
-                    () -> eraser.eraseFrom(files.get(index), nonce),
+                    () -> eraser.eraseFrom(files.get(index).folder, files.get(index).name, nonce),
                     outcome -> outcome.ifPresentOrElse(
                             done -> {
                                 // Such a file may never be mended, so it must not hold up the others.
@@ -125,7 +136,7 @@ record ErasureSweeper(
         }
 
         private void report(SweepProgress.Builder progress, Runnable goOn) {
-            progress.setTimeline(sweep.getTimeline()).setThrough(sweep.getThrough());
+            progress.setTimeline(sweep.getTimeline()).setRound(sweep.getRound());
             intakes.ask(shard, ArchiveRequest.newBuilder().setSweep(progress), reply -> {
                 if (reply.isPresent() && intakes.leads(shard)) {
                     goOn.run();

@@ -8,6 +8,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Collectors;
 import larkspur.archive.v1.Block;
 import larkspur.archive.v1.Entry;
@@ -24,71 +25,88 @@ final class FileEraser {
     /** @param damaged the paths that could not be looked into */
     record Outcome(long bytesRead, List<String> damaged) {}
 
-    private final ShardFiles orders;
+    /** The file itself or one that replaces it. A crash leaves both. */
+    private record Version(ByteString name, String path, int bytes, Map<Integer, List<Entry>> blocks) {}
+
     private final StoreWorker.Task requireHome;
     private final Map<String, Long> newestStamps;
 
     /** @param requireHome throws unless the store is the cluster's archive, which may be unmounted at any moment */
-    FileEraser(ShardFiles orders, List<Erasure> erasures, StoreWorker.Task requireHome) {
-        this.orders = orders;
+    FileEraser(List<Erasure> erasures, StoreWorker.Task requireHome) {
+
         this.requireHome = requireHome;
         this.newestStamps = erasures.stream()
                 .map(erasure -> new OrderRef(erasure.getNewestOrder()))
                 .collect(Collectors.toMap(OrderRef::customer, OrderRef::stamp, Math::max));
     }
 
-    /** Blocks. It looks at the file and at all that replace it, since a crash may have left both. */
-    Outcome eraseFrom(ByteString file, ByteString nonce) throws IOException {
+    /** Blocks. It looks again after each replacement, so that of two sweepers the later one sees what the other wrote. */
+    Outcome eraseFrom(ShardFiles orders, ByteString file, ByteString nonce) throws IOException {
         ShardFiles replacements = orders.replacementsOf(file);
+        List<Version> versions = new ArrayList<>();
         List<String> damaged = new ArrayList<>();
-        long bytes = 0;
         requireHome.run();
-        if (exists(file)) {
-            bytes += replace(orders, file, replacements, nonce, damaged);
+        try {
+            read(orders, file, versions, damaged);
+        } catch (NoSuchFileException _) {
+            // It has been replaced.
         }
         for (ByteString replacement : replacements.list()) {
-            bytes += replace(replacements, replacement, replacements, nonce.concat(replacement), damaged);
+            read(replacements, replacement, versions, damaged);
         }
         requireHome.run();
-        return new Outcome(bytes, damaged);
-    }
-
-    private boolean exists(ByteString file) throws IOException {
-        try {
-            var _ = orders.vault().read(orders.pathOf(file), 0, 1);
-            return true;
-        } catch (NoSuchFileException _) {
-            return false;
+        Set<ByteString> erasedElsewhere = versions.size() > 1 ? erasedIn(versions) : Set.of();
+        for (Version version : versions) {
+            Map<Integer, List<Entry>> after = new LinkedHashMap<>(version.blocks);
+            after.replaceAll((_, block) ->
+                    block.stream().map(entry -> erased(entry, erasedElsewhere)).toList());
+            if (!after.equals(version.blocks)) {
+                // A store that refuses to delete must not get one more copy at each try.
+                Optional<Version> written = versions.stream()
+                        .filter(other -> other.blocks.equals(after))
+                        .findFirst();
+                ByteString replacement =
+                        written.isPresent() ? written.get().name : replacements.store(encode(after, nonce));
+                delete(version, replacements, replacement);
+                return eraseFrom(orders, file, nonce.concat(replacement));
+            }
         }
+        return new Outcome(versions.stream().mapToLong(Version::bytes).sum(), damaged);
     }
 
-    /** Returns the size of the file. */
-    private int replace(
-            ShardFiles folder, ByteString file, ShardFiles replacements, ByteString nonce, List<String> damaged)
+    private static void read(ShardFiles folder, ByteString file, List<Version> versions, List<String> damaged)
             throws IOException {
         String path = folder.pathOf(file);
         Optional<byte[]> bytes = folder.readIfIntact(file);
-        if (bytes.isEmpty()) {
+        if (bytes.isPresent()) {
+            versions.add(new Version(file, path, bytes.get().length, blocksOf(path, bytes.get())));
+        } else {
             damaged.add(path);
-            return 0;
         }
-        Map<Integer, List<Entry>> before = blocksOf(path, bytes.get());
-        Map<Integer, List<Entry>> after = new LinkedHashMap<>(before);
-        after.replaceAll((_, block) -> block.stream().map(this::erased).toList());
-        if (!after.equals(before)) {
-            ByteString replacement = replacements.store(encode(after, nonce));
-            requireHome.run();
-            if (replacements.readIfIntact(replacement).isEmpty()) {
-                throw new IOException(replacements.pathOf(replacement) + " is damaged");
-            }
-            folder.vault().delete(List.of(path));
-        }
-        return bytes.get().length;
     }
 
-    private Entry erased(Entry entry) {
+    private void delete(Version old, ShardFiles replacements, ByteString replacement) throws IOException {
+        requireHome.run();
+        if (replacements.readIfIntact(replacement).isEmpty()) {
+            throw new IOException(replacements.pathOf(replacement) + " is damaged");
+        }
+        replacements.vault().delete(List.of(old.path));
+    }
+
+    /** Sweepers that replace one file at once may know of different erasures, and each version must end up with them all. */
+    private static Set<ByteString> erasedIn(List<Version> versions) {
+        return versions.stream()
+                .flatMap(version -> version.blocks.values().stream())
+                .flatMap(List::stream)
+                .filter(entry -> PersonalData.isErased(entry.getRow()))
+                .map(Entry::getKey)
+                .collect(Collectors.toSet());
+    }
+
+    private Entry erased(Entry entry, Set<ByteString> erasedElsewhere) {
         OrderRef order = new OrderRef(entry.getKey());
         return order.stamp() <= newestStamps.getOrDefault(order.customer(), Long.MIN_VALUE)
+                        || erasedElsewhere.contains(order.key())
                 ? entry.toBuilder()
                         .setRow(PersonalData.removedFromRow(entry.getRow()))
                         .build()

@@ -109,7 +109,8 @@ final class LostOrderSearch {
     }
 
     private void sendAll(File file, Iterator<Entry> orders, Runnable next) {
-        Reattach.Builder some = Reattach.newBuilder().setOtherArchive(!file.archive.equals(label.getId()));
+        Reattach.Builder some =
+                Reattach.newBuilder().setOtherArchive(file.archive.equals(label.getId()) ? "" : file.archive);
         while (orders.hasNext() && some.getCopiesCount() < SENT_AT_ONCE) {
             Entry order = orders.next();
             some.addCopies(Copy.newBuilder().setKey(order.getKey()).setRow(order.getRow()));

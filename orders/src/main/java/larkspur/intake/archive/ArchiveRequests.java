@@ -57,6 +57,10 @@ public final class ArchiveRequests {
                         yield result.setDone(true);
                     }
                     case SWEEP -> result.setSweep(ErasureQueue.answer(tx, chore.getSweep()));
+                    case WROTE_BATCH -> {
+                        ErasureQueue.sweepAgainAfter(tx, chore.getWroteBatch());
+                        yield result.setDone(true);
+                    }
                     case RESTORE -> result.setDone(ArchivedOrderEvents.restore(tx, chore.getRestore()));
                     case KIND_NOT_SET -> throw new IllegalArgumentException("a chore that this version doesn't know");
                 });
@@ -65,8 +69,10 @@ public final class ArchiveRequests {
     private Gathered.Builder gather(Transaction tx, Gather request) {
         ByteString from =
                 request.getFrom().isEmpty() ? OrderKeys.startOf(tx.range().first()) : request.getFrom();
-        Gathered.Builder gathered =
-                Gathered.newBuilder().setEdition(ArchiveCatalog.edition(tx)).setSlice(ArchiveCatalog.sliceOf(tx, from));
+        Gathered.Builder gathered = Gathered.newBuilder()
+                .setEdition(ArchiveCatalog.edition(tx))
+                .setErasures(ErasureQueue.count(tx))
+                .setSlice(ArchiveCatalog.sliceOf(tx, from));
         long buckets = Math.ceilDiv(MOST_EVER_STORED * tx.range().size(), Backlogs.accepted(tx) + 1);
         ByteString end = OrderKeys.startOf(tx.range().end());
         ByteString to = Collections.min(

@@ -87,7 +87,7 @@ public final class Erasures {
     private static void eraseArchived(Transaction tx, ErasureStep.Builder step) {
         if (step.getEdition() == Tables.CATALOG.get(tx).getEdition()) {
             for (Copy copy : step.getArchivedList()) {
-                if (!PersonalData.isErased(copy)) {
+                if (!PersonalData.isErased(copy.getRow())) {
                     ArchivedOrderEvents.recall(
                             tx,
                             Restore.newBuilder()

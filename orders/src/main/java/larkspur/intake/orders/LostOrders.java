@@ -6,6 +6,7 @@ import larkspur.events.PackedBasket;
 import larkspur.intake.backlog.Backlogs;
 import larkspur.intake.recovery.UndecidedOrders;
 import larkspur.intake.tables.Tables;
+import larkspur.intake.v1.Catalog;
 import larkspur.intake.v1.Copy;
 import larkspur.intake.v1.OrderRow;
 import larkspur.intake.v1.Reattach;
@@ -36,7 +37,8 @@ public final class LostOrders {
             OrderRow stored = Tables.ORDERS.lenient().get(tx, order.key());
             if (stored != null) {
                 giveBasket(tx, order, stored, archived.getBasket());
-            } else if (!found.getOtherArchive() && !ArchiveLookups.reach(tx, order.stamp())) {
+                noteFormerArchive(tx, found.getOtherArchive());
+            } else if (found.getOtherArchive().isEmpty() && !ArchiveLookups.reach(tx, order.stamp())) {
                 bringBack(tx, order, archived);
             }
         }
@@ -66,6 +68,14 @@ public final class LostOrders {
         if (!PackedBasket.hasLines(basketOf(order, state)) && PackedBasket.hasLines(basket)) {
             state.laterFields = state.laterFields.concat(
                     OrderRow.newBuilder().setBasket(basket).build().toByteString());
+        }
+    }
+
+    /** A stamp has random bits, so an archive that has one of the shard's orders was this cluster's. */
+    private static void noteFormerArchive(Transaction tx, String id) {
+        Catalog catalog = Tables.CATALOG.get(tx);
+        if (!id.isEmpty() && !catalog.getFormerArchivesList().contains(id)) {
+            Tables.CATALOG.set(tx, catalog.toBuilder().addFormerArchives(id).build());
         }
     }
 

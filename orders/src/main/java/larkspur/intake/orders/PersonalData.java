@@ -5,7 +5,6 @@ import java.util.Optional;
 import larkspur.events.v1.Basket;
 import larkspur.events.v1.Line;
 import larkspur.intake.v1.Charge;
-import larkspur.intake.v1.Copy;
 import larkspur.intake.v1.OrderRow;
 import larkspur.intake.v1.Refusal;
 import larkspur.spi.Bytes;
@@ -31,8 +30,8 @@ public final class PersonalData {
         }
     }
 
-    public static boolean isErased(Copy archived) {
-        return Bytes.decode(OrderRow.parser(), archived.getRow()).getErased();
+    public static boolean isErased(ByteString row) {
+        return Bytes.decode(OrderRow.parser(), row).getErased();
     }
 
     /** An archived row as {@link #erase} would leave it. A restored shard may read this one, so its version rises too. */

@@ -34,6 +34,9 @@ final class Host {
     /** The nodes whose disks an operator has declared gone. */
     final Set<Integer> gone = new HashSet<>();
 
+    /** Runs before a peer's snapshot replaces a replica's rows. */
+    Runnable beforeInstall = () -> {};
+
     boolean gatesHeld;
 
     private final List<Worker> readers;

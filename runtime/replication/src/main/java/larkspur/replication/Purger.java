@@ -32,6 +32,9 @@ final class Purger {
     /** The old segments stay for this much of the time, so that a peer or a backup that is a little behind needs no snapshot. */
     private static final double GRACE_SHARE = 0.01;
 
+    /** A snapshot brings dead rows that may be as old as its sender's last purge. This node's own then counts as at least this old. */
+    private static final double SNAPSHOT_SHARE = 0.45;
+
     private final Host host;
     private final Collection<Replica> replicas;
     private final Supplier<Duration> within;
@@ -40,6 +43,7 @@ final class Purger {
     private final NotedNumbers note;
 
     private volatile long lastBeganMillis;
+    private long snapshotMillis = Long.MAX_VALUE;
     private boolean warned;
 
     Purger(Host host, Collection<Replica> replicas, Supplier<Duration> within, InstantSource clock) {
@@ -52,6 +56,7 @@ final class Purger {
 
     void start() {
         lastBeganMillis = clock.millis();
+        host.beforeInstall = this::noteSnapshot;
         host.machine
                 .loop()
                 .schedule(
@@ -66,9 +71,17 @@ final class Purger {
     }
 
     private void restAfter(long beganMillis) {
-        lastBeganMillis = beganMillis;
+        long millis = Math.min(beganMillis, snapshotMillis);
+        lastBeganMillis = millis;
         warned = false;
-        host.rowsWorker.call(() -> note.replaceAll(beganMillis), _ -> await(this::isDue, this::purge));
+        host.rowsWorker.call(() -> note.replaceAll(millis), _ -> await(this::isDue, this::purge));
+    }
+
+    private void noteSnapshot() {
+        long millis = clock.millis() - (long) (SNAPSHOT_SHARE * within.get().toMillis());
+        snapshotMillis = Math.min(snapshotMillis, millis);
+        lastBeganMillis = Math.min(lastBeganMillis, millis);
+        host.rowsWorker.call(() -> note.add(millis), _ -> {});
     }
 
     private boolean isDue() {
@@ -79,6 +92,7 @@ final class Purger {
 
     private void purge() {
         long beganMillis = clock.millis();
+        snapshotMillis = Long.MAX_VALUE;
         Set<Database> asked = new HashSet<>();
         host.log.retireSegments();
         await(
@@ -103,7 +117,7 @@ final class Purger {
         return host.log.groupsInRetiredSegments().isEmpty();
     }
 
-    /** A snapshot that is installed meanwhile brings a peer's dead rows, and is merged too. */
+    /** Rows that are replaced meanwhile are merged too. */
     private boolean areMerged(Set<Database> asked) {
         boolean merged = true;
         for (Replica replica : replicas) {

@@ -605,6 +605,7 @@ final class Replica {
         if (sourceTerm > log.term()) {
             log.vote(sourceTerm, GroupLog.NO_VOTE);
         }
+        host.beforeInstall.run();
         reopen(folder::install, done);
     }
 

@@ -14,7 +14,7 @@ public record NotedNumbers(Disk disk, String folder, String prefix) {
     }
 
     /** Returns false if the disk has no room even for a name. */
-    boolean add(long number) {
+    public boolean add(long number) {
         try {
             disk.open(path(number)).close();
             return true;

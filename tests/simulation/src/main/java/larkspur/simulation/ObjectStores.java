@@ -46,6 +46,7 @@ final class ObjectStores {
     private Map<String, byte[]> copiedFiles = Map.of();
     private Optional<Duration> age;
     private boolean stalls = true;
+    private Duration writersDelay = Duration.ZERO;
     private long reads;
 
     /** A plan without faults of the archive has none. */
@@ -71,6 +72,11 @@ final class ObjectStores {
     /** Of orders and indexes. */
     long reads() {
         return reads;
+    }
+
+    /** For the work that writers are given from now on. */
+    void delayWrites(Duration delay) {
+        writersDelay = delay;
     }
 
     boolean isInUse() {
@@ -111,8 +117,8 @@ final class ObjectStores {
 
     /** Work on the vault takes long enough for a leader to be deposed meanwhile. */
     Archive.Setup setup(int node, Loop loop) {
-        Executor slowly =
-                task -> loop.schedule(stalls && dice.chance(0.1) ? dice.millis(50, 3000) : dice.millis(1, 50), task);
+        Executor slowly = task -> loop.schedule(
+                writersDelay.plus(stalls && dice.chance(0.1) ? dice.millis(50, 3000) : dice.millis(1, 50)), task);
         Executor soon = task -> loop.schedule(
                 troubles.get(node) == Trouble.SLOW ? dice.millis(2100, 2500) : dice.millis(0.1, 200), task);
         return new Archive.Setup(_ -> plant.vault(new View(node)), TINY, slowly, soon);

@@ -173,6 +173,45 @@ class ErasureTest {
     }
 
     @Test
+    void theFilesUnderTheIdFromBeforeARestoreAreSweptToo() {
+        run(shop -> {
+            place(shop, KEPT, 1);
+            Backups.Copy copy = shop.world.backups.take();
+            archiveOrdersOfBoth(shop, 3);
+            shop.restore(copy);
+            archiveAfter(shop, Duration.ofSeconds(2));
+            awaitArchived(shop);
+            assertThat(shop.world.vaults.files().keySet())
+                    .filteredOn(name -> name.endsWith("/label"))
+                    .hasSizeGreaterThan(1);
+
+            erase(shop, ERASED);
+            shop.idle(WITHIN_SECONDS);
+
+            assertThat(archiveText(shop).contains(secretOf(ERASED))).isFalse();
+        });
+    }
+
+    @Test
+    void aFileThatIsWrittenOnlyAfterTheSweepIsSweptAsWell() {
+        run(shop -> {
+            place(shop, KEPT, 1);
+            archiveAfter(shop, Duration.ofSeconds(2));
+            awaitArchived(shop);
+            place(shop, ERASED, 1);
+            shop.world.vaults.delayWrites(Duration.ofSeconds(40));
+            shop.idle(4);
+            shop.world.vaults.delayWrites(Duration.ZERO);
+
+            erase(shop, ERASED);
+            shop.world.simulation.runUntil(() -> archiveText(shop).contains(secretOf(ERASED)), Duration.ofSeconds(45));
+            shop.idle(10);
+
+            assertThat(archiveText(shop).contains(secretOf(ERASED))).isFalse();
+        });
+    }
+
+    @Test
     void aListOfErasedOrdersGoesOnPastAPageOfTheirLargerCopies() {
         run(shop -> {
             for (int order = 0; order < 16; order++) {
