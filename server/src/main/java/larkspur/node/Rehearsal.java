@@ -61,7 +61,10 @@ final class Rehearsal {
     private static final Duration TERM = Duration.ofSeconds(3);
 
     private static final Duration LOOK = Duration.ofMillis(100);
-    private static final Limits LIMITS = new Limits(4 << 20, 4, 32 << 20, Duration.ofSeconds(3), 1 << 16, 1 << 20);
+
+    /** Checkpoints come so often that their files are merged too. */
+    private static final Limits LIMITS = new Limits(4 << 20, 4, 32 << 20, Duration.ofSeconds(1), 1 << 16, 1 << 20);
+
     private static final InetSocketAddress ANY_PORT = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
 
     private final NettyLoop loop = new NettyLoop("rehearsal", new Pace());
