@@ -21,7 +21,7 @@ The directory's leader still has a link to every node, and so has a node for 20 
 
 - **Plans** are made on another thread, from a copy of the map, and no target changes meanwhile. Growing from 201 nodes to 999 with 3,072 shards takes a plan of 1.2 s, and a repair there 0.1 to 0.2 s.
 - **The map** is saved on another thread. Applying it first and saving later would let a node vouch for a map that it may forget. So the message that brought it waits, and a slow disk looks like a slow network. Only a node's first map, and a save that is under way as it begins to lead the directory, still block.
-- **Votes** are synced off the loop, and every message waits for the latest vote's frame. With that alone, slow survivors needed 2,028 ms to elect, and a start's first elections went more often to the wrong node. One test then saw orders refused during the hand-overs after a restart that had also lowered the backlog limit. So a vote is still synced on the loop while the node leads nothing, or its turns are long. Real machines start less evenly than simulated ones, so those early refusals may remain there.
+- **Votes** are synced off the loop, and every message waits for the latest vote's frame. With that alone, slow survivors needed 2,028 ms to elect, and a start's first elections went more often to the wrong node. So a vote is still synced on the loop while the node leads nothing, or its turns are long.
 - **Gossip, the probe and the metrics** went through every shard of the cluster several times a second, on every node. They now go through the node's own.
 
 ## Trios

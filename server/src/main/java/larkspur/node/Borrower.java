@@ -21,6 +21,9 @@ import org.jspecify.annotations.Nullable;
  * owes a part of a lowered limit asks every shard, since it needs what those would keep from each other.
  */
 final class Borrower {
+    /** After a limit is lowered, many shards in a row may have nothing to lend. An order waits for room through only a few prompts. */
+    private static final int ASKED_IN_VAIN_WHILE_OWING = 8;
+
     private final Loop loop;
     private final IntSupplier shardCount;
     private final Map<Integer, Rounds> rounds = new HashMap<>();
@@ -38,7 +41,7 @@ final class Borrower {
     /** Asks one lender, and goes on to the next for as long as that brings something and the shard is still short. */
     void relieve(Shortage shortage) {
         loop.execute(() ->
-                rounds.computeIfAbsent(shortage.getShard(), _ -> new Rounds()).askNext(shortage));
+                rounds.computeIfAbsent(shortage.getShard(), _ -> new Rounds()).begin(shortage));
     }
 
     /** One shard's. It has one question at most with each lender, so one that is down holds up no other. */
@@ -47,7 +50,11 @@ final class Borrower {
         private int turn;
         private int lastDistance;
 
-        void askNext(Shortage shortage) {
+        void begin(Shortage shortage) {
+            askNext(shortage, shortage.getOwed() > 0 ? ASKED_IN_VAIN_WHILE_OWING : 1);
+        }
+
+        private void askNext(Shortage shortage, int asksLeft) {
             int shards = shardCount.getAsInt();
             int lendersOfEach = Integer.SIZE - Integer.numberOfLeadingZeros(shards - 1);
             boolean owes = shortage.getOwed() > 0;
@@ -55,7 +62,7 @@ final class Borrower {
                 int lender =
                         (shortage.getShard() + (owes ? nextOfAll(shards) : nextPowerOfTwo(lendersOfEach))) % shards;
                 if (!asked.get(lender)) {
-                    borrow(shortage, lender);
+                    borrow(shortage, lender, asksLeft - 1);
                     return;
                 }
             }
@@ -71,7 +78,7 @@ final class Borrower {
             return lastDistance;
         }
 
-        private void borrow(Shortage shortage, int lender) {
+        private void borrow(Shortage shortage, int lender, int asksLeft) {
             int shard = shortage.getShard();
             long borrowed = shortage.getBorrowedOrDefault(lender, 0);
             Borrow.Builder borrow = Borrow.newBuilder()
@@ -83,9 +90,11 @@ final class Borrower {
                 if (lent.getLoan().getTotal() > borrowed) {
                     ask(lender, shard, Request.newBuilder().setTakeLoan(lent.getLoan()), taken -> {
                         if (taken.hasShortage()) {
-                            askNext(taken.getShortage());
+                            begin(taken.getShortage());
                         }
                     });
+                } else if (asksLeft > 0) {
+                    askNext(shortage, asksLeft);
                 }
             });
         }
