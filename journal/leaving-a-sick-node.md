@@ -88,3 +88,14 @@ These are single runs at 6,250 orders a second with 24 shards. In both the node 
 | Also without the doubt, and with [shorter waits](one-tick-a-request.md) and cheaper orders | 1.2 s | 0 | 32 ms | 6 |
 
 The second run passed `verify`. Five of its 19 later seconds had a p99 over 50 ms, and the worst had 155.
+
+## Near capacity, the hand-overs were the fault
+
+A climb on three one-core nodes collapsed at about 17,000 orders a second, though the same nodes settle 21,000 when they are offered 34,000. Two traced runs showed two causes, both in these rules.
+
+| What happened | Rule |
+|---|---|
+| At 17,000 a node that was 61% busy was slow for a moment, and gave four groups to peers at 60%. One of those filled up and gave four to the third, which then led 14. The cluster shed orders | Slight slowness begins no hand-over if the heir is over 55% busy, and this node is not clearly busier |
+| With that rule, a node filled up for a second just before the step to 17,000. Its heir overloaded and shed down to its floor, so its groups looked light, and it gave ten away. Then 15 moved, and then 20, until one node led all 24. Only 4,700 orders a second settled | A busy node never leaves an heir with more than half of the groups that they share, which is what its death would. Stolen time lifts that limit, since it shows that load is not the cause |
+
+So the rate of a group's log says little on a node that sheds. A count of groups can't be fooled in that way.

@@ -63,3 +63,29 @@ If everybody retries and the overload lasts, returning shoppers alone exceed the
 ## What stays apart
 
 `RaftClock` still times its own pulses for election timeouts, and `Pace` sets the period of ticks by the thread's CPU time.
+
+## The share, measured again on a core each
+
+Three nodes that settle about 21,000 `flash` orders a second were offered 34,000, and three on one shared core 11,000. The constants changed every 12 or 15 s within a run. Each figure is from 12 to 30 seconds. The load's own lag was 10 to 40 ms.
+
+| Run | Share, drain time, part of the stretch | Settled in the median second | Read p99 in the median second, and the worst |
+|---|---|---|---|
+| A core each | **1.03, 750 ms, an eighth** | 21,500 | 383 and 971 ms |
+| | 0.96, 1,500 ms, a quarter | 22,100 | 229 and 651 ms |
+| | 0.90, the same | 21,300 | 147 and 252 ms |
+| Again | **1.03, 750 ms, an eighth** | 21,600 | 246 and 1,253 ms |
+| | The same, and providers' answers get one buffer in a row, not 16 | 20,800 | 604 and 1,950 ms |
+| | One buffer, and a third of the stretch | 21,300 | 319 and 1,368 ms |
+| | One buffer, and 0.93, 1,500 ms, a quarter | 22,700 | 190 and 799 ms |
+| One core | **1.03, 750 ms, an eighth** | 5,900 | 191 and 684 ms |
+| | 0.97, 1,500 ms, a quarter | 6,500 | 176 and 246 ms |
+| | 0.92, the same | 4,600 | 134 and 395 ms |
+| | 0.86 | 4,100 | 113 and 177 ms |
+| | 0.80 | 3,400 | 85 and 128 ms |
+
+**No share reaches the goal of 50 ms for reads.** Ticks last 20 ms at such a load, and the p99 is near 50 ms before anything is shed. On a connection of its own, `overloaded` had a median of 11 to 16 ms and a p99 of 61 to 95.
+`/healthz` had 18 to 20 and 98 to 124.
+
+With 1.03 the load swings with a period of about 11 s, which is about that of the longer `Retry-After`. Reading shoppers ahead of the providers' answers was our guess at a cure, and made it worse.
+
+A share of 0.96 or 0.97 was no worse in rate and better in latency on both kinds of core. It is not taken yet, because `AdmissionTest` asks for 95% of its model's capacity and 0.97 gives 92.5% there. That model gains nothing from larger batches.

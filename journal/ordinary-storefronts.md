@@ -42,3 +42,22 @@ Two things are left to try: a rehearsal that includes handshakes, and BoringSSL 
 - **HTTP/1.1 itself** costs the loop about 17 µs for a read in plain text, over a fake cluster with 50 connections. System calls are a third of that, and Netty's decoder and encoder about an eighth each. A writer of our own might save 1.5 µs, and was not built.
 - **Baskets of 1,000 lines** held the limits at 15 orders a second on one node, with a median accept of 5.5 ms, and `verify` passed. JSON took 1.5 ms of each order, for one reading and about eight writings. Confirming an order had
   parsed all its lines to find the currency, and now passes over them. The highest rate was not sought.
+
+## A rolling restart behind a stock nginx
+
+nginx has no health checks, so failing `/healthz` ahead of a stop does nothing for it. It tries another node if a connection is refused, but not if a POST has been sent. So a stop must refuse a connection or answer it, and never reset it.
+
+Closing a listener resets the connections that the kernel has queued. Worse, Java closes a socket only when its selector next runs, and it queues more until then. A stopping server now takes the listener out of the selector, accepts all that is queued, and closes it at once.
+A handshake that is under way at that instant can still be reset, and no Java call prevents that. With `proxy_next_upstream error timeout non_idempotent`, nginx would cover that too, which is safe since each order has a key.
+
+`bench/sick-node/run.py rolling rolling --nginx` restarted each of three nodes twice, at 150 orders a second on two cores. Half of the requests used kept connections. All 17,493 placings got 202, none took over 0.21 s during the restarts, and `verify` passed.
+The code from before the change was not run behind nginx, so only `HttpServerTest` has shown the reset.
+
+## Health checks in a crowd
+
+| The crowd | Before | Now |
+|---|---|---|
+| Holds every connection, with requests that wait or arrive slowly | A new connection was closed unread, a health check's too | A sixteenth more are read, and the oldest of those makes way. They get health and metrics, and 503 `overloaded` for anything else |
+| Has no keys, and has used up the strangers' tenth of the loop | A checker's kept connection waited its turn, for up to 10 s | A connection that has only asked for health and metrics draws on a tenth of its own |
+
+A port of their own would do both, but every balancer and scraper would have to be told of it, and a check there would not show that the real port works.

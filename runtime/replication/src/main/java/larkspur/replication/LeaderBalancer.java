@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import larkspur.platform.Loop;
 import larkspur.replication.v1.LoadReport;
 import org.slf4j.Logger;
@@ -151,17 +152,20 @@ final class LeaderBalancer {
         // Half may be enough for a node that is only a little slow.
         int most = delayMillis >= GRAVE_MILLIS ? led.size() : Math.ceilDiv(led.size(), 2);
         Map<Integer, Double> added = new HashMap<>();
+        Map<Integer, Integer> taken = new HashMap<>();
         int given = 0;
         for (Replica replica : led) {
             for (int node : replica.possibleHeirs()) {
                 LoadReport peer = asHeir(node).orElse(null);
                 if (peer != null
                         && given < most
+                        && (!mayBeLoad(peer) || hasLessThanHalf(node, taken.getOrDefault(node, 0), replicas))
                         && !isTheTrouble(replica, usualBytes, peer)
                         && peer.getBusyShare() + added.getOrDefault(node, 0.0) + costOf(replica, peer)
                                 <= mostBusy(peer)) {
                     added.merge(node, costOf(replica, peer), Double::sum);
                     replica.giveWayTo(node);
+                    taken.merge(node, 1, Integer::sum);
                     given++;
                     break;
                 }
@@ -179,6 +183,23 @@ final class LeaderBalancer {
                     loads.own().getLinkMillis(),
                     Math.round(100 * loads.own().getBusyShare()));
         }
+    }
+
+    /** An overloaded node sheds orders, so its groups look far lighter than they will be on their heir. */
+    private boolean mayBeLoad(LoadReport peer) {
+        return loads.own().getBusyShare() > AT_EASE && !losesMoreCpu(loads.own(), peer);
+    }
+
+    /** Whether a peer that takes so many more still leads less of the groups that the two share than it would if this node died. */
+    private static boolean hasLessThanHalf(int peer, int more, Collection<Replica> replicas) {
+        List<Replica> shared = replicas.stream()
+                .filter(replica -> replica.group().members().getVotersList().contains(peer))
+                .toList();
+        long led = shared.stream()
+                .flatMap(replica -> Stream.ofNullable(replica.leadership()))
+                .filter(leader -> leader.node() == peer)
+                .count();
+        return 2 * (led + more) < shared.size();
     }
 
     /** A peer that is slow itself may have room only because it is shedding orders. */

@@ -164,6 +164,19 @@ class SickNodeTest {
     }
 
     @Test
+    void anOverloadedNodeGivesNothingToAPeerThatLeadsHalfOfTheGroups() {
+        cluster.kill(0);
+        run(9);
+        costOfOtherWrites = WRITE_COST.dividedBy(4);
+        run(6);
+
+        cluster.process(1).setSaturated(true);
+        run(10);
+
+        assertThat(led()).containsExactly(0, 6, 6);
+    }
+
+    @Test
     void aStallMovesNothing() {
         cluster.process(0).spend(Duration.ofMillis(500));
         run(10);
