@@ -2,8 +2,11 @@ package larkspur.directory;
 
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
+import java.util.TreeMap;
 import larkspur.directory.v1.News;
+import larkspur.directory.v1.NodeRecord;
 import larkspur.platform.Disk;
 import larkspur.storage.Worker;
 
@@ -85,9 +88,30 @@ final class MapSaver {
         });
     }
 
+    /** A group's later rows follow those that they replace, which spares each node building a second map at every change. */
     private synchronized void write(News before, List<Step> batch) {
-        ClusterMap next = ClusterMap.of(map.founding(), before);
-        batch.forEach(step -> next.take(step.news));
-        MapFile.save(disk, next.since(0));
+        News.Builder next = before.toBuilder();
+        batch.forEach(step -> append(next, step.news));
+        if (next.getVersion() > before.getVersion() || !next.getCluster().equals(before.getCluster())) {
+            Map<Integer, NodeRecord> seats = new TreeMap<>();
+            next.getSeatsList().forEach(seat -> seats.put(seat.getNode(), seat));
+            MapFile.save(disk, next.clearSeats().addAllSeats(seats.values()).build());
+        }
+    }
+
+    /** As {@link ClusterMap#take} would. */
+    private static void append(News.Builder map, News news) {
+        if (news.getVersion() > map.getVersion() && news.getSince() <= map.getVersion()) {
+            map.setVersion(news.getVersion()).addAllSeats(news.getSeatsList()).addAllBerths(news.getBerthsList());
+            if (news.hasSettings()) {
+                map.setSettings(news.getSettings());
+            }
+            if (news.getErasCount() > 0) {
+                map.clearEras().addAllEras(news.getErasList());
+            }
+        }
+        if (map.getVersion() >= news.getVersion() && ClusterId.givesWayTo(map.getCluster(), news.getCluster())) {
+            map.setCluster(news.getCluster());
+        }
     }
 }
