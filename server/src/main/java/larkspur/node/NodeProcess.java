@@ -128,6 +128,7 @@ final class NodeProcess {
             LOG.info("Started {}", settings);
             ThreadPriorities.start();
             StolenTime.reportTo(loop);
+            EdenWatch.reportTo(loop);
             if (admission.isPresent()) {
                 admission
                         .get()
