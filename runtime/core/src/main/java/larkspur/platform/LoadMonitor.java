@@ -37,6 +37,12 @@ public final class LoadMonitor {
 
     private static final Duration LONGEST_GOOD_WAIT = Duration.ofMillis(50);
 
+    /** Work that can wait shrinks at this usual delay, which is before the node would hand groups to its peers. */
+    private static final Duration DELAY_TO_GIVE_WAY = Duration.ofMillis(25);
+
+    /** A loop that is no busier than this has its delay from elsewhere, such as a slow disk. */
+    private static final double HARMLESS_SHARE = 0.5;
+
     /** Headroom leaves the loop enough to work off its waiting input in this time. */
     private static final Duration DRAIN_TIME = Duration.ofMillis(750);
 
@@ -140,7 +146,13 @@ public final class LoadMonitor {
 
     /** By what factor work of this kind may grow. Under 1, it should shrink by that factor. */
     public double headroom(Priority priority) {
-        return Math.max(0, priority.mostBusy - (double) queueNanos / DRAIN_TIME.toNanos()) / Math.max(busyShare, 0.01);
+        double busy = Math.max(busyShare, 0.01);
+        double spare = Math.max(0, priority.mostBusy - (double) queueNanos / DRAIN_TIME.toNanos()) / busy;
+        if (priority == Priority.NEW_ORDERS) {
+            return spare;
+        }
+        double prompt = (double) DELAY_TO_GIVE_WAY.toNanos() / Math.max(1, usualDelayNanos);
+        return Math.min(spare, Math.max(prompt, HARMLESS_SHARE / busy));
     }
 
     /** Whether input may just have waited for longer than the latency limits allow. */

@@ -63,6 +63,14 @@ class LoadMonitorTest {
     }
 
     @Test
+    void aBacklogGivesWayToLongDelaysUnlessTheLoopIsMostlyIdle() {
+        work(50, 30, 20);
+        assertThat(mayGrow()).containsExactly(Priority.NEW_ORDERS);
+        work(50, 30, 70);
+        assertThat(mayGrow()).containsExactly(Priority.values());
+    }
+
+    @Test
     void oneStallAndItsCatchingUpAreNoUsualDelay() {
         work(50, 5, 5);
         loop.run(1, 5000, 0);
