@@ -5,6 +5,7 @@ import static larkspur.intake.orders.HistoryEntries.outcomeOf;
 import static larkspur.intake.orders.HistoryEntries.stepOf;
 import static larkspur.intake.orders.HistoryEntries.timeOf;
 
+import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -67,6 +68,9 @@ final class OrderJson {
     private final Times times = new Times();
     private final BasketJson basket = new BasketJson(json);
 
+    @SuppressWarnings("UnusedVariable") // The compiler would drop reads whose values are stored nowhere.
+    private long fetched;
+
     /** The result is valid until the next call. */
     JsonBuffer of(Order order) {
         json.clear();
@@ -90,6 +94,7 @@ final class OrderJson {
     }
 
     private void order(Order order) {
+        fetched = prefetch(order);
         basket.read(order.getBasket());
         json.raw(ID).string(order.getId());
         json.raw(CUSTOMER).string(order.getCustomer());
@@ -115,6 +120,17 @@ final class OrderJson {
         shipments(order.getShipmentsList());
         refunds(order.getRefundsList());
         history(order);
+    }
+
+    /** A reply has left the CPU's cache while it waited for a majority. These reads don't wait for each other, as those of the writing would. */
+    private static long prefetch(Order order) {
+        ByteString encoded = order.getBasket();
+        return (order.getHistoryCount() == 0 ? 0 : order.getHistory(0))
+                + order.getId().length()
+                + order.getCustomer().length()
+                + order.getPaymentReference().length()
+                + order.getTrackingNumber().length()
+                + (encoded.isEmpty() ? 0 : encoded.byteAt(0) + encoded.byteAt(encoded.size() - 1));
     }
 
     private void shipments(List<Shipment> shipments) {
