@@ -14,8 +14,11 @@ import larkspur.spi.CallKey;
 import larkspur.spi.Message;
 import larkspur.spi.Subject;
 import larkspur.spi.Transaction;
+import larkspur.step.Phase.Done;
+import larkspur.step.Phase.FollowingUp;
+import larkspur.step.Phase.Parked;
+import larkspur.step.Phase.Reversing;
 import larkspur.step.v1.StepRow.Cancellation;
-import larkspur.step.v1.StepRow.Phase;
 import org.jspecify.annotations.Nullable;
 
 /** One step's state of one order within a transaction, and the calls and events that leave in its name. */
@@ -49,8 +52,8 @@ final class OpenStep {
     }
 
     void announceParked(Reason reason, String error) {
-        boolean clean =
-                state == null || (isIn(Phase.PARKED) && !state.parkedCall().inDoubt());
+        boolean clean = state == null
+                || (phase() instanceof Parked parked && !parked.next().inDoubt());
         publish(replay, new StepParked(rules.step(), reason, error, clean));
     }
 
@@ -62,17 +65,23 @@ final class OpenStep {
         return call.inDoubt() ? Reason.PROCESSING_ERROR : Reason.PROVIDER_REFUSED;
     }
 
-    void retryRefused(StepState current) {
-        Call refused = current.refused();
+    void retryRefused() {
+        Call refused = existing().phase().refused();
         if (refused != null) {
             submit((refused.inDoubt() ? refused : refused.withNextKey()).inReplay(replay));
         }
     }
 
-    /** Undoes what was made under the key, and waits for that in the given phase. */
-    void undo(CallKey key, Phase phase, @Nullable Call parked) {
-        callUndo(key, parked != null && parked.needsBothFences());
-        save(new StepState(phase, key, null, parked, null, 0, tries, hold, cancellation));
+    /** Undoes what was made under the key, for an order that has ended. */
+    void undo(CallKey key) {
+        callUndo(key, false);
+        enter(new FollowingUp(key, null));
+    }
+
+    /** Undoes what may have been made under the key, and parks the next call after that. */
+    void reverse(CallKey key, Call next) {
+        callUndo(key, next.needsBothFences());
+        enter(new Reversing(key, next, null, false));
     }
 
     void callUndo(CallKey key, boolean mayBeBooked) {
@@ -125,8 +134,10 @@ final class OpenStep {
         return cancellation != Cancellation.NOT_CANCELLED;
     }
 
-    boolean isIn(Phase phase) {
-        return state != null && state.phase() == phase;
+    /** Null if the step has no state of the order. */
+    @Nullable
+    Phase phase() {
+        return state == null ? null : state.phase();
     }
 
     StepState existing() {
@@ -134,19 +145,31 @@ final class OpenStep {
     }
 
     /** Begins a phase afresh. */
-    void enter(Phase phase, @Nullable Call parked) {
-        save(new StepState(phase, null, null, parked, null, 0, tries, hold, cancellation));
+    void enter(Phase phase) {
+        save(phase, null, 0);
     }
 
-    /** Changes the phase and the calls that wait, and keeps the rest. */
-    void amend(Phase phase, @Nullable Call parked, @Nullable Call refused) {
-        StepState was = existing();
-        save(new StepState(
-                phase, was.made(), was.request(), parked, refused, was.endedInReplay(), tries, hold, cancellation));
+    /** The same, on hearing that the order has ended. */
+    void enterAtEnd(Phase phase) {
+        save(phase, null, replay);
     }
 
-    void save(StepState next) {
-        state = next.shared();
+    /** The same for a forward call that has succeeded, with its request if that is kept. */
+    void enterDone(CallKey made, @Nullable CallRequest request) {
+        save(new Done(made), request, 0);
+    }
+
+    /** Changes the phase, and keeps the rest. */
+    void amend(Phase phase) {
+        amend(phase, existing().request());
+    }
+
+    void amend(Phase phase, @Nullable CallRequest request) {
+        save(phase, request, existing().endedInReplay());
+    }
+
+    private void save(Phase phase, @Nullable CallRequest request, int endedInReplay) {
+        state = new StepState(phase, request, endedInReplay, tries, hold, cancellation).shared();
         tx.set(layout, subject, state);
     }
 

@@ -15,7 +15,10 @@ import larkspur.events.v1.Reason;
 import larkspur.spi.Backoff;
 import larkspur.spi.Call;
 import larkspur.spi.CallKey;
-import larkspur.step.v1.StepRow.Phase;
+import larkspur.step.Phase.Calling;
+import larkspur.step.Phase.Done;
+import larkspur.step.Phase.Parked;
+import larkspur.step.Phase.Reversing;
 import org.jspecify.annotations.Nullable;
 
 /** What a replay does to a step: it resumes what was parked, or renews a hold, for which it may have to wait for a void. */
@@ -35,19 +38,27 @@ record Replaying(OpenStep step) {
     /** A follow-up can't be done, and waits for a replay. If it is in doubt, it may have executed all the same. */
     void refuse(Call call, String error) {
         step.count(call);
-        StepState current = step.existing();
-        if (current.phase() == Phase.REVERSING_TO_RESUME) {
-            stopWaiting(call, step.hold.confirmed() ? OpenStep.reasonToRefuse(call) : Reason.PROCESSING_ERROR, error);
+        Reversing reversing = awaitedReversal();
+        if (reversing != null) {
+            stopWaiting(
+                    reversing,
+                    call,
+                    step.hold.confirmed() ? OpenStep.reasonToRefuse(call) : Reason.PROCESSING_ERROR,
+                    error);
         } else {
-            step.amend(current.phase(), current.parked(), call);
+            step.amend(step.existing().phase().withRefused(call));
             step.announceFollowUpParked(OpenStep.reasonToRefuse(call), error);
         }
     }
 
     /** Whether this replay still waits for a reversal. */
     boolean awaitsReversal(int inReplay) {
-        return step.isIn(Phase.REVERSING_TO_RESUME)
-                && step.existing().parkedCall().replay() == inReplay;
+        Reversing reversing = awaitedReversal();
+        return reversing != null && reversing.next().replay() == inReplay;
+    }
+
+    private @Nullable Reversing awaitedReversal() {
+        return step.phase() instanceof Reversing reversing && reversing.resumes() ? reversing : null;
     }
 
     /**
@@ -56,28 +67,27 @@ record Replaying(OpenStep step) {
      * @param error how the undo has failed just now
      */
     long reversalFailed(String error, Duration budget) {
-        if (!step.isIn(Phase.REVERSING_TO_RESUME)) {
+        Reversing reversing = awaitedReversal();
+        if (reversing == null) {
             return 0;
         }
         if (step.hold.reversalFailingSince() == 0) {
             step.hold = step.hold.failingSince(step.tx.elapsedMillis());
-            step.amend(Phase.REVERSING_TO_RESUME, step.existing().parked(), null);
+            step.amend(reversing.withRefused(null));
         }
         long failing = Math.max(0, step.tx.elapsedMillis() - step.hold.reversalFailingSince());
         if (failing >= budget.toMillis()) {
-            stopWaiting(null, Steps.unavailable(step.rules.step()), error);
+            stopWaiting(reversing, null, Steps.unavailable(step.rules.step()), error);
         } else {
             long nextAttemptAt = step.tx.wallMillis() + waitMillis(failing, budget);
-            step.publish(
-                    step.existing().parkedCall().replay(),
-                    new StepDelayed(step.rules.step(), failing, nextAttemptAt, false));
+            step.publish(reversing.next().replay(), new StepDelayed(step.rules.step(), failing, nextAttemptAt, false));
         }
         return failing;
     }
 
     /** A replay that waits for a reversal has it tried on its own schedule, since the reversal's may be down to once a minute. */
     Optional<Duration> nextAttemptIn(long failingMillis, Duration budget) {
-        return step.isIn(Phase.REVERSING_TO_RESUME) && failingMillis < budget.toMillis()
+        return awaitedReversal() != null && failingMillis < budget.toMillis()
                 ? Optional.of(Duration.ofMillis(waitMillis(failingMillis, budget)))
                 : Optional.empty();
     }
@@ -87,11 +97,10 @@ record Replaying(OpenStep step) {
     }
 
     /** The replay that was waiting for the reversal gives up. The reversal is still owed. */
-    private void stopWaiting(@Nullable Call refused, Reason reason, String error) {
-        Call parked = step.existing().parkedCall();
-        step.amend(Phase.REVERSING, parked, refused);
+    private void stopWaiting(Reversing reversing, @Nullable Call refused, Reason reason, String error) {
+        step.amend(reversing.withoutResuming().withRefused(refused));
         step.publish(
-                Math.max(step.replay, parked.replay()),
+                Math.max(step.replay, reversing.next().replay()),
                 step.hold.confirmed()
                         ? new FollowUpParked(step.rules.step(), reason, error)
                         : new StepParked(step.rules.step(), reason, error, false));
@@ -102,48 +111,49 @@ record Replaying(OpenStep step) {
             return;
         }
         if (replayed.scope() == Scope.DISMISS) {
-            new Undoing(step).dismiss(step.state);
-        } else if (isToRenew(replayed)) {
-            renewUncaptured(step.state);
+            new Undoing(step).dismiss(step.state.phase());
+        } else if (isToRenew(replayed) && step.phase() instanceof Done(CallKey held)) {
+            renewUncaptured(held);
         } else {
             replayed.authorization().ifPresent(this::authorizeWith);
-            step.retryRefused(step.state);
-            if ((replayed.resumes() || step.hold.confirmed()) && isParked() && !step.isStopped()) {
-                resume(step.state.parkedCall(), replayed);
-            } else {
-                step.amend(step.state.phase(), step.state.parked(), null);
+            step.retryRefused();
+            step.amend(step.existing().phase().withRefused(null));
+            if ((replayed.resumes() || step.hold.confirmed()) && !step.isStopped()) {
+                resume(replayed);
             }
         }
     }
 
     boolean isParked() {
-        return step.isIn(Phase.PARKED) || step.isIn(Phase.REVERSING);
+        return step.phase() instanceof Parked || (step.phase() instanceof Reversing reversing && !reversing.resumes());
     }
 
     boolean isToRenew(Replayed replayed) {
-        return replayed.renews() && step.isIn(Phase.DONE) && !step.isStopped();
+        return replayed.renews() && step.phase() instanceof Done && !step.isStopped();
     }
 
-    private void resume(Call parked, Replayed replayed) {
-        CallRequest request = CallRequest.in(parked);
-        Call again = step.asking(
-                        parked, request.withHoldUntil(replayed.holdExpiresAt().orElse(request.holdExpiresAt())))
-                .inReplay(step.replay);
-        if (step.isIn(Phase.PARKED)) {
-            step.submit(again);
-            step.enter(Phase.CALLING, null);
-        } else {
-            awaitReversal(step.existing().made(), again);
+    private void resume(Replayed replayed) {
+        if (step.phase() instanceof Parked parked) {
+            step.submit(again(parked.next(), replayed));
+            step.enter(new Calling());
+        } else if (step.phase() instanceof Reversing reversing && !reversing.resumes()) {
+            awaitReversal(reversing.made(), again(reversing.next(), replayed));
         }
     }
 
-    private void renewUncaptured(StepState done) {
-        CallRequest request = done.request();
+    private Call again(Call parked, Replayed replayed) {
+        CallRequest request = CallRequest.in(parked);
+        long expiresAt = replayed.holdExpiresAt().orElse(request.holdExpiresAt());
+        return step.asking(parked, request.withHoldUntil(expiresAt)).inReplay(step.replay);
+    }
+
+    private void renewUncaptured(CallKey held) {
+        CallRequest request = step.existing().request();
         if (request == null) {
             step.announceParked(
                     Reason.HOLD_EXPIRED, "no payment token was kept to authorize again with; cancel the order");
         } else if (step.replay > step.hold.heldInReplay()) {
-            renew(done.madeKey(), request);
+            renew(held, request);
         } else {
             step.announceParked(Reason.HOLD_EXPIRED, Holds.EXPIRED);
         }
@@ -151,20 +161,16 @@ record Replaying(OpenStep step) {
 
     /** The operator has given a new payment token, which only a confirmed order takes. */
     private void authorizeWith(CallRequest authorization) {
-        StepState was = step.existing();
         // Releases before 0.3.0 didn't store that.
         step.hold = step.hold.ofConfirmedOrder();
-        Call parked = was.parked() == null ? null : step.asking(was.parked(), authorization.renewing());
-        step.save(new StepState(
-                was.phase(),
-                was.made(),
-                authorization,
-                parked,
-                was.refused(),
-                was.endedInReplay(),
-                step.tries,
-                step.hold,
-                step.cancellation));
+        Phase phase = switch (step.existing().phase()) {
+            case Parked was -> new Parked(was.made(), step.asking(was.next(), authorization.renewing()));
+            case Reversing was ->
+                new Reversing(
+                        was.made(), step.asking(was.next(), authorization.renewing()), was.refused(), was.resumes());
+            case Phase other -> other;
+        };
+        step.amend(phase, authorization);
     }
 
     private void renew(CallKey held, CallRequest authorization) {
@@ -174,8 +180,7 @@ record Replaying(OpenStep step) {
 
     private void awaitReversal(@Nullable CallKey reversed, Call next) {
         step.hold = step.hold.failingSince(0);
-        step.save(new StepState(
-                Phase.REVERSING_TO_RESUME, reversed, null, next, null, 0, step.tries, step.hold, step.cancellation));
+        step.enter(new Reversing(reversed, next, null, true));
         ReversalWaits.add(step.tx, step.subject, step.replay, 0);
     }
 }

@@ -16,7 +16,6 @@ import larkspur.spi.Subject;
 import larkspur.spi.Table;
 import larkspur.step.v1.StepRow;
 import larkspur.step.v1.StepRow.Cancellation;
-import larkspur.step.v1.StepRow.Phase;
 import org.jspecify.annotations.Nullable;
 
 /** A step's state as a record and as a row. */
@@ -46,23 +45,25 @@ record StepLayout(Operation forward) implements Layout<StepState> {
     @Override
     @SuppressWarnings("ReferenceEquality") // An equal request would only be written again.
     public void writeChange(@Nullable StepState earlier, StepState state, RecordWriter record) {
+        Phase phase = state.phase();
         boolean healthy = state.isHealthy();
         boolean sameRequest = state.request() == requestOf(earlier);
-        record.number(state.phase().getNumber() | (healthy ? HEALTHY : 0) | (sameRequest ? SAME_REQUEST : 0));
+        record.number(
+                StoredPhase.kindOf(phase).getNumber() | (healthy ? HEALTHY : 0) | (sameRequest ? SAME_REQUEST : 0));
         if (!healthy) {
-            writeIfAny(state.made(), CallKey::write, record);
+            writeIfAny(phase.made(), CallKey::write, record);
         }
         if (!sameRequest) {
             writeIfAny(state.request(), RequestRecord::write, record);
         }
         if (!healthy) {
-            writeTrouble(state, record);
+            writeTrouble(state, phase, record);
         }
     }
 
-    private static void writeTrouble(StepState state, RecordWriter record) {
-        writeIfAny(state.parked(), CALLS::write, record);
-        writeIfAny(state.refused(), CALLS::write, record);
+    private static void writeTrouble(StepState state, Phase phase, RecordWriter record) {
+        writeIfAny(phase.next(), CALLS::write, record);
+        writeIfAny(phase.refused(), CALLS::write, record);
         record.number(state.endedInReplay());
         record.number(state.tries().forward())
                 .number(state.tries().undo())
@@ -81,7 +82,7 @@ record StepLayout(Operation forward) implements Layout<StepState> {
     @Override
     public StepState readChange(@Nullable StepState earlier, RecordReader record) {
         int head = record.count();
-        Phase phase = current(Phase.forNumber(head & PHASE));
+        StepRow.Phase kind = StepRow.Phase.forNumber(head & PHASE);
         boolean healthy = (head & HEALTHY) != 0;
         CallKey made = !healthy && record.flag() ? CallKey.read(record) : null;
         CallRequest request = requestOf(earlier);
@@ -89,14 +90,13 @@ record StepLayout(Operation forward) implements Layout<StepState> {
             request = record.flag() ? RequestRecord.read(record) : null;
         }
         if (healthy) {
-            return StepState.healthyIn(phase, request);
+            return StepState.healthyIn(new StoredPhase(kind, CallKey.after(0), null, null).toPhase(), request);
         }
+        Call next = record.flag() ? CALLS.read(record) : null;
+        Call refused = record.flag() ? CALLS.read(record) : null;
         return new StepState(
-                phase,
-                made,
+                new StoredPhase(kind, made, next, refused).toPhase(),
                 request,
-                record.flag() ? CALLS.read(record) : null,
-                record.flag() ? CALLS.read(record) : null,
                 record.count(),
                 new StepState.Tries(record.count(), record.count(), record.count()),
                 record.format() < 3 ? readOldHold(record) : readHold(record),
@@ -119,22 +119,20 @@ record StepLayout(Operation forward) implements Layout<StepState> {
         return hold;
     }
 
-    private static Phase current(Phase stored) {
-        return stored == Phase.MARKING ? Phase.FOLLOWING_UP : stored;
-    }
-
     @Override
     public @Nullable StepState load(Rows rows, Subject subject) {
         StepRow row = ROWS.get(rows, subject.key());
         if (row == null) {
             return null;
         }
-        return new StepState(
-                current(row.getPhase()),
+        StoredPhase phase = new StoredPhase(
+                row.getPhase(),
                 row.getKey().isEmpty() ? null : new CallKey(0, row.getKey()),
-                row.getRequest().isEmpty() ? null : CallFormat.loadRequest(subject, row.getRequest()),
                 row.hasCall() ? CALLS.load(subject, row.getCall()) : null,
-                row.hasRefused() ? CALLS.load(subject, row.getRefused()).withDoubt(row.getRefusedInDoubt()) : null,
+                row.hasRefused() ? CALLS.load(subject, row.getRefused()).withDoubt(row.getRefusedInDoubt()) : null);
+        return new StepState(
+                phase.toPhase(),
+                row.getRequest().isEmpty() ? null : CallFormat.loadRequest(subject, row.getRequest()),
                 row.getEndedInReplay(),
                 row.getTriesCount() == 0
                         ? StepState.Tries.NONE
@@ -158,8 +156,9 @@ record StepLayout(Operation forward) implements Layout<StepState> {
     }
 
     private StepRow rowOf(Subject subject, StepState state) {
+        Phase phase = state.phase();
         StepRow.Builder row = StepRow.newBuilder()
-                .setPhase(state.phase())
+                .setPhase(StoredPhase.kindOf(phase))
                 .setCancellation(state.cancellation())
                 .setEndedInReplay(state.endedInReplay())
                 .addTries(state.tries().forward())
@@ -168,7 +167,7 @@ record StepLayout(Operation forward) implements Layout<StepState> {
                 .setHeldInReplay(state.hold().heldInReplay())
                 .setConfirmed(state.hold().confirmed())
                 .setReversalFailingSince(state.hold().reversalFailingSince());
-        CallKey key = state.made();
+        CallKey key = phase.made();
         if (key != null) {
             row.setKey(key.text(new OrderRef(subject.key()).id(), forward));
         }
@@ -176,11 +175,11 @@ record StepLayout(Operation forward) implements Layout<StepState> {
         if (request != null) {
             row.setRequest(CallFormat.storeRequest(subject, forward, request));
         }
-        Call call = state.parked();
+        Call call = phase.next();
         if (call != null) {
             row.setCall(CALLS.store(subject, call));
         }
-        Call refused = state.refused();
+        Call refused = phase.refused();
         if (refused != null) {
             row.setRefused(CALLS.store(subject, refused)).setRefusedInDoubt(refused.inDoubt());
         }

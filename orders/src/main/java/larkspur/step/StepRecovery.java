@@ -19,9 +19,11 @@ import larkspur.spi.Subject;
 import larkspur.spi.Table;
 import larkspur.spi.Transaction;
 import larkspur.spi.UnreadableException;
+import larkspur.step.Phase.Calling;
+import larkspur.step.Phase.FollowingUp;
+import larkspur.step.Phase.Parked;
 import larkspur.step.v1.RecoveringOrder;
 import larkspur.step.v1.StepRow.Cancellation;
-import larkspur.step.v1.StepRow.Phase;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -114,23 +116,23 @@ final class StepRecovery implements Recoverable {
         CallRequest kept = token.isEmpty() ? null : request;
         switch (plan.getAction()) {
             case FORGET -> step.remove();
-            case KEEP -> keep(step, made, kept);
+            case KEEP -> step.enterDone(made, kept);
             case CALL -> {
                 step.submit(step.newCall(forward, request));
-                step.enter(Phase.CALLING, null);
+                step.enter(new Calling());
             }
             case PARK ->
                 park(step, step.newCall(forward, request), plan.getKey().isEmpty() ? null : made);
             case CAPTURE -> {
-                keep(step, made, kept);
+                step.enterDone(made, kept);
                 step.submit(capture(step, made, outcome));
-                step.amend(Phase.FOLLOWING_UP, null, null);
+                step.amend(new FollowingUp(made, null));
             }
             case PARK_CAPTURE -> {
-                keep(step, made, kept);
-                step.amend(Phase.FOLLOWING_UP, null, capture(step, made, outcome));
+                step.enterDone(made, kept);
+                step.amend(new FollowingUp(made, capture(step, made, outcome)));
             }
-            case UNDO -> step.undo(made, Phase.FOLLOWING_UP, null);
+            case UNDO -> step.undo(made);
             case UNRECOGNIZED -> throw new UnreadableException("a plan that this version doesn't know");
         }
     }
@@ -144,17 +146,13 @@ final class StepRecovery implements Recoverable {
                 : CallRequest.onHoldUntil(outcome.getHoldExpiresAt());
     }
 
-    private static void keep(OpenStep step, CallKey made, @Nullable CallRequest request) {
-        step.save(new StepState(Phase.DONE, made, request, null, null, 0, step.tries, step.hold, step.cancellation));
-    }
-
     private void park(OpenStep step, Call next, @Nullable CallKey inDoubt) {
         if (inDoubt == null) {
-            step.enter(Phase.PARKED, next);
+            step.enter(new Parked(next));
         } else if (rules.isRepeatable()) {
-            step.undo(inDoubt, Phase.REVERSING, next);
+            step.reverse(inDoubt, next);
         } else {
-            step.enter(Phase.PARKED, next.withKey(inDoubt).withDoubt(true));
+            step.enter(new Parked(next.withKey(inDoubt).withDoubt(true)));
         }
     }
 
@@ -169,7 +167,8 @@ final class StepRecovery implements Recoverable {
     /** A plan names no key if the provider has lost the call, and the step's own is then the best there is. */
     private CallKey keyOf(OpenStep step, StepPlan plan) {
         if (plan.getKey().isEmpty()) {
-            return Objects.requireNonNullElse(step.state == null ? null : step.state.made(), CallKey.after(0));
+            return Objects.requireNonNullElse(
+                    step.state == null ? null : step.state.phase().made(), CallKey.after(0));
         }
         return CallKey.parse(plan.getKey(), new OrderRef(step.subject.key()).id(), rules.effect().operation);
     }
@@ -179,7 +178,7 @@ final class StepRecovery implements Recoverable {
         Stream<String> inState = Stream.ofNullable(step.state)
                 .flatMap(state -> Stream.concat(
                         Stream.ofNullable(state.request()),
-                        Stream.ofNullable(state.parked()).map(CallRequest::in)))
+                        Stream.ofNullable(state.phase().next()).map(CallRequest::in)))
                 .map(CallRequest::paymentToken);
         Stream<String> parked = step.tx.takeParked(step.subject.key()).stream()
                 .map(event -> Events.paymentTokenIn(new Message(step.subject, event)));

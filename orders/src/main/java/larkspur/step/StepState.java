@@ -3,39 +3,35 @@ package larkspur.step;
 import java.util.Objects;
 import larkspur.events.CallRequest;
 import larkspur.events.Operation;
-import larkspur.spi.Call;
 import larkspur.spi.CallKey;
 import larkspur.spi.Prefetchable;
+import larkspur.step.Phase.Calling;
+import larkspur.step.Phase.Done;
+import larkspur.step.Phase.FollowingUp;
 import larkspur.step.v1.StepRow.Cancellation;
-import larkspur.step.v1.StepRow.Phase;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What a step remembers of an order until the order has ended. step.proto describes the phases.
+ * What a step remembers of an order until the order has ended.
  *
- * @param made the key under which the forward call succeeded, or that is being undone
- * @param request in {@code DONE}, the forward call's request, if the step may have to make it again
- * @param parked the forward call that was given up, or that waits for a reversal
- * @param refused a follow-up that waits for an operator. It is in doubt if its answer could not be used
+ * @param request the forward call's, if it has succeeded and the step may have to make it again
+ * @param endedInReplay the replay in which the step heard that the order has ended
  * @param hold only payment's changes
  */
 record StepState(
         Phase phase,
-        @Nullable CallKey made,
         @Nullable CallRequest request,
-        @Nullable Call parked,
-        @Nullable Call refused,
         int endedInReplay,
         Tries tries,
         Hold hold,
         Cancellation cancellation)
         implements Prefetchable {
     /** An order that meets no trouble has these states in turn, but for payment's request. All orders share them, so they stay in the CPU's cache. */
-    private static final StepState CALLING = healthy(Phase.CALLING, null, Tries.NONE, Hold.NONE);
+    private static final StepState CALLING = healthy(new Calling(), Tries.NONE, Hold.NONE);
 
-    private static final StepState DONE = healthy(Phase.DONE, CallKey.after(0), Tries.FIRST, Hold.NONE);
+    private static final StepState DONE = healthy(new Done(CallKey.after(0)), Tries.FIRST, Hold.NONE);
     private static final StepState CAPTURING =
-            healthy(Phase.FOLLOWING_UP, CallKey.after(0), Tries.FIRST, Hold.CONFIRMED);
+            healthy(new FollowingUp(CallKey.after(0), null), Tries.FIRST, Hold.CONFIRMED);
 
     /**
      * What decides whether a hold is made again, and what follows then.
@@ -89,52 +85,32 @@ record StepState(
         }
     }
 
-    private static StepState healthy(Phase phase, @Nullable CallKey made, Tries tries, Hold hold) {
-        return new StepState(phase, made, null, null, null, 0, tries, hold, Cancellation.NOT_CANCELLED);
+    private static StepState healthy(Phase phase, Tries tries, Hold hold) {
+        return new StepState(phase, null, 0, tries, hold, Cancellation.NOT_CANCELLED);
     }
 
-    /** The state in this phase of an order that meets no trouble. For a phase that no such order has, it is the first state. */
-    static StepState healthyIn(Phase phase, @Nullable CallRequest request) {
-        StepState shared = phase == Phase.DONE ? DONE : phase == Phase.FOLLOWING_UP ? CAPTURING : CALLING;
+    /** The state of an order that meets no trouble, in a phase of this kind. For a kind that no such order has, it is the first state. */
+    static StepState healthyIn(Phase kind, @Nullable CallRequest request) {
+        StepState shared = kind instanceof Done ? DONE : kind instanceof FollowingUp ? CAPTURING : CALLING;
         return request == null
                 ? shared
-                : new StepState(
-                        shared.phase,
-                        shared.made,
-                        request,
-                        null,
-                        null,
-                        0,
-                        shared.tries,
-                        shared.hold,
-                        shared.cancellation);
+                : new StepState(shared.phase, request, 0, shared.tries, shared.hold, shared.cancellation);
     }
 
-    /** Whether its phase and request say all there is. It may miss a state that was read from a row, which only costs some bytes. */
+    /** Whether its kind of phase and its request say all there is. It may miss a state that was read from a row, which only costs some bytes. */
     @SuppressWarnings("ReferenceEquality")
     boolean isHealthy() {
         StepState shared = healthyIn(phase, null);
-        return phase == shared.phase
-                && made == shared.made
-                && parked == null
-                && refused == null
-                && endedInReplay == 0
+        return endedInReplay == 0
                 && tries == shared.tries
                 && hold == shared.hold
-                && cancellation == shared.cancellation;
+                && cancellation == shared.cancellation
+                && Objects.equals(phase, shared.phase);
     }
 
-    /** The shared state that equals it, if there is one. */
+    /** An equal state that shares with other orders all that it can. */
     StepState shared() {
-        return request == null && isHealthy() ? healthyIn(phase, null) : this;
-    }
-
-    Call parkedCall() {
-        return Objects.requireNonNull(parked, "the step has parked no call");
-    }
-
-    CallKey madeKey() {
-        return Objects.requireNonNull(made, "the step has made nothing");
+        return isHealthy() ? healthyIn(phase, request) : this;
     }
 
     @Override

@@ -15,24 +15,19 @@ import larkspur.events.OrderEvent.StepParked;
 import larkspur.events.OrderWork;
 import larkspur.events.v1.Reason;
 import larkspur.spi.Call;
+import larkspur.spi.CallKey;
 import larkspur.spi.Message;
 import larkspur.spi.v1.Verdict;
+import larkspur.step.Phase.Calling;
+import larkspur.step.Phase.Done;
+import larkspur.step.Phase.FollowingUp;
+import larkspur.step.Phase.Parked;
+import larkspur.step.Phase.Reversing;
 import larkspur.step.v1.StepRow.Cancellation;
-import larkspur.step.v1.StepRow.Phase;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One step's work on one order, within a transaction. Besides notes and checks it has at most one call under way, and it ignores news that doesn't fit its phase.
- *
- * <pre>
- * start ─▶ CALLING ─▶ DONE ─▶ FOLLOWING_UP ─▶ gone
- *           ▲   │                  ▲
- *    replay │   ▼ budget spent     │ cancel
- *           PARKED ◀─ REVERSING ───┘
- * </pre>
- *
- * A replay may also renew a hold, which goes through REVERSING to CALLING: from DONE, or from FOLLOWING_UP if the capture found the
- * hold gone. Notes and checks are calls of their own beside all this.
+ * One step's work on one order, within a transaction. Besides notes and checks it has at most one call under way, and it ignores news that doesn't fit its {@link Phase}.
  *
  * <p>The cancellation of a moving order takes the same way as the events that start the steps, and so never overtakes one. A step that
  * has no state of the order by then will never be started, and need remember nothing.
@@ -53,21 +48,20 @@ public final class StepWork {
 
     /** The order stands, and this step has nothing more to do for it. */
     public void forget() {
-        if (step.isIn(Phase.DONE)) {
+        if (step.phase() instanceof Done) {
             step.remove();
         }
     }
 
     /** The order stands, and its hold is to be taken. The authorization's request is kept until then, since the hold may expire. */
     public void capture(long amount, String currency) {
-        if (step.isIn(Phase.DONE)) {
+        if (step.phase() instanceof Done(CallKey hold)) {
             CallRequest kept = step.existing().request();
             CallRequest request =
                     CallRequest.toPay(amount, currency, "", kept == null ? ByteString.EMPTY : kept.keyDigest());
-            step.submit(step.newCall(
-                    Operation.CAPTURE, request.aimedAt(step.existing().madeKey())));
+            step.submit(step.newCall(Operation.CAPTURE, request.aimedAt(hold)));
             step.hold = step.hold.ofConfirmedOrder();
-            step.amend(Phase.FOLLOWING_UP, null, null);
+            step.amend(new FollowingUp(hold, null));
         }
     }
 
@@ -88,17 +82,9 @@ public final class StepWork {
         if (step.state == null && step.tx.isRetrying(step.subject.key(), startTypes)) {
             // A start that has failed is tried again behind later events, and would find no trace of this one.
             step.tx.defer(Objects.requireNonNull(cause));
-        } else if (step.isIn(Phase.CALLING)) {
-            step.save(new StepState(
-                    Phase.CALLING,
-                    null,
-                    null,
-                    null,
-                    null,
-                    step.replay,
-                    step.tries,
-                    step.hold,
-                    Cancellation.AWAITING_CALL));
+        } else if (step.phase() instanceof Calling) {
+            step.cancellation = Cancellation.AWAITING_CALL;
+            step.enterAtEnd(new Calling());
             step.tx.withdrawCall(step.subject);
         } else {
             passCancellationOn();
@@ -119,11 +105,10 @@ public final class StepWork {
     }
 
     private void halt() {
-        StepState state = step.state;
-        if (state != null) {
+        Phase phase = step.phase();
+        if (phase != null) {
             step.cancellation = Cancellation.STOPPED;
-            Phase phase = step.isIn(Phase.REVERSING_TO_RESUME) ? Phase.REVERSING : state.phase();
-            step.amend(phase, state.parked(), state.refused());
+            step.amend(phase instanceof Reversing reversing ? reversing.withoutResuming() : phase);
         }
     }
 
@@ -143,7 +128,7 @@ public final class StepWork {
             step.publish(step.replay, waived.get());
         } else if (step.state == null) {
             step.submit(step.newCall(step.rules.effect().operation, request));
-            step.enter(Phase.CALLING, null);
+            step.enter(new Calling());
         }
     }
 
@@ -153,7 +138,7 @@ public final class StepWork {
         CallRequest request = CallRequest.in(call);
         switch (step.rules.outcome(operation.resultIn(verdict), verdict, request, step::providerMillis)) {
             case StepRules.Succeeded(OrderEvent event) -> {
-                if (step.existing().phase() == Phase.CALLING) {
+                if (step.existing().phase() instanceof Calling) {
                     made(call, event);
                 } else {
                     step.remove();
@@ -163,7 +148,7 @@ public final class StepWork {
             case StepRules.Unpaid _ -> park(call.withDoubt(true), Reason.HOLD_EXPIRED, Holds.EXPIRED);
             case StepRules.Rejected(OrderEvent event) -> {
                 if (step.hold.confirmed()) {
-                    step.enter(Phase.PARKED, call.withNextKey());
+                    step.enter(new Parked(call.withNextKey()));
                     step.announceFollowUpParked(
                             Reason.PROVIDER_REFUSED,
                             "the hold was gone before its capture, and the card was declined when it was authorized again");
@@ -189,7 +174,7 @@ public final class StepWork {
                 ? CallRequest.toPay(request.amount(), request.currency(), request.paymentToken())
                 : null;
         step.hold = step.hold.heldIn(step.replay);
-        step.save(new StepState(Phase.DONE, call.key(), kept, null, null, 0, step.tries, step.hold, step.cancellation));
+        step.enterDone(call.key(), kept);
         if (!step.isStopped() && (request.renews() || !step.hold.confirmed())) {
             step.publish(step.replay, event);
         }
@@ -201,6 +186,7 @@ public final class StepWork {
     /** The call has been withdrawn, or its deadline has passed, because its hold is at its end or its stored request could not be read. */
     void expire(Call call) {
         Operation operation = Operation.of(call);
+        CallKey made = step.state == null ? null : step.state.phase().made();
         String lost = "what its " + operation.word() + " must say has been lost; ";
         if (step.isStopped() && operation == step.rules.effect().operation) {
             setAside(call);
@@ -208,9 +194,9 @@ public final class StepWork {
             park(call, Reason.HOLD_EXPIRED, Holds.EXPIRED);
         } else if (operation == step.rules.effect().operation) {
             park(call, Reason.PROCESSING_ERROR, lost + "cancel the order");
-        } else if (operation == step.rules.effect().undo && step.existing().made() != null) {
+        } else if (operation == step.rules.effect().undo && made != null) {
             step.count(call);
-            step.callUndo(step.existing().madeKey(), true);
+            step.callUndo(made, true);
         } else {
             replaying().refuse(call, lost + "settle it with the provider");
         }
@@ -220,9 +206,9 @@ public final class StepWork {
         step.count(call);
         if (call.inDoubt() && step.rules.isRepeatable()) {
             // From here on the key is dead, whatever the provider made of it.
-            step.undo(call.key(), Phase.REVERSING, call.withNextKey());
+            step.reverse(call.key(), call.withNextKey());
         } else {
-            step.enter(Phase.PARKED, call);
+            step.enter(new Parked(call));
         }
     }
 

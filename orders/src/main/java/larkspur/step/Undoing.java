@@ -1,66 +1,51 @@
 package larkspur.step;
 
-import larkspur.step.v1.StepRow.Phase;
+import larkspur.step.Phase.Calling;
+import larkspur.step.Phase.Done;
+import larkspur.step.Phase.FollowingUp;
+import larkspur.step.Phase.Parked;
+import larkspur.step.Phase.Reversing;
 
 /** Takes a step's effect back when its order ends, and goes on from an undo that has been made. */
 record Undoing(OpenStep step) {
     void end() {
         step.tx.takeParked(step.subject.key());
-        StepState state = step.state;
-        if (state == null) {
-            announceUndone(step.replay);
-            return;
-        }
-        switch (state.phase()) {
-            case DONE -> step.undo(state.madeKey(), Phase.FOLLOWING_UP, null);
-            case PARKED -> {
-                if (state.parkedCall().inDoubt()) {
-                    step.undo(state.parkedCall().key(), Phase.FOLLOWING_UP, null);
-                } else {
-                    finish(step.replay);
-                }
+        switch (step.phase()) {
+            case null -> announceUndone(step.replay);
+            case Done done -> step.undo(done.made());
+            case Parked parked
+            when parked.next().inDoubt() -> step.undo(parked.next().key());
+            case Parked _ -> finish(step.replay);
+            case Reversing _, FollowingUp _ -> {
+                step.retryRefused();
+                step.enterAtEnd(new FollowingUp(step.existing().phase().made(), null));
             }
-            case REVERSING, REVERSING_TO_RESUME, FOLLOWING_UP -> {
-                step.retryRefused(state);
-                step.save(new StepState(
-                        Phase.FOLLOWING_UP,
-                        state.made(),
-                        null,
-                        null,
-                        null,
-                        step.replay,
-                        step.tries,
-                        step.hold,
-                        step.cancellation));
-            }
-            case CALLING, MARKING, UNRECOGNIZED ->
-                throw new IllegalStateException("an order ended during its forward call");
+            case Calling _ -> throw new IllegalStateException("an order ended during its forward call");
         }
     }
 
     /** Forgets the follow-up that waits for an operator, unless a replay has sent it again meanwhile. */
-    void dismiss(StepState current) {
+    void dismiss(Phase phase) {
         if (step.hold.confirmed()) {
-            if (current.refused() != null || step.isIn(Phase.PARKED)) {
+            if (phase.refused() != null || phase instanceof Parked) {
                 step.remove();
             }
-        } else if (current.refused() != null && step.isIn(Phase.FOLLOWING_UP)) {
+        } else if (phase.refused() != null && phase instanceof FollowingUp) {
             step.rules.dismissed().ifPresent(event -> step.publish(step.replay, event));
             step.remove();
         }
     }
 
     void undone() {
-        StepState current = step.existing();
-        if (current.phase() == Phase.REVERSING_TO_RESUME) {
-            step.submit(current.parkedCall());
-            step.enter(Phase.CALLING, null);
-        } else if (current.phase() == Phase.REVERSING) {
-            step.amend(Phase.PARKED, current.parked(), current.refused());
-            // This is news of the parked call. The undo may belong to a later replay, whose call is yet to come.
-            announceUndone(current.parkedCall().replay());
+        if (!(step.phase() instanceof Reversing reversing)) {
+            finish(Math.max(step.replay, step.existing().endedInReplay()));
+        } else if (reversing.resumes()) {
+            step.submit(reversing.next());
+            step.enter(new Calling());
         } else {
-            finish(Math.max(step.replay, current.endedInReplay()));
+            step.amend(new Parked(reversing.made(), reversing.next()));
+            // This is news of the parked call. The undo may belong to a later replay, whose call is yet to come.
+            announceUndone(reversing.next().replay());
         }
     }
 
