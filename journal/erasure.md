@@ -31,7 +31,8 @@ The interface refuses a customer with a failed capture. A dismissed capture read
 A purge that an erasure triggers would cost a cluster without erasures nothing. But the trigger misses too much: a node that gave the replica away and still has its entries, services with groups of their own, and
 a feed event or an undo that is deleted days later. So each node purges by the clock. That also takes every finished order's payment token out of the log within a day, where a quiet cluster kept it for months.
 
-The price is a merge of every store twice a day, at the merges' low priority, which a node without spare CPU puts off for 3.6 hours. It has not been timed on a large store.
+The price is a merge of every store twice a day, at the merges' low priority, which a node without spare CPU puts off for 3.6 hours. In one run of `flash` at 6,250 orders a second, three one-core nodes purged 650,000 orders each, all at
+once, in 13 to 14 s. The accepts' p99 in those seconds was 24 to 45 ms, and it was 24 in the run's median second. A store of many gigabytes has not been timed.
 
 The log reuses its files, and a reused file keeps old bytes past its end. So deleting the old segments is not enough. The purge also leaves the current segment and the one that is prepared, and reuses none of them.
 
@@ -59,7 +60,7 @@ copied, and the shard sweeps again for any later ones. A cluster that is restore
 ## How it is checked
 
 `ErasureIT` finds a customer's texts in the log, the rows and the archive of three real nodes, erases, and reads every file until none has them. `ErasureTest` does the same for logs and the archive through a power cut and
-each of the archive's faults, and restores a backup from before two erasures. Half of the seeds erase, and all purge and sweep with a time of one minute.
+each of the archive's faults, and restores a backup from before two erasures. Half of the seeds erase, all purge and sweep with a time of one minute, and each ends by searching every row for the erased addresses.
 
 ## Limits
 
