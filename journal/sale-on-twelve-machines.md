@@ -49,3 +49,36 @@ The serial collector was tried again beside these: its young pauses took 16 to 2
 ## The second question
 
 The heap is now claimed in the warm-up, which may take 40 s. Orders are cheaper, and forwarded requests wait for one tick less, at the price of more packets. Only these machines charge for packets and steal time. Do the limits hold on them now?
+
+Nearly. These runs shared a new set of machines, whose load had six cores each. They had default settings, and `verify` passed in each.
+
+| Run | Minutes at the peak | Undecided | Tries told `overloaded` | Accept p99, ms | In the worst minute | The load's own lag in its worst minute |
+|---|---|---|---|---|---|---|
+| 3. cfc66687 | 5 | 0 | 0 | 48 | 60 | 7 |
+| 4. The same with the faults below | 8.7 | 729,282 | 1,318,395 | 10,748 | 13,763 | 21 |
+| 5. 1bf7a19e, with three kinds of tick in turn | 5 | 0 | 0 | 52 | 89 | 26 |
+
+In run 3's worst minute one host took 47% to 71% of its node's core, and another 16% to 33%. Run 5's worst minute is void, since the load ran up to 167 ms late.
+
+I blamed run 3's seconds of 50 to 60 ms on ticks that stretch too early. That was wrong: a loop's busy share was 0.37 in the median, so they seldom stretched. The kinds took turns of 3 s.
+
+| Ticks | Accept median, ms | The median second's p99 | Seconds over 50 ms | Idle |
+|---|---|---|---|---|
+| 12 ms, longer from a busy share of 0.5 | 19.6 | 37.9 | 22 of 99 | 43% |
+| 12 ms, longer from 0.75 | 19.2 | 35.9 | 22 of 97 | 41% |
+| 9 ms, longer from 0.65 | 16.4 | 33.3 | 20 of 99 | 36% |
+
+Short ticks buy 3 ms with a seventh of the idle time, which an heir needs. So ticks now take 10 ms, and stretch to 16 from a share of 0.55. The bad seconds belong to the hosts, and no tick changes their number.
+
+## Faults at the peak, in run 4
+
+| Fault | Each second's accept p99, ms | Undecided |
+|---|---|---|
+| One disk does 100 operations a second, for 20 s | 41 to 301 | 0 |
+| One node's packets are 50 ms late, for 20 s | 44 to 117 | 0 |
+| One node is frozen for 15 s | 1,827, 1,020, 545, 140, 77, and then about 50 | 0 |
+| One node loses power, and starts 5 s later | 1,393, 643, 219, 152 and 89. Then up to 9,634 for a minute of its return | 3,700 |
+| Payment is down for 90 s | Mostly under 50. Mostly 55 to 125 in the 95 s that the backlog took to drain | 0 |
+| All nodes lose power | Still over 2,000 when the run ended, 55 s later | 725,582 |
+
+The returning node's loop got 3% to 16% of its core beside its rehearsal and its compiler. Its two peers were full meanwhile, and then one gave the other all its shards. After the last fault the compilers took over a third of each core for 35 s.

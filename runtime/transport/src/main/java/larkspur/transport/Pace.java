@@ -9,15 +9,15 @@ import java.time.Duration;
  */
 public final class Pace {
     /** An accept waits for one tick and an order for five, which must fit well within 50 and 250 ms. */
-    private static final Duration USUAL = Duration.ofMillis(12);
+    private static final Duration USUAL = Duration.ofMillis(10);
 
-    private static final Duration LONGEST = Duration.ofMillis(20);
+    private static final Duration LONGEST = Duration.ofMillis(16);
 
     /** The rate from which ticks have their usual length. A node's part of a sale is twice that or more, and one caller in a loop far less. */
     private static final double USUAL_REQUESTS_A_SECOND = 1000;
 
     /** The busy share that gives ticks of the usual length. At half of it they are a quarter as long. */
-    private static final double USUAL_SHARE = 0.5;
+    private static final double USUAL_SHARE = 0.55;
 
     /** Many ticks, so that the period is steady, and yet short against a step in the load. */
     private static final Duration MEMORY = Duration.ofMillis(200);

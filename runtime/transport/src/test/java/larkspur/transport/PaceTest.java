@@ -11,7 +11,7 @@ class PaceTest {
 
     @Test
     void aSaleGetsTheUsualTicksHoweverCheapItIsAndAnIdleNodeNoWait() {
-        assertThat(periodAfter(2000, 0.05)).isEqualTo(Duration.ofMillis(12));
+        assertThat(periodAfter(2000, 0.05)).isEqualTo(Duration.ofMillis(10));
         assertThat(periodAfter(0, 0.01)).isLessThan(Duration.ofNanos(100_000));
     }
 
@@ -22,9 +22,9 @@ class PaceTest {
 
     @Test
     void ticksGrowWithTheBusyShareUpToALimit() {
-        assertThat(periodAfter(0, 0.5)).isEqualTo(Duration.ofMillis(12));
-        assertThat(periodAfter(2000, 0.6)).isBetween(Duration.ofMillis(17), Duration.ofMillis(18));
-        assertThat(periodAfter(2000, 1)).isEqualTo(Duration.ofMillis(20));
+        assertThat(periodAfter(0, 0.55)).isEqualTo(Duration.ofMillis(10));
+        assertThat(periodAfter(2000, 0.65)).isBetween(Duration.ofMillis(13), Duration.ofMillis(14));
+        assertThat(periodAfter(2000, 1)).isEqualTo(Duration.ofMillis(16));
     }
 
     /** After three seconds of ticks, 10 ms apart. */
