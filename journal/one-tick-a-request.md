@@ -63,11 +63,28 @@ The CPU is that of the loop and the sync thread. The load's own p99 lag was 6 to
 Early rounds gain nothing on three nodes, where every forwarder is a follower. They stay for larger clusters, where the first table's fifth row shows what they buy and cost.
 From 16 ms on, providers' answers were read in every period and not in every second one, as they are now.
 
+A third run had 15,000 orders a second, at which the loops were 55% busy. The load's own p99 lag was 11 to 13 ms, which makes it void as a test of the limits, and the cold nodes had shed orders before the window.
+The period then grew with the square of the busy share, from 12 ms at a half.
+
+| Third run | Accept median | Accept p99 | µs an order | Syncs a second |
+|---|---|---|---|---|
+| Always 12 ms | 20.4 | 39.7 | 107 | 123 |
+| Stretched, to about 15 ms | 24.6 | 45.9 | 102 | 99 |
+| Stretched, with no early rounds | 25.6 | 48.7 | 103 | 86 |
+| Stretched, with no reading of clients between ticks | 27.2 | 52.5 | 101 | 89 |
+| Stretched, with no gathering | 23.5 | 47.2 | 106 | 167 |
+
+So stretching from half a core was too soon: it paid 6 ms for CPU that the node did not need.
+
 ## Wrong guesses
 
 - **That syncs are cheap.** Here a second sync in each period costs about 6 µs an order, so the first version simply dropped the gathering. On rented machines the sync thread and the disk's kernel threads take a tenth of the core at
   a hundred syncs a second. Waiting for the last batch gives nearly the same latency with fewer syncs than before.
 - **That ticks should shorten while a core has room.** Each millisecond of period is 1.4 ms of p99, so 18 ms needs ticks of about 6. On those machines packets and syncs already take a quarter of the core, and would then take nearly half. The aim of 18 ms was given up for that.
+
+- **That a store knows whether its seal will write.** The engine writes slots and starts waiting calls only at the seal, so during a drain the first version's early seals escaped their bound.
+
+Storefronts with no routing map were not timed again. They should get an early round in most periods, and so up to twice the packets between peers until the loop is 85% busy.
 
 ## Not built
 

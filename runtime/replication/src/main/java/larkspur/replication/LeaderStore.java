@@ -50,6 +50,7 @@ final class LeaderStore implements Store {
     private boolean writing;
     private boolean wantsSeal;
     private boolean wantsConfirmation;
+    private int hurriedTasks;
     private boolean held;
     private long leftInPulseBytes;
     private boolean shortOfDisk;
@@ -149,12 +150,13 @@ final class LeaderStore implements Store {
 
     @Override
     public void hurry() {
+        hurriedTasks++;
         requestEarlySeal.run();
     }
 
-    /** Whether a seal would surely send to the followers. */
+    /** Whether a seal may send to the followers. A leader that will write at the seal has asked for it with a task of its own. */
     boolean needsRound() {
-        return writing || wantsConfirmation;
+        return writing || wantsConfirmation || tasks.size() > hurriedTasks;
     }
 
     @Override
@@ -241,6 +243,7 @@ final class LeaderStore implements Store {
         tasks = new ArrayList<>(tasks.size() + tasks.size() / 2);
         wantsSeal = false;
         wantsConfirmation = false;
+        hurriedTasks = 0;
     }
 
     /** Appends a change of members, as an entry of its own. The store must be drained, so that it is the next to commit. */

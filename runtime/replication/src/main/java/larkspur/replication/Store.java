@@ -56,7 +56,7 @@ public interface Store {
     void whenConfirmed(Runnable task);
 
     /**
-     * Seals without waiting for the tick, for work that has waited for one on another node. If that takes a round of messages, it is
+     * Seals without waiting for the tick, since the latest task has waited for one on another node. If that takes a round of messages, it is
      * done at most once between two ticks, and only while the loop has time to spare.
      */
     void hurry();

@@ -22,11 +22,19 @@ class ForwardedWorkTest {
     private final Simulation simulation = new Simulation(1);
     private final List<String> events = new ArrayList<>();
     private Store store;
+    private boolean writesAtSeal;
     private final SimulatedCluster cluster = new SimulatedCluster(
             simulation,
             (_, stores) -> stores.place(GROUP, Assignment.founding(NODES), led -> {
                 store = led;
-                return new Idler();
+                return new Idler() {
+                    @Override
+                    public void sealing() {
+                        if (writesAtSeal) {
+                            led.put(KEY, KEY);
+                        }
+                    }
+                };
             }));
 
     @BeforeEach
@@ -44,6 +52,19 @@ class ForwardedWorkTest {
 
         run(40);
         assertThat(events).containsExactly("first", "second");
+    }
+
+    @Test
+    void thatAlsoHoldsForWritesThatAreMadeOnlyAtTheSeal() {
+        beginLongTick();
+        writesAtSeal = true;
+        for (String name : List.of("first", "second")) {
+            store.whenCommitted(() -> {});
+            store.whenCommitted(() -> events.add(name));
+            store.hurry();
+            run(3);
+        }
+        assertThat(events).containsExactly("first");
     }
 
     @Test
