@@ -276,9 +276,12 @@ final class RecoveredOrder {
         Effect effect = EFFECTS.get(due.getNumber());
         EFFECTS.subList(stored.free ? Step.STOCK_VALUE : Step.PAYMENT_VALUE, due.getNumber())
                 .forEach(made -> plans.onLatest(made, Action.KEEP));
+        // A replay at payment has any earlier hold voided first. So once it has gone on, a hold that was not voided is
+        // its own.
+        boolean owesHoldAtPayment = stored.step == Step.PAYMENT && (ledger.isHoldReleased() || !note.getWentOn());
         boolean replayOwesHold = stored.status == Status.REPLAYING
                 && hasHoldToSpare()
-                && (stored.replays.mayRenew() || stored.isRenewing() || stored.step == Step.PAYMENT);
+                && (stored.replays.mayRenew() || stored.isRenewing() || owesHoldAtPayment);
         // An order that has passed the step at which it was stuck has been replayed, and owes the next step a try.
         boolean stillStuck = stored.status == Status.STUCK && due == stored.step;
         // A hold is voided only for an order that has got stuck, and only an operator's replay may make another.

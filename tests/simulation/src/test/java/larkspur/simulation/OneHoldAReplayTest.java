@@ -41,7 +41,12 @@ class OneHoldAReplayTest {
         });
     }
 
-    /** The job is in the copy, and has yet to take the order. */
+    @Test
+    void soDoesAReplayAtPaymentWhoseHoldARestoreHasForgotten() {
+        assertOneHold("refuse authorize", "refuse reserve", (shop, order) -> shop.intervene("replay", order));
+    }
+
+    /** The job is in the copy. */
     @ParameterizedTest
     @ValueSource(strings = {"authorize", "reserve"})
     void soDoesABulkReplayThatARestoreRunsAgain(String stuckAt) {
