@@ -107,6 +107,7 @@ Each bug that was fixed has its story in [bugs](bugs/).
 - [Halving what the saga and the rows cost](cost-of-an-order.md)
 - [Holding open orders in slots](slots.md)
 - [Logging slots as changes, and what a verdict still costs](slot-log.md)
+- [The healthy path, measured tick by tick](healthy-path.md)
 - [What an HTTP request costs](request-cost.md)
 - [Fewer packets and syncs](fewer-packets.md)
 - [One tick for each request, and one sync for each tick](one-tick-a-request.md)
