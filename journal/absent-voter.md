@@ -41,6 +41,11 @@ The first five rows ran before that bug was mended, and `check.sh` repeats the s
 The last row is a limit. Of two voters, A is replaced while its first process is only frozen, B then loses its disk, and that first process wakes and is the one to answer B. Both copies that meet are old, and there is no third member to say so.
 It is two lost disks at once, since a replaced process counts as one for as long as it lives.
 
+## On real processes
+
+`bench/sick-node/run.py absent` ran once, at 100 orders a second on two busy cores. The dead node was out of its groups 60 s after the kill. Each of the others was then killed and started in turn.
+The shop was closed during each of those starts, as two voters must be, and 32 orders went undecided. The third node voted again 1.6 s after it was heard, and `verify` passed.
+
 ## The price
 
 A node that has been away for a minute must be promoted before it counts again, which takes both of the others. If it was only cut off, and one of the two dies just as the cut heals, the shard now waits for that one. Before, it would have gone on.
