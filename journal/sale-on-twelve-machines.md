@@ -82,3 +82,7 @@ Short ticks buy 3 ms with a seventh of the idle time, which an heir needs. So ti
 | All nodes lose power | Still over 2,000 when the run ended, 55 s later | 725,582 |
 
 The returning node's loop got 3% to 16% of its core beside its rehearsal and its compiler. Its two peers were full meanwhile, and then one gave the other all its shards. After the last fault the compilers took over a third of each core for 35 s.
+
+## The third question
+
+Do twelve machines hold the limits for a whole sale of 20 minutes, how does release 0.3.0 do on the same ones, and what do the faults cost now?

@@ -17,7 +17,7 @@ class PaceTest {
 
     @Test
     void aFewRequestsWaitLittle() {
-        assertThat(periodAfter(100, 0.05)).isBetween(Duration.ofMillis(1), Duration.ofMillis(2));
+        assertThat(periodAfter(100, 0.05)).isCloseTo(Duration.ofMillis(1), Duration.ofNanos(100_000));
     }
 
     @Test
