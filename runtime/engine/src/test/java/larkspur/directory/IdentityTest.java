@@ -393,12 +393,8 @@ class IdentityTest {
         town.join(0, 3);
         town.awaitSettledOn(0, 1, 2, 3);
         town.run(60);
-        // An acknowledgement that waited in its socket would have it report a true commit of the old history.
-        town.simulation.network().isolate(3);
-        town.simulation.runFor(Duration.ofMillis(20));
         town.cluster.process(3).pause();
         town.restore(backup, FOUNDERS);
-        town.simulation.network().heal();
         FOUNDERS.forEach(town.cluster::start);
         town.awaitSettledOn(0, 1, 2);
         town.cluster.process(3).resume();

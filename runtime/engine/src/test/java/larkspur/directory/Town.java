@@ -78,7 +78,7 @@ final class Town {
     private final Set<List<Integer>> shookHands = new HashSet<>();
     private final Founding founding;
     private final Map<Integer, Directory> directories = new TreeMap<>();
-    private final Map<GroupId, Long> committed = new HashMap<>();
+    private Map<GroupId, Long> committed = new HashMap<>();
 
     Town(long seed, int founders) {
         this(seed, founders, SHARDS);
@@ -231,7 +231,8 @@ final class Town {
         toStop.forEach(cluster::kill);
         run(5);
         backup.forEach((node, disk) -> cluster.disk(node).restore(disk));
-        committed.clear();
+        // A node that hung may yet report a commit of the old history, which goes to the old map.
+        committed = new HashMap<>();
     }
 
     Directory directory(int node) {
@@ -302,11 +303,12 @@ final class Town {
             } else if (!deposed) {
                 ByteString stored = store.get(COUNT);
                 long next = 1 + (stored == null ? 0 : Long.parseLong(stored.toStringUtf8()));
-                long before = committed.getOrDefault(group, 0L);
+                Map<GroupId, Long> history = committed;
+                long before = history.getOrDefault(group, 0L);
                 store.put(COUNT, ByteString.copyFromUtf8(Long.toString(next)));
                 store.whenCommitted(() -> {
                     assertThat(next).as("the count of %s", group).isGreaterThan(before);
-                    committed.merge(group, next, Math::max);
+                    history.merge(group, next, Math::max);
                 });
                 process.loop().schedule(Duration.ofMillis(40), this::count);
             }
