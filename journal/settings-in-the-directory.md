@@ -48,6 +48,9 @@ were waiting for, which could no longer work. It now asks with the cluster's sec
 Founders that all start with a new key would accept the old one from the moment they have caught up until their vote is committed. So for its first 5 s a node with an edited key accepts only the keys that its options
 and the row share, answers 503 to others, and reads unready. That time only chooses between 503 and the row's answer.
 
+A node that had joined has no options to go by, and at first accepted the old key until that vote was committed, for about 240 ms. A test on real processes came upon that by chance. Starting nodes now put the digests of what they propose
+in their stamps. A node that hears of one while it catches up passes it on, and answers 503 to that kind of key until the row has the digest or the 5 s are over.
+
 ## How are keys kept?
 
 Maps go into logs and backups, and the file `welcome` had been encrypted, so keys in plain text would have been a step back. Each is encrypted with the cluster's secret. The nonce is a MAC of the text, so equal keys give equal bytes:
@@ -64,7 +67,6 @@ the directory compares digests of those, and a simulation stays repeatable. Unde
 - If an old image takes the current map from a peer and restarts before the directory has heard it, its old option counts as edited. That is one vote, and decides only where that founder decides alone.
 - A founder that decides alone, on its current disk, with a config file that was rolled back, can't be told from an operator who takes a change back.
 - Most founders with an old config, one of them on an empty disk, put a replaced key back. They look like founders that were given new machines and a new key.
-- After a restore of all nodes, a node that joined accepts the backup's key until the founders' votes are committed. That took 240 ms in the simulation, with all nodes started together.
 
 **Tests.** `LiveSettingsTest` has the stories of the old design's tests on whole simulated nodes, whose clocks go back a day at every start. `JoinedNodeSettingsIT` has them on real processes.
 A cluster of release 0.3.0 with a node that had joined was also upgraded and given a new key by a rolling restart, at 50 orders a second: none of 3,000 was refused, and all four nodes took the key at the second restart.

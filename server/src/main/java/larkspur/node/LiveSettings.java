@@ -51,7 +51,7 @@ public final class LiveSettings {
     private enum Stage {
         /** Its map may be that of an old disk, so it checks no key. */
         CATCHING_UP,
-        /** Its own options may be about to change the settings, so it checks only the keys on which both agree. */
+        /** Its own options or its peers' may be about to change the settings, so it checks only the keys that will stay either way. */
         VOTING,
         SETTLED
     }
@@ -89,6 +89,7 @@ public final class LiveSettings {
         }
         tuning = read();
         directory.onSettings(this::review);
+        directory.announceProposals(() -> stage == Stage.SETTLED ? Map.of() : options.openProposals());
     }
 
     /** Keeps the API's keys and rules current from now on. */
@@ -184,9 +185,12 @@ public final class LiveSettings {
             return Optional.of("The cluster has no keys yet that this node can read, as after an upgrade or a change of"
                     + " --cluster-secret. Start the founders.");
         }
-        return stage == Stage.VOTING && !options.proposed().isEmpty()
-                ? Optional.of("Node %d has started with a new %s, which the cluster has yet to take up."
-                        .formatted(own.id(), String.join(", ", options.proposed())))
+        return stage == Stage.VOTING && !options.openProposals().isEmpty()
+                ? Optional.of("%s %d has started with a new %s, which the cluster has yet to take up."
+                        .formatted(
+                                options.proposed().isEmpty() ? "A peer of node" : "Node",
+                                own.id(),
+                                String.join(", ", options.openProposals().keySet())))
                 : Optional.empty();
     }
 
@@ -242,7 +246,7 @@ public final class LiveSettings {
                         ? clusters.stream()
                                 .filter(ClusterOption.keysIn(option.textIn(own.cluster()))::contains)
                                 .toList()
-                        : clusters;
+                        : options.openProposals().containsKey(option.flag) ? List.of() : clusters;
             case SETTLED -> clusters;
         };
     }

@@ -79,6 +79,19 @@ final class OwnOptions {
                 .toList();
     }
 
+    /** The digests, by flag, of those and of what the peers that started with this node propose, as far as the cluster lacks them. */
+    Map<String, Long> openProposals() {
+        Map<String, Long> open = new TreeMap<>(directory.peersProposals());
+        proposed()
+                .forEach(name -> open.put(
+                        name,
+                        options.getOrDefault(name, Option.getDefaultInstance())
+                                .getSetting()
+                                .getDigest()));
+        settings().forEach((name, setting) -> open.remove(name, setting.getDigest()));
+        return open;
+    }
+
     private Origin originOf(String name, Setting setting) {
         if (!lastStart.getDeclared()) {
             return Origin.UNKNOWN;

@@ -52,6 +52,23 @@ class LiveSettingsTest {
         assertOnlyKey(cluster, FOUNDERS, NEW, OLD);
     }
 
+    @Test
+    void aJoinedNodeThatStartsWithFoundersWhoHaveANewKeyNeverAcceptsTheOldOneNorRefusesTheNew() {
+        KeyedCluster cluster = new KeyedCluster(3);
+        List<Integer> joined = List.of(3, 4);
+        joined.forEach(cluster::join);
+        List.of(0, 1, 2, 3, 4).forEach(cluster::stop);
+        cluster.run(1);
+        joined.forEach(cluster::start);
+        FOUNDERS.forEach(founder -> cluster.start(founder, NEW));
+
+        Map<String, List<Integer>> seen = cluster.watch(15, joined, OLD, NEW);
+
+        assertThat(seen.get(OLD)).isSubsetOf(503, 401);
+        assertThat(seen.get(NEW)).isSubsetOf(503, 200);
+        assertOnlyKey(cluster, joined, NEW, OLD);
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void oneFoundersStaleKeyChangesNothingAndIsReported(boolean onAnEmptyDisk) {

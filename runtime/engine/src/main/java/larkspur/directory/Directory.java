@@ -5,10 +5,12 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import larkspur.directory.v1.Briefing;
 import larkspur.directory.v1.Command;
 import larkspur.directory.v1.DirectoryMessage;
@@ -71,6 +73,7 @@ public final class Directory {
     private Consumer<String> abandoned = reason -> {
         throw new IllegalStateException(reason);
     };
+    private Supplier<Map<String, Long>> proposals = Map::of;
     private Runnable settingsListener = () -> {};
     private @Nullable DirectoryLeader keeper;
 
@@ -105,6 +108,7 @@ public final class Directory {
                 .setOnHold(inquiry.isHolding())
                 .setRestores(restores.count())
                 .setCaughtUp(catchUp.isDone())
+                .putAllProposed(proposals.get())
                 .build();
     }
 
@@ -138,6 +142,16 @@ public final class Directory {
     /** Sets the one listener that hears when the map has new settings, and when this node {@linkplain #hasCaughtUp has caught up}. */
     public void onSettings(Runnable listener) {
         settingsListener = listener;
+    }
+
+    /** Sets where the digests come from, by name, of the settings that this node tells its peers may be about to change. */
+    public void announceProposals(Supplier<Map<String, Long>> source) {
+        proposals = source;
+    }
+
+    /** What peers announced in that way while this node was catching up. */
+    public Map<String, Long> peersProposals() {
+        return catchUp.proposals();
     }
 
     /** Whether this node has had a map as late as its peers' since it started. Until then its settings may be those of an old disk. */
