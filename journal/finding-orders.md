@@ -27,5 +27,15 @@ therefore notes the largest lead of any order that it archives, and a search rea
 | Archiving after 60 s. The command copies each order's text | 995,528 | 71 s | 22 s | 85 and 226 ms | 92 and 3,129 ms |
 
 The aim was a million in a minute within the sale's limits, and neither run met it. The nodes were at their limit of 50 ms before the export began, and in the second run far past it.
-We did not find out whether the export caused the stall of 3 s. A page of 1,000 orders takes about 70 ms, and pages follow one another. Fetching the next page while
-the last is written, or walking two ranges at once, is the next thing to try. An export from S3 has not been timed.
+We did not find out whether the export caused the stall of 3 s.
+
+We meant to fetch pages ahead or walk several ranges at once, but first measured again, on seven cores that nothing else used. Each row is one run, and the p99 is that of single seconds.
+
+| Build | Orders | Time | The command's CPU | Median and worst p99 in the 15 s before | During the export |
+|---|---|---|---|---|---|
+| a33903a9, no archive | 968,400 | 49 s | 21 s | 39 and 81 ms | 44 and 153 ms |
+| After dda074c6, no archive | 972,654 | 25 s | 15 s | 23 and 45 ms | 23 and 28 ms |
+| dcc3d9c0, archiving after 60 s | 967,188 | 43 s | 18 s | 39 and 251 ms | 36 and 281 ms |
+
+So a busy machine probably explains the first 25 s. The likely cause of the next 24 is that a forwarded request no longer waits for its leader's tick, since a page is one or two of those. We did not time that change by itself.
+The export's own code is unchanged. Pages in parallel would be faster still, but one at a time is what keeps the sale's p99 where it was. An export from S3 has not been timed.
