@@ -24,6 +24,8 @@ The order keeps a flag, and does not just lose the bytes. A slot's basket never 
 
 Lists had relied on a basket being as large on the nodes as in the archive. With erased orders over large copies, the archive's page was full while the merged one was not, and the list ended early. It now goes on whenever the archive may have more.
 
+A seed found a customer erased after a 409. The node had sent the first step again when its leader was lost, and the second try met a newer, unfinished order. That step now ends in 503 instead.
+
 The interface refuses a customer with a failed capture. A dismissed capture reads `failed` for good, so that customer could never be erased. A dismissal therefore lifts the refusal.
 
 ## On the nodes

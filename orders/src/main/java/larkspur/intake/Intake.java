@@ -285,7 +285,7 @@ public final class Intake implements RequestHandler<Request, Reply> {
 
     @Override
     public boolean isRepeatable(Request request) {
-        return !request.hasReplay() && !request.hasDismiss();
+        return !request.hasReplay() && !request.hasDismiss() && !Erasures.mayBeRefused(request);
     }
 
     @Override
@@ -337,7 +337,7 @@ public final class Intake implements RequestHandler<Request, Reply> {
 
     @Override
     public Optional<Request> followUp(Request request, Reply reply) {
-        return reply.getRefusal() == Refusal.NOT_RECONCILED
+        return reply.getRefusal() == Refusal.NOT_RECONCILED && !Erasures.mayBeRefused(request)
                 ? Optional.of(request)
                 : OrderActions.followUp(request, reply);
     }

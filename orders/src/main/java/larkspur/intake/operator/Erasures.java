@@ -70,6 +70,12 @@ public final class Erasures {
         return reply;
     }
 
+    /** Such a step may also erase. Sent again after a lost answer, it could meet a newer order, and deny what it has done. */
+    public static boolean mayBeRefused(Request request) {
+        Stage stage = request.getErase().getStage();
+        return request.hasErase() && (stage == Stage.BEGIN || stage == Stage.CHECK);
+    }
+
     /** Moves the step past the orders that it returns. */
     private static List<StoredOrder> nextPage(Transaction tx, ErasureStep.Builder step, Stage afterLastPage) {
         PageRoom room = new PageRoom(ORDERS_IN_A_STEP);

@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -19,6 +20,7 @@ import larkspur.archive.ObjectStore;
 import larkspur.archive.Sizes;
 import larkspur.archive.StoreAddress;
 import larkspur.platform.Loop;
+import larkspur.platform.Seal;
 
 /** The archive that the nodes share, and what each of them sees of it. */
 final class ObjectStores {
@@ -139,6 +141,16 @@ final class ObjectStores {
                 .toList();
     }
 
+    private boolean isReplaced(String name) {
+        String replacements = name.replaceFirst("(/orders/\\d+/../\\w{32}).*", "$1/");
+        return shared.entrySet().stream()
+                .anyMatch(file -> file.getKey().startsWith(replacements) && isIntact(file.getKey(), file.getValue()));
+    }
+
+    private static boolean isIntact(String name, byte[] file) {
+        return name.endsWith(HexFormat.of().formatHex(Seal.sha256(file), 0, 16) + ".zst") || !name.endsWith(".zst");
+    }
+
     private final class View implements ObjectStore {
         private final int node;
 
@@ -183,7 +195,12 @@ final class ObjectStores {
 
         @Override
         public void delete(List<String> names) throws IOException {
-            names.forEach(folder()::remove);
+            for (String name : names) {
+                byte[] file = folder().remove(name);
+                if (file != null && folder().equals(shared) && isIntact(name, file) && !isReplaced(name)) {
+                    throw new AssertionError("the archive has deleted " + name + ", which nothing replaces");
+                }
+            }
             story.count("archive files deleted", names.size());
         }
 

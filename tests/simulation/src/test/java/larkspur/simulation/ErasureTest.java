@@ -126,6 +126,30 @@ class ErasureTest {
         });
     }
 
+    @Test
+    void anErasureWhoseLeaderDiesIsNotRefusedOnceItHasErased() {
+        run(shop -> {
+            for (int round = 0; round < 40; round++) {
+                SeenOrder order = place(shop, ERASED, 1).getFirst().getOrders(0);
+                shop.awaitRest();
+                shop.fail("refuse book");
+                int leader = shop.get("/v1/topology").at("/shards/0/nodes/0").asInt();
+                List<Exchange> answers = new ArrayList<>();
+                shop.world.clients.shop(Clients.erasing(ERASED), answers::add);
+                shop.world.simulation.runFor(Duration.ofNanos(100_000L * round));
+                shop.world.clients.shop(shop.world.shoppers.newOrder(ERASED), _ -> {});
+                shop.world.fleet.cluster().kill(leader);
+                shop.idle(3);
+
+                assertThat(shop.read(order).getErased() && answers.getFirst().getHttpStatus() == 409)
+                        .isFalse();
+                shop.heal();
+                shop.world.fleet.startIfDead(leader);
+                shop.awaitNodes();
+            }
+        });
+    }
+
     @ParameterizedTest
     @EnumSource(ObjectStores.Trouble.class)
     void everyCopyLeavesTheFilesThroughAPowerCutAndTroubleWithTheArchive(ObjectStores.Trouble trouble) {

@@ -40,6 +40,9 @@ class SeedsTest {
                         "sightings of stuck orders",
                         "archive files written",
                         "archive writes lost",
+                        "archive files deleted",
+                        "orders erased",
+                        "shipments",
                         "calls looked_up",
                         "calls throttled",
                         "refusals by a proxy that had passed the call on",
@@ -63,7 +66,7 @@ class SeedsTest {
                 15619, 17915, 18490, 130396, 11193, 11575, 14129, 23284, 803815, 918093, 700128, 1016082, 1018245,
                 1019455, 1023691, 1027548, 1048704, 1048805, 1060297, 1097230, 1098162, 2019951, 2065128, 2067131, 1203,
                 3747, 36208, 45740, 61381, 63356, 9013, 82128, 32324, 84312, 46286, 77741, 98758, 62210, 25422, 11303,
-                4276, 32141, 1000386, 2150804, 8126010
+                4276, 32141, 1000386, 2150804, 8126010, 9301547
             })
     void aSeedThatOnceFailedPasses(long seed) {
         assertPassed(Run.of(seed));
