@@ -276,12 +276,9 @@ final class RecoveredOrder {
         Effect effect = EFFECTS.get(due.getNumber());
         EFFECTS.subList(stored.free ? Step.STOCK_VALUE : Step.PAYMENT_VALUE, due.getNumber())
                 .forEach(made -> plans.onLatest(made, Action.KEEP));
-        // A replay at payment has any earlier hold voided first. So once it has gone on, a hold that was not voided is
-        // its own.
-        boolean owesHoldAtPayment = stored.step == Step.PAYMENT && (ledger.isHoldReleased() || !note.getWentOn());
         boolean replayOwesHold = stored.status == Status.REPLAYING
                 && hasHoldToSpare()
-                && (stored.replays.mayRenew() || stored.isRenewing() || owesHoldAtPayment);
+                && (stored.replays.mayRenew() || stored.isRenewing() || stored.step == Step.PAYMENT);
         // An order that has passed the step at which it was stuck has been replayed, and owes the next step a try.
         boolean stillStuck = stored.status == Status.STUCK && due == stored.step;
         // A hold is voided only for an order that has got stuck, and only an operator's replay may make another.
@@ -373,9 +370,14 @@ final class RecoveredOrder {
         });
     }
 
-    /** An order may have one hold, and one more for each replay. */
+    /** An order may have one hold, and one more for each replay. A replay that made none leaves no second to the next. */
     private boolean hasHoldToSpare() {
-        return ledger.holdsMade() <= stored.replays.count();
+        return ledger.holdsMade() <= stored.replays.count() && !hasMadeHoldSince();
+    }
+
+    /** A replay has the last hold voided before it authorizes. So once it has gone on, another hold that was not voided is its own. */
+    private boolean hasMadeHoldSince() {
+        return note.getWentOn() && !ledger.isHoldReleased() && holdExpiresAt() != stored.holdExpiresAt;
     }
 
     private long holdExpiresAt() {

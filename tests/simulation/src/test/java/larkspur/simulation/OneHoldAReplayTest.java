@@ -46,6 +46,17 @@ class OneHoldAReplayTest {
         assertOneHold("refuse authorize", "refuse reserve", (shop, order) -> shop.intervene("replay", order));
     }
 
+    /** The first replay makes no hold, since the last one could not be voided. */
+    @Test
+    void soDoesARenewalAfterAReplayThatMadeNone() {
+        assertOneHold("refuse reserve", "refuse reserve", (shop, order) -> {
+            shop.fail("refuse void");
+            shop.intervene("replay", order);
+            shop.idle(20);
+            shop.intervene("replay", order);
+        });
+    }
+
     /** The job is in the copy. */
     @ParameterizedTest
     @ValueSource(strings = {"authorize", "reserve"})
