@@ -21,7 +21,40 @@ These are two spans of one run of `bench/sick-node/run.py outage`, at 6,250 orde
 
 The price is fairness: a newcomer may get the last unit of something ahead of a shopper who ordered during the outage. The backlog keeps at least 1,000 calls a second on each node. Where the provider is the limit, the oldest still go first, since passing them would gain nothing.
 
-## Where it stands
+## The first result
 
 With all three mended, one run had an outage of 60 s. Its 399,000 orders were gone 71 s after payment's return, at up to 7,700 a second, and no order went undecided. The accept p99 of the median second in the 90 s after the return was 58 ms, against 41 ms before the outage.
 So both goals are missed by a little. The first 25 s go to the gate's ramp and the pace's. A lower share for the backlog would trade a longer drain for shorter waits.
+
+## Why the pace came late, and then went too far
+
+The pace grew by a part of itself, and left out the new calls that overtake the queue, although those are most of the load. It now counts them. It also starts at what the headroom already proves: if new calls alone leave room for as many again, that many fit.
+An order that has waited now reads its step's row once instead of twice, which was 2.7% of a draining node's samples.
+
+Speed was then no longer the trouble, and the collector was. A young collection copies about 30 objects for each order in flight. It takes 9 ms with no calls, 14 to 20 ms in the sale, about 33 ms at the pace that the goal needs, and up to 86 ms with all spare CPU.
+So "all the CPU that shoppers leave" and "accepts keep 50 ms" can't both hold, and we chose the shoppers.
+
+Each row is one run at 6,250 orders/s on three one-core nodes, and adds to the row above. Other work on the node landed between them, and the machine's speed varied by a third, so no row is a clean comparison.
+
+| Pace | Outage, drain | Accept p99 of the median second after the return | Seconds over 50 ms | Slowest accept |
+|---|---|---|---|---|
+| As above | 60 s, 57 s | 51 ms, but the load lagged | 38 | 729 ms |
+| Starts at the proven headroom | 50 s, 51 s | 43 ms | 26 | 9.7 s |
+| Aims at 72% of the loop and not 82%, and brakes at once beyond it | 60 s, 32 s | 22 ms, most seconds being after the drain. The load lagged | 15, of up to 236 ms | 303 ms |
+| Goes only 1.25 times as fast as new calls while stalls pass 30 ms | 90 s, 87 s | 42 ms, but the load lagged | 32 | 218 ms |
+| **One burst for the node and not for each store** | 90 s, 90 s | 40 ms | 25 | 198 ms |
+| Rests before each collection, and goes 1.8 times as fast between. Two runs | 40 s, 44 s; 90 s, 79 s | 62 ms with a lagging load; 57 ms | 37; 71 | 224; 242 ms |
+
+No order went undecided in any. In the second run, checkpoints, merges and the compiler took a quarter of the CPU beside the loop. One node handed five groups to peers that were as full, and they stood still for seconds. The brake is for that.
+
+On twelve separate machines a drain still held requests up for over 30 ms, and set off hand-overs. So work that can wait now shrinks at a usual delay of 25 ms, unless the loop is half idle. That has not been tried there.
+
+## What failed
+
+**Resting before a collection.** The node watched its young generation, and withheld the backlog while that was over 84% full, so that few calls would be in flight. Survivors fell from 15 to about 11 MB, but pauses stayed near 30 ms, and the faster stretches between them made ticks longer.
+It is `rest-before-a-collection.patch` in `experiments/provider-calls/`.
+
+## Where it stands
+
+The product has the pace in bold, with the limit on delay, and 1.33 in place of 1.25. The drain is about as long as the outage, and the median second holds the limit. Most seconds that miss it have a collection, so fewer objects for each order in flight would help most.
+The first 6 s still go to a probe and the gate's ramp. The first second of the outage misses the limit too, in code that is not compiled yet.

@@ -128,7 +128,6 @@ final class NodeProcess {
             LOG.info("Started {}", settings);
             ThreadPriorities.start();
             StolenTime.reportTo(loop);
-            EdenWatch.reportTo(loop);
             if (admission.isPresent()) {
                 admission
                         .get()

@@ -77,7 +77,6 @@ public final class LoadMonitor {
 
     private double busyShare;
     private double stolenShare;
-    private boolean collectionNear;
 
     /** Without sleep, in the last beat. No input has waited for longer than that. */
     private long longestStretchNanos;
@@ -119,15 +118,6 @@ public final class LoadMonitor {
     public void synced(Duration time) {
         syncs.add(time.toNanos());
         syncedAt = beatAt;
-    }
-
-    public void setCollectionNear(boolean near) {
-        collectionNear = near;
-    }
-
-    /** Whether the heap will soon be collected. The loop then stands still for a time that grows with the work under way. */
-    public boolean isCollectionNear() {
-        return collectionNear;
     }
 
     public void setStolenShare(double share) {

@@ -124,7 +124,6 @@ final class WaitingCalls {
         loop.schedule(delay, () -> {
             polling = false;
             catchUp.stalled(loop.load().longestRecentTurn());
-            catchUp.rest(loop.load().isCollectionNear());
             catchUp.polled(
                     setAt,
                     loop.nanoTime(),

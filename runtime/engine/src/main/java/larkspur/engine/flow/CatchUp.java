@@ -19,8 +19,8 @@ public final class CatchUp {
     /** The part by which the whole rate grows in a second on an idle node. Faster growth would outrun its effect on the load. */
     private static final double GAIN = 0.25;
 
-    /** As a part of the new calls, the extra that ends a backlog a little sooner than it grew, with its rests. */
-    private static final double ENOUGH = 1.8;
+    /** As a part of the new calls, the extra that ends a backlog a little sooner than it grew. */
+    private static final double ENOUGH = 1.33;
 
     /** The greatest such part that is taken in one step. While new calls wait, they cost less than they will. */
     private static final double MOST_AT_ONCE = 1.25;
@@ -65,7 +65,6 @@ public final class CatchUp {
     private boolean ranOut;
 
     private boolean stalls;
-    private boolean resting;
     private long polledAt;
     private long lastSetAt;
     /** What a new leader finds may be an outage's. */
@@ -103,11 +102,6 @@ public final class CatchUp {
         stalls = longestOfLate.compareTo(LONGEST_GOOD_STALL) > 0;
     }
 
-    /** The extra is withheld just before a collection, so that its calls have ended by then. */
-    public void rest(boolean collectionIsNear) {
-        resting = collectionIsNear;
-    }
-
     /** Calls are waiting for a provider that is down. */
     public void outage() {
         sawOutage = true;
@@ -142,7 +136,7 @@ public final class CatchUp {
         double newPerSecond = joinsPerSecond + overtakesPerSecond;
         double change = holdsBack ? slope * (newPerSecond + extraPerSecond) : -FADE * extraPerSecond;
         boolean tooMuch = stalls && extraPerSecond > ENOUGH * newPerSecond;
-        extraPerSecond += resting ? 0 : seconds * (tooMuch ? Math.min(change, -FADE * extraPerSecond) : change);
+        extraPerSecond += seconds * (tooMuch ? Math.min(change, -FADE * extraPerSecond) : change);
         if (headroom > 1 && extraPerSecond >= 0) {
             // New calls explain at most all of the load, so this many more are known to fit, without feeling for it.
             extraPerSecond = Math.max(extraPerSecond, newPerSecond * Math.min(headroom - 1, MOST_AT_ONCE));
@@ -151,9 +145,8 @@ public final class CatchUp {
                 LEAST_PER_SECOND / stores - joinsPerSecond,
                 joinsPerSecond * (afterOutage && holdsBack ? GROWING : SHRINKING));
         extraPerSecond = Math.max(least, Math.min(extraPerSecond, MOST_EXTRA_PER_SECOND));
-        // Some calls must go on in a rest, or nothing might fill the heap and end it.
-        double unbraked = resting ? 0 : Math.clamp((headroom - FULL_BRAKE) / (NO_BRAKE - FULL_BRAKE), 0, 1);
-        double alwaysPerSecond = Math.min(extraPerSecond, Math.max(0, resting ? least - overtakesPerSecond : least));
+        double unbraked = Math.clamp((headroom - FULL_BRAKE) / (NO_BRAKE - FULL_BRAKE), 0, 1);
+        double alwaysPerSecond = Math.min(extraPerSecond, Math.max(0, least));
         credit = Math.min(
                 mostCredit, credit + (alwaysPerSecond + unbraked * (extraPerSecond - alwaysPerSecond)) * seconds);
     }

@@ -49,20 +49,7 @@ class CatchUpTest {
 
         node.catchUp.stalled(Duration.ofMillis(40));
         node.run(20);
-        assertThat(node.run(10)).isBetween(3500.0, 3700.0);
-    }
-
-    @Test
-    void aBacklogRestsBeforeACollectionAndThenGoesOnAtItsPace() {
-        Node node = new Node(2000, 8000);
-        node.overtaking = true;
-        node.run(30);
-        double pace = node.run(1);
-
-        node.catchUp.rest(true);
-        assertThat(node.run(2)).isZero();
-        node.catchUp.rest(false);
-        assertThat(node.run(1)).isBetween(pace, 1.25 * pace);
+        assertThat(node.run(10)).isBetween(2560.0, 2760.0);
     }
 
     @Test
