@@ -62,6 +62,12 @@ enum Bugs implements Plant {
 
     /** An answer doesn't say who the members are now, so a replica with an old map asks only those that it remembers. */
     GATE_ASKS_OLD_MEMBERS(Promise.P1, Fault.JOIN, Fault.DRAIN, Fault.LAST_COPY_AWAY) {
+        // The fence would notice nearly every such loss, and close the shard before an order was missed.
+        @Override
+        public HttpClient providerClient(HttpClient client, Loop loop) {
+            return RecoveryBugs.FENCE_THAT_IGNORES_LATER_CALLS.providerClient(client, loop);
+        }
+
         @Override
         public Network network(int node, Network network, Loop loop) {
             return new Tap(

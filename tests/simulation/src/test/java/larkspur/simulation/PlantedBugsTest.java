@@ -3,9 +3,7 @@ package larkspur.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
-import java.util.function.Predicate;
 import java.util.stream.LongStream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -14,32 +12,17 @@ class PlantedBugsTest {
     private static final int MOST_SEEDS = 500;
 
     @ParameterizedTest
-    @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "GATE_ASKS_OLD_MEMBERS")
+    @EnumSource
     void aSeedSoonCatchesIt(Bugs bug) {
-        Run caught = firstToCatch(bug, failure -> failure.startsWith(bug.breaks + " "));
+        Run caught = LongStream.range(0, MOST_SEEDS)
+                .mapToObj(seed -> Run.of(seed, Plan.of(seed).withOnly(bug.exposedBy), bug))
+                .filter(run -> run.failures().stream().anyMatch(failure -> failure.startsWith(bug.breaks + " ")))
+                .findFirst()
+                .orElseThrow(() -> new AssertionError("No seed showed that " + bug + " breaks " + bug.breaks));
 
         assertThat(caught.report())
                 .contains("Seed " + caught.seed() + " FAILED", bug.breaks.title, "the storm ends", " shows version ");
-    }
-
-    /** A provider has nearly always heard of what is lost, so the shard's fence ends the run before any order is missed. */
-    @Test
-    void aSeedSoonCatchesTheWritesThatAGateLosesByAskingOldMembers() {
-        firstToCatch(
-                Bugs.GATE_ASKS_OLD_MEMBERS,
-                failure -> failure.startsWith(Bugs.GATE_ASKS_OLD_MEMBERS.breaks + " ")
-                        || failure.contains("closed, though nothing had been rolled back"));
-    }
-
-    /** The same seed must pass without the bug. */
-    private static Run firstToCatch(Bugs bug, Predicate<String> expected) {
-        Run caught = LongStream.range(0, MOST_SEEDS)
-                .mapToObj(seed -> Run.of(seed, Plan.of(seed).withOnly(bug.exposedBy), bug))
-                .filter(run -> run.failures().stream().anyMatch(expected))
-                .findFirst()
-                .orElseThrow(() -> new AssertionError("No seed showed that " + bug + " breaks " + bug.breaks));
         SeedsTest.assertPassed(Run.of(caught.seed(), caught.plan(), Plant.NONE));
-        return caught;
     }
 
     @ParameterizedTest
