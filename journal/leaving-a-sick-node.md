@@ -80,7 +80,7 @@ Three things were still wrong, and none was the choice of an heir.
 A clog shows as a report that is overdue while other messages keep coming, which a frozen node can't mimic. Two early versions moved groups wrongly. One took the first round trip after a stall of 0.5 s for a clog. The other did the same with the echo of a
 report from before a restart.
 
-These are single runs at 6,250 orders a second with 24 shards. In both the node handed over by itself, so only `SickNodeTest` shows the followers' rule.
+These are single runs at 6,250 orders a second with 24 shards. In both the node handed over by itself.
 
 | Build | Slowest accept | Undecided | The median second's p99 | First second within 50 ms again |
 |---|---|---|---|---|
@@ -88,6 +88,7 @@ These are single runs at 6,250 orders a second with 24 shards. In both the node 
 | Also without the doubt, and with [shorter waits](one-tick-a-request.md) and cheaper orders | 1.2 s | 0 | 32 ms | 6 |
 
 The second run passed `verify`. Five of its 19 later seconds had a p99 over 50 ms, and the worst had 155.
+The followers' rule acted in a run with 400 ms each way, at 150 orders a second on two cores. They led after about a second, the slowest accept took 2.3 s, none was undecided, and `verify` passed.
 
 ## Near capacity, the hand-overs were the fault
 
