@@ -30,7 +30,7 @@ Random faults don't test this: with every forwarded request wrongly taken as con
 
 **A sync begins when the last batch that is due has come.** Each tick's entries name their period, so a node knows whose batch is due. It waits at most half a period, and for a silent peer only once.
 
-**The period grows to 20 ms as a core fills up, and peers share it.** A node with longer ticks than its peers would fall out of step, and sync for their batches as well as for its own.
+**The period grows as a core fills up, and peers share it.** A node with longer ticks than its peers would fall out of step, and sync for their batches as well as for its own.
 Each node sends the period that it wants, and not the one that it has, or a long period would never end.
 
 ## What each gained
@@ -74,7 +74,7 @@ The period then grew with the square of the busy share, from 12 ms at a half.
 | Stretched, with no reading of clients between ticks | 27.2 | 52.5 | 101 | 89 |
 | Stretched, with no gathering | 23.5 | 47.2 | 106 | 167 |
 
-So stretching from half a core was too soon: it paid 6 ms for CPU that the node did not need.
+So stretching from half a core was too soon: it paid 6 ms for CPU that the node did not need. After [runs on twelve machines](sale-on-twelve-machines.md) the usual period became 10 ms, and the longest 16.
 
 ## Wrong guesses
 
