@@ -90,6 +90,9 @@ These are single runs at 6,250 orders a second with 24 shards. In both the node 
 The second run passed `verify`. Five of its 19 later seconds had a p99 over 50 ms, and the worst had 155.
 The followers' rule acted in a run with 400 ms each way, at 150 orders a second on two cores. They led after about a second, the slowest accept took 2.3 s, none was undecided, and `verify` passed.
 
+Two more faults of 50 ms in one run at the full rate left none undecided, and `verify` passed. Their slowest accepts took 2.3 and 1.3 s, and the limit held again after 8 and 4 s. In the first, the four hand-overs to one heir failed,
+and those groups moved 3 s later. Probably only that heir's link had clogged, so the other follower refused its pre-vote. A follower now also joins an election if its own link to the leader is merely slow.
+
 ## Near capacity, the hand-overs were the fault
 
 A climb on three one-core nodes collapsed at about 17,000 orders a second, though the same nodes settle 21,000 when they are offered 34,000. Two traced runs showed two causes, both in these rules.

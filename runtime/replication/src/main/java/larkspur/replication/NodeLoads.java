@@ -149,11 +149,17 @@ final class NodeLoads {
                         || peer.report.getWorstMillis() > Math.max(FIT_MILLIS, 1.5 * own.getWorstMillis()));
     }
 
-    /** Whether a leader's messages come ever later, while this node and another of the voters could go on well without it. */
+    /** Whether that node's messages come ever later. */
+    boolean isClogged(int node) {
+        Peer peer = peers.get(node);
+        return peer != null && peer.isClogged();
+    }
+
+    /** Whether a leader is far away, while this node and another of the voters could go on well without it. */
     boolean isBetterLeft(int leader, List<Integer> voters) {
         Peer peer = peers.get(leader);
         return peer != null
-                && peer.isClogged()
+                && peer.linkMillis() >= GRAVE_MILLIS
                 && delayMillis(own) < GRAVE_MILLIS
                 && voters.stream().anyMatch(this::isNear);
     }

@@ -278,7 +278,7 @@ final class Replica {
         }
         Consensus consensus = running.consensus();
         if (message.hasVoteRequest()) {
-            giveUpCloggedLeader();
+            giveUpFarLeader();
         }
         if (message.getVoteRequest().getPreVote() && consensus.seeksPreVotes() && outranks(from, message)) {
             // The rival may have refused this node a moment ago, when it still believed in the leader.
@@ -372,6 +372,14 @@ final class Replica {
 
     /** Such a leader can't hand over, since its word would wait behind its entries. It stays unless a majority gives it up. */
     private void giveUpCloggedLeader() {
+        Leadership leader = leadership();
+        if (leader != null && host.loads.isClogged(leader.node())) {
+            giveUpFarLeader();
+        }
+    }
+
+    /** A follower whose link is only slow begins no election, but joins one. */
+    private void giveUpFarLeader() {
         Leadership leader = leadership();
         if (leader != null
                 && host.loads.isBetterLeft(leader.node(), group.members().getVotersList())) {

@@ -49,6 +49,7 @@ class SickNodeTest {
     private int weightOfGroupZero = 1;
     private final List<Integer> stallsIfLeading = new ArrayList<>();
     private boolean reportsAreLost;
+    private int reportsStillReach = -1;
     private boolean stolen;
     private int terms;
     private long slowestNanos;
@@ -142,6 +143,16 @@ class SickNodeTest {
         assertThat(remote()).containsExactly(true, false, false);
     }
 
+    /** Lost reports make a link look clogged. The leader then has no heir that it would choose. */
+    @Test
+    void oneCloggedLinkIsEnoughIfTheOtherIsSlow() {
+        simulation.network().delay(0, Duration.ofMillis(100));
+        reportsAreLost = true;
+        reportsStillReach = 2;
+        run(2);
+        assertThat(led().getFirst()).isZero();
+    }
+
     @Test
     void onlyANodeThatIsFarFromPeersWhoAreNearEachOtherIsRemote() {
         set(Sickness.SLOW_LINK, true);
@@ -204,10 +215,12 @@ class SickNodeTest {
         return machine.with(
                 new Tap(
                         machine.network(),
-                        (to, topic, message) ->
-                                reportsAreLost && (to == 0 || machine.node() == 0) && topic == Network.Topic.LOAD
-                                        ? null
-                                        : message),
+                        (to, topic, message) -> reportsAreLost
+                                        && to != reportsStillReach
+                                        && (to == 0 || machine.node() == 0)
+                                        && topic == Network.Topic.LOAD
+                                ? null
+                                : message),
                 machine.disk());
     }
 
