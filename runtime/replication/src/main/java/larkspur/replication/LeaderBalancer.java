@@ -207,7 +207,9 @@ final class LeaderBalancer {
         if (NodeLoads.delayMillis(heir) > NodeLoads.SLOW_MILLIS) {
             return AT_EASE;
         }
-        return NodeLoads.delayMillis(loads.own()) >= GRAVE_MILLIS ? MOST_BUSY_HEIR_IF_GRAVE : MOST_BUSY_HEIR;
+        return NodeLoads.delayMillis(loads.own()) >= GRAVE_MILLIS && !mayBeLoad(heir)
+                ? MOST_BUSY_HEIR_IF_GRAVE
+                : MOST_BUSY_HEIR;
     }
 
     /** Whether the group is so hot that it would slow the peer down too. Shedding hides that, so its work over minutes counts as well. */

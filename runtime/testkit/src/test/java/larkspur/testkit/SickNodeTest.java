@@ -188,6 +188,16 @@ class SickNodeTest {
     }
 
     @Test
+    void anOverloadedNodeGivesNothingToPeersThatAreNearlyFull() {
+        costOfNodeOnesWrites = WRITE_COST.multipliedBy(17).dividedBy(10);
+        costOfOtherWrites = costOfNodeOnesWrites;
+        run(10);
+        cluster.process(0).setSaturated(true);
+        run(10);
+        assertThat(terms).isZero();
+    }
+
+    @Test
     void aStallMovesNothing() {
         cluster.process(0).spend(Duration.ofMillis(500));
         run(10);
