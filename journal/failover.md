@@ -103,3 +103,21 @@ In a rolling restart under the outside check, three orders failed twice through 
 for 0.3 to 0.6 s at a time while it connected and caught up. It counted that as its peers' silence, gave up after a second, and then gave the
 retries no patience. A grace period after a start would have covered only that case. A stall of the node's own loop now doesn't count as
 silence, as it already didn't for Raft's timers and the links' beats. A request still waits 3 s at most.
+
+## A kill and a freeze at the peak
+
+The goal is that the limits hold again within 5 s, and also while the node returns. `bench/sick-node/run.py killed frozen` ran three one-core nodes at 6,250 `flash` orders a second. Each row is one run of a later build than the row above,
+while the cost of an order fell and the JVM's flags changed. No order went undecided. A *slow* second has an accept p99 over 50 ms, and is counted from the fault or from its end.
+
+| Killed: slowest accept, and slow seconds | Its return | Frozen | Its thaw | `verify` |
+|---|---|---|---|---|
+| 0.79 s; all 14 | 31 of 55 | 1.47 s; 1, 2, 6, 10 | 9 of 55 | Not run |
+| 0.50 s; 1, 4, 8, 9, 11 | 13 of 40 | 1.85 s; 1, 2, 10 | 3 of 15 | Passed |
+| 0.63 s; 1 to 4, 6, 11 | 8 of 50 | Not run | | Not run |
+| 0.65 s; 1 to 7 | 5 of 62 | 1.29 s; 1, 2, 5 | 1 of 12 | Passed |
+| 0.64 s; 1 to 3, 5 to 7 | 8 of 62 | 1.91 s; 1 to 3, 7 | 2 of 12 | Passed |
+
+**So the goal is narrowly missed.** The frozen node had taken back only one to six of its eight groups, so those columns flatter it. In the last two kills the load's own lag was near 20 ms.
+
+We expected that serving a returning follower from the log would need pacing. A survivor's profile, second by second, said otherwise: that cost one second in which its loop took 51% of the core in place of 39%.
+After the kill the optimizing compiler took 28% to 47% of the core for three seconds, and two collections took 35 and 44 ms. At the return, the slow seconds are mostly the catch-up and the first hand-overs to the node that has just warmed up.

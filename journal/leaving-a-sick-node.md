@@ -103,3 +103,6 @@ A climb on three one-core nodes collapsed at about 17,000 orders a second, thoug
 | With that rule, a node filled up for a second just before the step to 17,000. Its heir overloaded and shed down to its floor, so its groups looked light, and it gave ten away. Then 15 moved, and then 20, until one node led all 24. Only 4,700 orders a second settled | A busy node never leaves an heir with more than half of the groups that they share, which is what its death would. Stolen time lifts that limit, since it shows that load is not the cause |
 
 So the rate of a group's log says little on a node that sheds. A count of groups can't be fooled in that way.
+
+A third run, with both rules, had a much busier machine: the nodes were 70% to 80% busy at 17,000. No node came to lead more than 12 groups. But one that was full for a moment still gave four to a peer at 72%, and the cluster settled 14,500.
+The surge to 34,000 that followed settled only 10,800, with the load itself 0.7 s late. So an heir is now filled to 95% only if the trouble can't be load, and otherwise to 80%. **That last rule has been tested only in simulation.**

@@ -358,3 +358,16 @@ For the rest, that commit and b2bd2cb ran side by side, once for each row. b2bd2
 
 So a slow disk breaks D13, and a stall of two nodes breaks D5, with or without those commits. The third sync added about a tenth to an accept on the slow disk.
 What stalled in the lost run is unknown, and D5 in `five-nodes` did not come back.
+
+## Runs during the work on faults at the peak
+
+| Scenario | Cores | Result |
+|---|---|---|
+| `split`, `zones` | 7, quiet | All held, once each. Their earlier D11 did not come back, and so is still untraced |
+| `twins` | 2, shared with builds and tests | Broke D8 and C1 |
+| `crashes` | The same | Broke D8, D11 and C1 |
+| `partitions` | The same | Broke D3, D8, D11 and C1 |
+| `zones` | The same | Broke D3, D8, D11, D13 and C1 |
+| `restore` | The same | Ran out of its 480 s in the final audit, and was not judged |
+
+C1 says that the check's own client was late, and D3, D11 and D13 were limits on time. Each D8 was an uneven count of leaders, as when starved nodes [hand groups on](leaving-a-sick-node.md). No answer was wrong.

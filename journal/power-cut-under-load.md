@@ -3,7 +3,7 @@
 ## The problem
 
 The goal, when all nodes are killed in a sale: orders are accepted within 10 s, the limits hold within 30 s, and what a cold node can't take gets `overloaded` at once.
-But every node [rehearsed](cold-nodes.md) before it started its replicas, so the shop stayed closed for half a minute. **The goal is still missed:** the first orders are accepted after 12 to 15 s, and the limits hold after 35 to 40 s.
+But every node [rehearsed](cold-nodes.md) before it started its replicas, so the shop stayed closed for half a minute. **The goal is still missed:** the first orders are accepted after 12 to 15 s, and the limits hold after 35 to 43 s.
 
 ## What was built
 
@@ -32,8 +32,9 @@ Each row is one run. The rows also differ in other work on the cost of an order 
 | Unpaced hand-overs in place of that, one command, and `PerMethodTrapLimit=1` | 12 to 13 s | 16 s | Not in 38 s | 161,674 |
 | The same steps in a later build. One node was profiled | 11 to 13 s | 14 s | 39 s | 109,110 |
 | And the nodes open together. `verify` passed | 12 to 13 s | 16 s | 37 s | 114,201 |
+| The same on a busier machine. `verify` passed | 12 to 13 s | 16 s | 43 s | 134,714 |
 
-Any order that is placed in the first ten seconds goes undecided, since the client gives up by then. On a connection of its own, `overloaded` took 14 ms in the median and 79 ms at the p99 in the last run.
+Any order that is placed in the first ten seconds goes undecided, since the client gives up by then. On a connection of its own, `overloaded` took 13 to 14 ms in the median of the last two runs, and 79 and 191 ms at the p99.
 On the load's busy connections, reads still waited up to 4 s in the first 7 s after the opening.
 
 ## What failed
