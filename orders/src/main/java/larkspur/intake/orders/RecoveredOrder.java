@@ -375,9 +375,14 @@ final class RecoveredOrder {
         return ledger.holdsMade() <= stored.replays.count() && !hasMadeHoldSince();
     }
 
-    /** A replay has the last hold voided before it authorizes. So once it has gone on, another hold that was not voided is its own. */
+    /**
+     * A replay has the last hold voided before it authorizes, so a hold that is neither voided nor the stored one is taken for its own.
+     * It could also be one that was given up in doubt and is still owed its void. If that has expired, the order needs another replay.
+     */
     private boolean hasMadeHoldSince() {
-        return note.getWentOn() && !ledger.isHoldReleased() && holdExpiresAt() != stored.holdExpiresAt;
+        // An order whose capture has failed keeps no expiry, so only a call that the store lacks shows a new hold.
+        boolean comparable = !stored.isFinal() || note.getWentOn();
+        return comparable && !ledger.isHoldReleased() && holdExpiresAt() != stored.holdExpiresAt;
     }
 
     private long holdExpiresAt() {

@@ -46,6 +46,26 @@ class OneHoldAReplayTest {
         assertOneHold("refuse authorize", "refuse reserve", (shop, order) -> shop.intervene("replay", order));
     }
 
+    /** The copy knows the authorization as a call in flight, so no provider lists a call that it lacks. */
+    @Test
+    void soDoesOneThatMadeNoCallAfterThatHold() {
+        assertOneHold("refuse authorize", "refuse reserve", (shop, order) -> {
+            shop.heal();
+            shop.idle(70);
+            shop.world.providers.put(
+                    PAYMENT, "settings", "{'hold_lifetime_s':30,'latency_ms':{'authorize':{'p50':500,'p99':500}}}");
+            shop.world.fleet.poison().failEvents("stock", true);
+            shop.world
+                    .simulation
+                    .loop()
+                    .schedule(
+                            Duration.ofSeconds(60),
+                            () -> shop.world.fleet.poison().failEvents("stock", false));
+            shop.intervene("replay", order);
+            shop.world.simulation.runFor(Duration.ofMillis(200));
+        });
+    }
+
     /** The first replay makes no hold, since the last one could not be voided. */
     @Test
     void soDoesARenewalAfterAReplayThatMadeNone() {
