@@ -1,7 +1,7 @@
 # The healthy path, measured tick by tick
 
-**The budget was missed again, by less.** Engine and rules fell from 53 µs an order to 33, where the budget is 14. Those figures include the work on calls and requests that landed beside this.
-The changes here saved about 15 µs. An order is still 15 transactions, since removing their layers gained nothing that we could measure.
+**The budget was missed again, by less.** Engine and rules fell from 53 µs an order to 33 in one run and 39 in another, where the budget is 14. Those figures include the work on calls and requests that landed beside this.
+The changes here add up to about 14 µs in the bench. An order is still 15 transactions, since removing their layers gained nothing that we could measure.
 
 ## The problem
 
@@ -89,7 +89,10 @@ The second has all other work up to 668cb90d, and lacks the last two changes abo
 | **Engine and rules** | **52.8** | **32.8** | **14** |
 | Rows in memory | 12.0 | 10.3 | 5 |
 
-With all that they call, verdicts fell from 15.6 to 8.8, sealing from 10.3 to 4.9, placing from 6.3 to 5.1, and reads and lists from 10.4 to 6.9.
+A third run, with every change here, had 39.1 for engine and rules and 12.0 for rows. It held the limits and passed `verify`. All its other parts were about a fifth dearer than the second run's too,
+so we put that down to the machine. Engine and rules were 35% of the loop in the first run, and 27% in both later ones.
+
+With all that they call, between the first two runs, verdicts fell from 15.6 to 8.8, sealing from 10.3 to 4.9, placing from 6.3 to 5.1, and reads and lists from 10.4 to 6.9.
 
 ## What is left
 
