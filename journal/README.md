@@ -78,6 +78,7 @@ Each bug that was fixed has its story in [bugs](bugs/).
 - [What rows cost, and what a whole sale adds](what-rows-cost.md)
 - [Rows that are not in the page cache](uncached-reads.md)
 - [The directory proposes, and each group decides](directory.md)
+- [Splitting a shard while orders go on](splitting.md)
 - [Making faults and moves cheap](failover.md)
 
 ## The network, the API and the pages

@@ -1,6 +1,6 @@
 #!/bin/sh
 # Checks the models with Spin and a C compiler: each rule must hold, and must fail without any one of its parts.
-# Usage: tests/models/check.sh [quick | start-gate | cold-start | membership | twins | fence] [OPTION...]. The options go to every run, such as -DTERMS=3.
+# Usage: tests/models/check.sh [quick | start-gate | cold-start | membership | twins | fence | split] [OPTION...]. The options go to every run, such as -DTERMS=3.
 set -eu
 models="$(cd "$(dirname "$0")" && pwd)"
 work="$(mktemp -d)"
@@ -96,7 +96,18 @@ fence() {
 }
 
 # Each model within bounds that take seconds, and that are still wide enough to show the loss of one part.
+split() {
+  model=split
+  for rule in NO_NEW_PARENT_FENCE NO_CHILD_FENCE_FIRST FORKING_EARLY CALLING_WHILE_SPLITTING GIVING_UP_COLD NO_FAMILY NO_USURPER; do
+    check 1 "$@" "-D$rule"
+  done
+  check 0 "$@"
+}
+
 quick() {
+  model=split
+  check 1 -DNO_NEW_PARENT_FENCE
+  check 0
   model=start-gate
   check 1 -DTERMS=1 -DNO_GATE
   check 0 -DTERMS=1
@@ -122,5 +133,6 @@ case "${1:-}" in
   membership) shift; membership "$@" ;;
   twins) shift; twins "$@" ;;
   fence) shift; fence "$@" ;;
-  *) start_gate "$@"; cold_start "$@"; membership "$@"; twins "$@"; fence "$@" ;;
+  split) shift; split "$@" ;;
+  *) start_gate "$@"; cold_start "$@"; membership "$@"; twins "$@"; fence "$@"; split "$@" ;;
 esac

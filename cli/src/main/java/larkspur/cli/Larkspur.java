@@ -61,6 +61,7 @@ public final class Larkspur {
             DownCommand.class,
             StatusCommand.class,
             NodesCommand.class,
+            ShardsCommand.class,
             DeadLettersCommand.class,
             ExportCommand.class,
             SettingsCommand.class,

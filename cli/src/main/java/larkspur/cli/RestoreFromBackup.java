@@ -129,7 +129,7 @@ final class RestoreFromBackup {
         SortedMap<Integer, Instant> reached = restore.into(founding, Map.of(id, dataDir), clusterSecret);
         return new Result(
                 List.of(dataDir.toString()),
-                founding.shards(),
+                restore.shards(),
                 reached,
                 List.copyOf(skipped),
                 "The restored cluster has no backup unless its founders are started with --backup.");
@@ -181,7 +181,7 @@ final class RestoreFromBackup {
                         cluster.nodes().stream()
                                 .map(node -> node.dataDir().toString())
                                 .toList(),
-                        founding.shards(),
+                        restore.shards(),
                         reached,
                         List.copyOf(skipped),
                         describeBackup(options.getOrDefault("--backup", "")));

@@ -188,6 +188,9 @@ final class UpCommand implements Callable<Integer> {
             }
             PrintWriter out = spec.commandLine().getOut();
             List<Member> started = new ArrayList<>(cluster.up(out));
+            if (shards != null && shards != cluster.plan().shards()) {
+                out.println(ShardCount.splitTo(cluster.api(), shards, out).describe());
+            }
             if (nodes != null && stored.isPresent()) {
                 started.addAll(new Resizing(cluster, out).to(nodes));
             }
@@ -230,9 +233,10 @@ final class UpCommand implements Callable<Integer> {
         if (tls && !before.tls()) {
             throw new Failure("the cluster in %s was made without --tls. Use another --dir".formatted(dir));
         }
-        if (shards != null && shards != before.shards()) {
-            throw new Failure("the data in %s is divided into %d shards, which can't be changed. Use another --dir"
-                    .formatted(dir, before.shards()));
+        if (shards != null && shards < before.shards()) {
+            throw new Failure(
+                    "the data in %s is divided into %d shards or more, which can't be merged. Use another --dir"
+                            .formatted(dir, before.shards()));
         }
         String confined = before.nodeOptions().get(SERVICE_NODES);
         if (serviceNodes != null && !serviceNodes.equals(confined)) {

@@ -135,7 +135,7 @@ class MembershipIT {
                 .findValuesAsString("state");
     }
 
-    private static void awaitStatus(TestCluster cluster, Predicate<JsonNode> wanted) {
+    static void awaitStatus(TestCluster cluster, Predicate<JsonNode> wanted) {
         await().atMost(Run.PATIENCE).until(() -> cluster.api().get("/v1/cluster"), wanted);
     }
 }

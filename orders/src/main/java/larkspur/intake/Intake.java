@@ -2,6 +2,7 @@ package larkspur.intake;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.Parser;
 import java.time.Duration;
 import java.util.Objects;
@@ -45,6 +46,7 @@ import larkspur.intake.v1.Request;
 import larkspur.intake.v1.Shortage;
 import larkspur.intake.v1.Verb;
 import larkspur.platform.Buckets;
+import larkspur.spi.Half;
 import larkspur.spi.Layout;
 import larkspur.spi.Message;
 import larkspur.spi.Recoverable;
@@ -170,6 +172,16 @@ public final class Intake implements RequestHandler<Request, Reply> {
     @Override
     public void onParked(Transaction tx, Message event, String error) {
         Progress.parkedHere(tx, event, error);
+    }
+
+    @Override
+    public Optional<String> splitWaitsFor(Transaction tx) {
+        return IntakeSplit.waitsFor(tx, backlogs);
+    }
+
+    @Override
+    public void divide(Transaction tx, Half half, Set<ByteString> withWork) {
+        IntakeSplit.divide(tx, half, withWork, backlogs);
     }
 
     @Override

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import larkspur.spi.Backoff;
 import larkspur.spi.Bytes;
+import larkspur.spi.Half;
 import larkspur.spi.Subject;
 import larkspur.spi.Table;
 import larkspur.spi.Transaction;
@@ -52,5 +53,9 @@ final class ReversalWaits {
 
     static void remove(Transaction tx, Due wait) {
         WAITS.delete(tx, wait.key());
+    }
+
+    static void divide(Transaction tx, Half half) {
+        half.dropBySubject(tx, WAITS, ByteString.EMPTY, (key, _) -> key.substring(Long.BYTES));
     }
 }

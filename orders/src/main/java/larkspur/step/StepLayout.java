@@ -1,5 +1,6 @@
 package larkspur.step;
 
+import com.google.protobuf.ByteString;
 import java.util.function.BiConsumer;
 import larkspur.events.CallFormat;
 import larkspur.events.CallRequest;
@@ -8,6 +9,7 @@ import larkspur.events.OrderRef;
 import larkspur.events.RequestRecord;
 import larkspur.spi.Call;
 import larkspur.spi.CallKey;
+import larkspur.spi.Half;
 import larkspur.spi.Layout;
 import larkspur.spi.RecordReader;
 import larkspur.spi.RecordWriter;
@@ -191,5 +193,9 @@ record StepLayout(Operation forward) implements Layout<StepState> {
         if (value != null) {
             writer.accept(value, record);
         }
+    }
+
+    static void divide(Rows rows, Half half) {
+        half.dropByBucket(rows, ROWS, ByteString.EMPTY);
     }
 }

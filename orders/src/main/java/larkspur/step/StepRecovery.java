@@ -13,6 +13,7 @@ import larkspur.events.v1.RecoveryOutcome;
 import larkspur.events.v1.StepPlan;
 import larkspur.spi.Call;
 import larkspur.spi.CallKey;
+import larkspur.spi.Half;
 import larkspur.spi.Message;
 import larkspur.spi.Recoverable;
 import larkspur.spi.Subject;
@@ -187,5 +188,9 @@ final class StepRecovery implements Recoverable {
                 .filter(token -> isPayment() && !token.isEmpty())
                 .findFirst()
                 .orElse("");
+    }
+
+    static void divide(Transaction tx, Half half) {
+        half.dropByBucket(tx, RECOVERING, ByteString.EMPTY);
     }
 }

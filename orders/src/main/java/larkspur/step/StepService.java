@@ -33,6 +33,7 @@ import larkspur.events.Steps;
 import larkspur.events.v1.Reason;
 import larkspur.spi.Call;
 import larkspur.spi.Caller;
+import larkspur.spi.Half;
 import larkspur.spi.Layout;
 import larkspur.spi.Message;
 import larkspur.spi.Recoverable;
@@ -135,6 +136,13 @@ public final class StepService implements Caller {
     @Override
     public void onEvent(Transaction tx, Message event) {
         reactions.handle(tx, event);
+    }
+
+    @Override
+    public void divide(Transaction tx, Half half, Set<ByteString> withWork) {
+        StepLayout.divide(tx, half);
+        StepRecovery.divide(tx, half);
+        ReversalWaits.divide(tx, half);
     }
 
     @Override

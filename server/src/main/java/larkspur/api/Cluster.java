@@ -59,6 +59,9 @@ public interface Cluster {
     /** Has the directory act on a node, which must be in the topology. */
     void act(int node, Topology.Action action, Consumer<Topology.Result> callback);
 
+    /** Has the directory split shards until there are so many. */
+    void splitTo(int shards, Consumer<Topology.Result> callback);
+
     /** Hears how a request ends. */
     interface Listener {
         void accept(Outcome outcome);

@@ -2,16 +2,18 @@ package larkspur.api;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Base64;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import larkspur.intake.v1.DeadLetter;
 import larkspur.intake.v1.DeadLetterFilter;
 import larkspur.intake.v1.DeadLetterPage;
@@ -20,6 +22,7 @@ import larkspur.intake.v1.OrderName;
 import larkspur.intake.v1.ReadOrder;
 import larkspur.intake.v1.Request;
 import larkspur.platform.Loop;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
 
 /** Lists, counts and shows the whole cluster's dead letters. */
@@ -40,7 +43,7 @@ final class DeadLetterEndpoints {
 
     Runnable list(Call call) {
         Page page = new Page(call, Filters.read(call.query()), call.query().limit());
-        Cursor start = Cursor.parse(call.query().text("cursor"), shards.count());
+        LetterCursor start = LetterCursor.parse(call.query().text("cursor"), shards.map());
         return () -> page.fillFrom(start);
     }
 
@@ -111,34 +114,6 @@ final class DeadLetterEndpoints {
         Json.time(json, "parked_at", letter.getParkedAt());
     }
 
-    /** A shard, and that shard's own cursor. */
-    private record Cursor(int shard, ByteString within) {
-        static Cursor startOf(int shard) {
-            return new Cursor(shard, ByteString.EMPTY);
-        }
-
-        static Cursor parse(String text, int shards) {
-            if (text.isEmpty()) {
-                return startOf(0);
-            }
-            String[] parts = text.split("_", 2);
-            try {
-                int shard = Integer.parseInt(parts[0]);
-                if (parts.length == 2 && shard >= 0 && shard < shards) {
-                    return new Cursor(
-                            shard, ByteString.copyFrom(Base64.getUrlDecoder().decode(parts[1])));
-                }
-            } catch (IllegalArgumentException e) {
-                throw Problem.badCursor();
-            }
-            throw Problem.badCursor();
-        }
-
-        String text() {
-            return shard + "_" + Base64.getUrlEncoder().withoutPadding().encodeToString(within.toByteArray());
-        }
-    }
-
     /** What a shard said when asked whether it has any letter. */
     private sealed interface Glance {
         record Nothing() implements Glance {}
@@ -159,8 +134,8 @@ final class DeadLetterEndpoints {
         private final List<DeadLetter> letters = new ArrayList<>();
         private final Map<Integer, Glance> glances = new HashMap<>();
         private final List<Integer> unanswered = new ArrayList<>();
-        private int glancedUntil;
-        private int awaitedShard = -1;
+        private final Set<Integer> glancedAt = new HashSet<>();
+        private @Nullable LetterCursor awaited;
 
         Page(Call call, DeadLetterFilter filter, int limit) {
             this.call = call;
@@ -168,15 +143,15 @@ final class DeadLetterEndpoints {
             this.limit = limit;
         }
 
-        void fillFrom(Cursor at) {
+        void fillFrom(LetterCursor at) {
             read(at, Math.max(1, limit - letters.size()), problem -> failed(at, problem), part -> take(at, part));
         }
 
-        private void read(Cursor at, int most, Consumer<Problem> failed, Consumer<DeadLetterPage> then) {
+        private void read(LetterCursor at, int most, Consumer<Problem> failed, Consumer<DeadLetterPage> then) {
             ListDeadLetters.Builder request = ListDeadLetters.newBuilder()
                     .setFilter(filter)
                     .setLimit(most)
-                    .setCursor(at.within());
+                    .setCursor(at.inShard());
             shards.ask(
                     at.shard(),
                     Request.newBuilder().setReadDeadLetters(request),
@@ -186,68 +161,72 @@ final class DeadLetterEndpoints {
         }
 
         /** Goes on in the first shard from this one that may have letters. */
-        private void seek(int from) {
-            for (int shard = from; shard < shards.count(); shard++) {
-                glanceFrom(shard);
-                switch (glances.remove(shard)) {
+        private void seek(Optional<LetterCursor> from) {
+            for (Optional<LetterCursor> next = from;
+                    next.isPresent();
+                    next = next.get().nextShard(shards.map())) {
+                LetterCursor at = next.get();
+                glanceFrom(next);
+                switch (glances.remove(at.shard())) {
                     case Glance.Nothing _ -> {
                         continue;
                     }
-                    case Glance.Something _ -> fillFrom(Cursor.startOf(shard));
-                    case Glance.Failed(Problem problem) -> failed(Cursor.startOf(shard), problem);
-                    case null -> awaitedShard = shard;
+                    case Glance.Something _ -> fillFrom(at);
+                    case Glance.Failed(Problem problem) -> failed(at, problem);
+                    case null -> awaited = at;
                 }
                 return;
             }
             answer("");
         }
 
-        private void glanceFrom(int first) {
-            glancedUntil = Math.max(glancedUntil, first);
-            while (glancedUntil < Math.min(shards.count(), first + Round.AT_ONCE)) {
-                int shard = glancedUntil++;
-                read(
-                        Cursor.startOf(shard),
-                        1,
-                        problem -> glanced(shard, new Glance.Failed(problem)),
-                        part -> glanced(
-                                shard,
-                                part.getDeadLettersCount() == 0
-                                                && part.getNextCursor().isEmpty()
-                                        ? new Glance.Nothing()
-                                        : new Glance.Something()));
-            }
+        private void glanceFrom(Optional<LetterCursor> first) {
+            Stream.iterate(first, Optional::isPresent, at -> at.flatMap(each -> each.nextShard(shards.map())))
+                    .limit(Round.AT_ONCE)
+                    .flatMap(Optional::stream)
+                    .filter(at -> glancedAt.add(at.shard()))
+                    .forEach(at -> read(
+                            at,
+                            1,
+                            problem -> glanced(at.shard(), new Glance.Failed(problem)),
+                            part -> glanced(
+                                    at.shard(),
+                                    part.getDeadLettersCount() == 0
+                                                    && part.getNextCursor().isEmpty()
+                                            ? new Glance.Nothing()
+                                            : new Glance.Something())));
         }
 
         private void glanced(int shard, Glance glance) {
             glances.put(shard, glance);
-            if (shard == awaitedShard) {
-                awaitedShard = -1;
-                seek(shard);
+            LetterCursor at = awaited;
+            if (at != null && at.shard() == shard) {
+                awaited = null;
+                seek(Optional.of(at));
             }
         }
 
-        private void take(Cursor at, DeadLetterPage part) {
+        private void take(LetterCursor at, DeadLetterPage part) {
             if (isFull() && part.getDeadLettersCount() > 0) {
-                answer(at.text());
+                answer(at.text(shards.map()));
                 return;
             }
             letters.addAll(part.getDeadLettersList());
             if (!part.getNextCursor().isEmpty()) {
-                answer(new Cursor(at.shard(), part.getNextCursor()).text());
+                answer(at.movedTo(part.getNextCursor(), shards.map()).text(shards.map()));
             } else {
-                loop.execute(() -> seek(at.shard() + 1));
+                loop.execute(() -> seek(at.nextShard(shards.map())));
             }
         }
 
-        private void failed(Cursor at, Problem problem) {
+        private void failed(LetterCursor at, Problem problem) {
             if (isFull()) {
-                answer(at.text());
+                answer(at.text(shards.map()));
             } else if (!problem.isUnavailable() || unanswered.size() + 1 == shards.count()) {
                 call.fail(problem);
             } else {
                 unanswered.add(at.shard());
-                loop.execute(() -> seek(at.shard() + 1));
+                loop.execute(() -> seek(at.nextShard(shards.map())));
             }
         }
 

@@ -82,6 +82,7 @@ public final class HttpApi implements HttpHandler {
         OrderEndpoints orders = new OrderEndpoints(loop, shards, tokens, cluster.budget());
         SearchEndpoints searches = new SearchEndpoints(loop, shards, cluster.budget());
         DeadLetterEndpoints letters = new DeadLetterEndpoints(loop, shards);
+        ShardEndpoints splits = new ShardEndpoints(cluster);
         ClusterEndpoints nodes = new ClusterEndpoints(loop, cluster, shards, departure);
         RecoveryEndpoints recovery = new RecoveryEndpoints(shards);
         SettingsEndpoints settings = new SettingsEndpoints(cluster);
@@ -112,6 +113,8 @@ public final class HttpApi implements HttpHandler {
                 get(RecoveryEndpoints.PATH, OPERATOR, recovery::read),
                 get(SettingsEndpoints.PATH, OPERATOR, settings::read),
                 Route.patch(SettingsEndpoints.PATH, OPERATOR, settings::change),
+                get("/v1/shards", OPERATOR, splits::read),
+                post("/v1/shards/split", OPERATOR, splits::split),
                 get("/v1/topology", EITHER_KEY, nodes::topology),
                 get("/livez", ANYONE, nodes::liveness),
                 get("/healthz", ANYONE, nodes::health),

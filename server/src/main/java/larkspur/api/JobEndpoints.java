@@ -38,7 +38,8 @@ final class JobEndpoints {
         Filters.JobBody body = Filters.read(call.json());
         DeadLetterFilter filter = body.filter();
         UUID key = IdempotencyKey.readDigest(call.headers());
-        Optional<Preview> preview = body.preview().map(text -> Preview.parse(text, verb, filter, shards.count()));
+        Optional<Preview> preview = body.preview()
+                .map(text -> Preview.parse(text, verb, filter, shards.map().founded()));
         if (call.query().flag("dry_run")) {
             if (preview.isPresent()) {
                 throw Problem.invalid(Preview.FIELD, "is what a dry run gives, so a dry run takes none");
@@ -165,7 +166,8 @@ final class JobEndpoints {
                 shard -> {
                     Request.Builder start = Request.newBuilder().setStartJob(spec);
                     preview.ifPresentOrElse(
-                            seen -> start.setPreviewed(seen.part(shard)), () -> start.setJobStartedAt(startedAt));
+                            seen -> start.setPreviewed(seen.part(shard, shards.map())),
+                            () -> start.setJobStartedAt(startedAt));
                     return start.build();
                 },
                 (found, heard) -> answerStart(call, spec, found, heard));

@@ -1,5 +1,8 @@
 package larkspur.api;
 
+import java.util.function.Consumer;
+import tools.jackson.core.JsonGenerator;
+
 /** The nodes as the directory knows them, and what an operator can do to one. */
 final class NodeEndpoints {
     private final Cluster cluster;
@@ -22,17 +25,19 @@ final class NodeEndpoints {
                     .node(call.id())
                     .orElseThrow(() -> Problem.notFound("There is no such node. /v1/nodes lists their numbers."))
                     .id();
-            return () -> cluster.act(node, action, result -> answer(call, node, result));
+            return () -> cluster.act(
+                    node,
+                    action,
+                    result -> answer(call, result, json -> {
+                        MapView map = new MapView(cluster.topology());
+                        map.writeNode(json, map.nodes().get(node));
+                    }));
         };
     }
 
-    private void answer(Call call, int node, Topology.Result result) {
+    static void answer(Call call, Topology.Result result, Consumer<JsonGenerator> ifDone) {
         switch (result) {
-            case Topology.Done _ -> {
-                MapView map = new MapView(cluster.topology());
-                call.respond(Json.response(
-                        202, json -> map.writeNode(json, map.nodes().get(node))));
-            }
+            case Topology.Done _ -> call.respond(Json.response(202, ifDone));
             case Topology.Refused(String reason) -> call.fail(new Problem(409, "unsafe", reason));
             case Topology.NoAnswer _ ->
                 call.fail(Problem.unavailable(

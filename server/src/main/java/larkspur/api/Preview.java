@@ -8,6 +8,7 @@ import larkspur.api.v1.PreviewToken;
 import larkspur.intake.v1.DeadLetterFilter;
 import larkspur.intake.v1.Previewed;
 import larkspur.intake.v1.Verb;
+import larkspur.platform.ShardMap;
 
 /**
  * What a dry run saw in each shard. The caller carries it to the start of the job as an opaque token, so no node has to remember
@@ -27,15 +28,15 @@ record Preview(PreviewToken token) {
     }
 
     /** Refuses a token that is damaged, or was given for another verb or filter. */
-    static Preview parse(String text, Verb verb, DeadLetterFilter filter, int shards) {
+    static Preview parse(String text, Verb verb, DeadLetterFilter filter, int foundedShards) {
         PreviewToken token;
         try {
             token = PreviewToken.parseFrom(Base64.getUrlDecoder().decode(text.strip()));
         } catch (IllegalArgumentException | InvalidProtocolBufferException e) {
             throw mismatch();
         }
-        if (token.getMatchedCount() != shards
-                || token.getLastNumberCount() != shards
+        if (token.getMatchedCount() < foundedShards
+                || token.getLastNumberCount() != token.getMatchedCount()
                 || token.getChecksum() != checksum(verb, filter, token)) {
             throw mismatch();
         }
@@ -46,10 +47,10 @@ record Preview(PreviewToken token) {
         return Base64.getUrlEncoder().withoutPadding().encodeToString(token.toByteArray());
     }
 
-    /** A shard that has split off since the token was checked takes nothing. */
-    Previewed part(int shard) {
+    /** A shard that has split off since has some of its parent's letters, under the same numbers. */
+    Previewed part(int shard, ShardMap map) {
         if (shard >= token.getMatchedCount()) {
-            return Previewed.getDefaultInstance();
+            return part(map.parentOf(shard), map);
         }
         return Previewed.newBuilder()
                 .setMatched(token.getMatched(shard))

@@ -62,6 +62,7 @@ final class RecoveryEndpoints {
                     .writeNumberProperty("undecided", report.getUndecided());
             Json.object(out, "findings", report.getFindings(), RecoveryEndpoints::writeFindings);
         });
+        json.writeNumberProperty("founded_shards", shards.map().founded());
         Json.numbers(
                 json,
                 "unanswered_shards",

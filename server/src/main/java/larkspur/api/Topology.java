@@ -9,7 +9,17 @@ import java.util.List;
  * @param era tells apart the maps that a restore has given the same version
  * @param nodes by number. The list only grows
  */
-public record Topology(long version, long era, List<Node> nodes, List<Group> groups) {
+public record Topology(long version, long era, List<Node> nodes, List<Group> groups, Splits splits) {
+
+    /**
+     * Shards split until there are as many as wanted.
+     *
+     * @param wanted 0 if no split is due
+     * @param waitsFor empty unless the next is held up
+     */
+    public record Splits(int wanted, String waitsFor) {
+        public static final Splits NONE = new Splits(0, "");
+    }
 
     /** One node. Its zone is empty if it names none. */
     public record Node(int id, String url, String zone, State state) {}

@@ -145,7 +145,7 @@ public final class Archive {
         PeerReadCheck witnesses = new PeerReadCheck(loop, network, intakes, vault, labels, sightings);
         Archivist archivist = new Archivist(
                 loop, random, intakes, vault, () -> settings.age(), setup.sizes(), labels, witnesses, writes);
-        reader = new Reader(loop, new Finder(vault), reads);
+        reader = new Reader(loop, intakes::folderOf, new Finder(vault), reads);
         ArchiveRecall restorer = new ArchiveRecall(loop, intakes, reader);
         loop.execute(() -> restorer.visitFrom(0));
         StoreWorker checks = new StoreWorker(

@@ -192,8 +192,8 @@ final class Archivist {
 
         private void write() {
             Packer packer = new Packer(
-                    ShardFiles.orders(vault, archive, sweep.shard),
-                    ShardFiles.indexes(vault, archive, sweep.shard),
+                    ShardFiles.orders(vault, archive, intakes.folderOf(sweep.shard)),
+                    ShardFiles.indexes(vault, archive, intakes.folderOf(sweep.shard)),
                     sizes,
                     Bytes.of(random.nextLong(), random.nextLong()));
             errands.run(

@@ -81,7 +81,7 @@ record ErasureSweeper(
             this.label = label;
             this.sweep = sweep;
             this.folders = Stream.concat(Stream.of(label.getId()), sweep.getFormerArchivesList().stream())
-                    .map(id -> ShardFiles.orders(vault, id, shard))
+                    .map(id -> ShardFiles.orders(vault, id, intakes.folderOf(shard)))
                     .toList();
             this.eraser = new FileEraser(sweep.getErasuresList(), () -> Labels.requireHome(vault, label));
         }

@@ -5,12 +5,20 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import larkspur.intake.v1.ArchiveRequest;
 import larkspur.intake.v1.Reply;
+import larkspur.platform.ShardMap;
 
 /** The shards, as the archive sees them from one node. All calls, both ways, are on the loop. */
 public interface Intakes {
     int self();
 
     int shards();
+
+    ShardMap shardMap();
+
+    /** A shard that has been split off goes on in the folders of its root, so that no file need move. */
+    default int folderOf(int shard) {
+        return shardMap().rootOf(shard);
+    }
 
     /** A belief, which only spreads the work. Nothing goes wrong if two nodes hold it. */
     boolean leads(int shard);

@@ -65,10 +65,12 @@ final class LostOrderSearch {
         Set<File> files = new LinkedHashSet<>();
         // A cluster whose backup is older than its archive's label has drawn a new id since.
         for (String archive : known.getEdition() == 0 ? Labels.idsIn(vault) : List.of(label.getId())) {
-            ShardFiles.orders(vault, archive, shard).list().forEach(name -> files.add(new File(archive, name)));
+            ShardFiles.orders(vault, archive, intakes.folderOf(shard))
+                    .list()
+                    .forEach(name -> files.add(new File(archive, name)));
         }
         Labels.requireHome(vault, label);
-        ShardFiles indexes = ShardFiles.indexes(vault, label.getId(), shard);
+        ShardFiles indexes = ShardFiles.indexes(vault, label.getId(), intakes.folderOf(shard));
         for (Slice slice : known.getSlicesList()) {
             for (Run index : Index.parseFrom(slice.getIndex()).getRunsList()) {
                 try {
@@ -89,7 +91,7 @@ final class LostOrderSearch {
             return;
         }
         File file = files.next();
-        ShardFiles orders = ShardFiles.orders(vault, file.archive, shard);
+        ShardFiles orders = ShardFiles.orders(vault, file.archive, intakes.folderOf(shard));
         worker.run(() -> ordersIn(orders, file.name), read -> {
             if (read.isEmpty()) {
                 then.accept(false);

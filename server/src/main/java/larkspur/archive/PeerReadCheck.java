@@ -135,7 +135,8 @@ final class PeerReadCheck {
     }
 
     private void lookFor(int asker, Label archive, Sighting question) {
-        errands.run(() -> has(archive, question), seen -> {
+        int folder = intakes.folderOf(question.getShard());
+        errands.run(() -> has(archive, folder, question), seen -> {
             askers.remove(asker);
             if (!seen.orElse(true)) {
                 errands.complain(
@@ -149,9 +150,8 @@ final class PeerReadCheck {
     }
 
     /** Throws if the vault has lost its label too, as an empty mount point, since that says nothing about the writer's. */
-    private boolean has(Label archive, Sighting question) throws IOException {
-        String path =
-                ShardFiles.indexes(vault, archive.getId(), question.getShard()).pathOf(question.getIndex());
+    private boolean has(Label archive, int folder, Sighting question) throws IOException {
+        String path = ShardFiles.indexes(vault, archive.getId(), folder).pathOf(question.getIndex());
         try {
             return vault.read(path, 0, 1).length > 0;
         } catch (NoSuchFileException _) {

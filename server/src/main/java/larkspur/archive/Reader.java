@@ -7,6 +7,7 @@ import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.IntUnaryOperator;
 import larkspur.archive.Finder.Found;
 import larkspur.intake.v1.Lookup;
 import larkspur.intake.v1.OrderSearch;
@@ -27,11 +28,13 @@ final class Reader {
     }
 
     private final Loop loop;
+    private final IntUnaryOperator folderOf;
     private final Finder finder;
     private final StoreWorker errands;
     private int waiting;
 
-    Reader(Loop loop, Finder finder, StoreWorker errands) {
+    Reader(Loop loop, IntUnaryOperator folderOf, Finder finder, StoreWorker errands) {
+        this.folderOf = folderOf;
         this.loop = loop;
         this.finder = finder;
         this.errands = errands;
@@ -43,19 +46,21 @@ final class Reader {
      * @param needed whether the caller has nothing to show without the archive, and so waits for as long as it may
      */
     void find(int shard, Lookup lookup, boolean needed, Consumer<Found> then) {
+        int folder = folderOf.applyAsInt(shard);
         if (finder.rulesOut(lookup)) {
             then.accept(new Found(List.of(), true));
             return;
         }
         run(
                 needed ? PATIENCE : PATIENCE_WITH_ORDERS_IN_HAND,
-                hurried -> finder.find(shard, lookup, hurried),
+                hurried -> finder.find(folder, lookup, hurried),
                 found -> then.accept(found.orElse(Found.NOTHING_YET)));
     }
 
     /** Calls back once, with nothing if the archive could not say. */
     void search(int shard, OrderSearch search, Lookup lookup, Consumer<Optional<ArchiveSearch.Step>> then) {
-        run(PATIENCE, hurried -> finder.search(shard, search, lookup, hurried), then);
+        int folder = folderOf.applyAsInt(shard);
+        run(PATIENCE, hurried -> finder.search(folder, search, lookup, hurried), then);
     }
 
     private <T> void run(Duration patience, Reading<T> reading, Consumer<Optional<T>> then) {

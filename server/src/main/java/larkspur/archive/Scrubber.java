@@ -21,8 +21,8 @@ import larkspur.intake.v1.ArchiveRequest;
 import larkspur.intake.v1.Lookup;
 import larkspur.intake.v1.Reply;
 import larkspur.intake.v1.Slice;
-import larkspur.platform.Buckets;
 import larkspur.platform.Loop;
+import larkspur.platform.ShardRange;
 import larkspur.spi.Bytes;
 import org.jspecify.annotations.Nullable;
 
@@ -76,12 +76,14 @@ final class Scrubber {
             this.next = next;
         }
 
-        /** Returns whether that was its last slice. */
-        boolean pass(Slice slice) {
+        /** Returns whether that was its last slice. After a split the shard also has those of the other half, which it leaves out. */
+        boolean pass(Slice slice, ShardRange range) {
+            ByteString first = OrderKeys.startOf(range.first());
             start = Objects.requireNonNullElse(start, slice.getFrom());
-            boolean atEnd = slice.getTo().equals(OrderKeys.END);
-            boolean last = wrapped ? Bytes.compare(slice.getTo(), start) >= 0 : atEnd && start.isEmpty();
-            next = atEnd ? ByteString.EMPTY : slice.getTo();
+            boolean atEnd = Bytes.compare(slice.getTo(), OrderKeys.startOf(range.end())) >= 0;
+            boolean last =
+                    wrapped ? Bytes.compare(slice.getTo(), start) >= 0 : atEnd && Bytes.compare(start, first) <= 0;
+            next = atEnd ? first : slice.getTo();
             wrapped |= atEnd;
             return last;
         }
@@ -180,18 +182,19 @@ final class Scrubber {
     }
 
     private ByteString anyKeyOf(int shard) {
-        return OrderKeys.startOf(((long) shard * Buckets.COUNT + random.nextInt(Buckets.COUNT)) / intakes.shards());
+        ShardRange range = intakes.shardMap().rangeOf(shard);
+        return OrderKeys.startOf(random.nextInt(range.first(), range.end()));
     }
 
     private void take(int shard, Round round, Lookup lookup) {
         Slice slice = lookup.getSlices(0);
-        if (round.pass(slice)) {
+        if (round.pass(slice, intakes.shardMap().rangeOf(shard))) {
             rounds.remove(shard);
             restingShards.add(shard);
             loop.schedule(betweenRounds, () -> restingShards.remove(shard));
         }
-        ShardFiles indexes = ShardFiles.indexes(vault, lookup.getArchive(), shard);
-        ShardFiles orders = ShardFiles.orders(vault, lookup.getArchive(), shard);
+        ShardFiles indexes = ShardFiles.indexes(vault, lookup.getArchive(), intakes.folderOf(shard));
+        ShardFiles orders = ShardFiles.orders(vault, lookup.getArchive(), intakes.folderOf(shard));
         for (Run index : Bytes.decode(Index.parser(), slice.getIndex()).getRunsList()) {
             due.add(new IndexCheck(indexes, orders, slice, index));
         }

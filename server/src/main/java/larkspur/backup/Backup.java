@@ -174,6 +174,18 @@ public final class Backup {
         }
     }
 
+    /** What splits must wait for, or "". A new shard's backup rests on its parent's at first. */
+    public String holdsSplits() {
+        if (!settings.isOn()) {
+            return "";
+        }
+
+        forgetEndedTerms();
+        return shippers.values().stream().filter(Shipper::isRestorable).count() < led.size()
+                ? "the backup to catch up"
+                : "";
+    }
+
     public NodeReport.Backup status() {
         forgetEndedTerms();
         Duration lag = settings.isOn() && destination == null

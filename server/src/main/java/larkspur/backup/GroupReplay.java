@@ -13,6 +13,8 @@ import larkspur.backup.v1.LogSegment;
 import larkspur.engine.fence.RestoredFence;
 import larkspur.engine.transactions.EventMarks;
 import larkspur.platform.Disk;
+import larkspur.platform.ShardMap;
+import larkspur.platform.ShardRange;
 import larkspur.replication.LogTail;
 import larkspur.replication.RestoredStore;
 import larkspur.storage.Position;
@@ -22,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 final class GroupReplay implements AutoCloseable {
     private final RestorePoint point;
     private final Restore.Choice choice;
+    private final ShardMap shards;
     private final ReadAhead<LogSegment> segments;
     private final RestoredStore store;
     private final Queue<LogTail.Entry> entries = new ArrayDeque<>();
@@ -32,22 +35,24 @@ final class GroupReplay implements AutoCloseable {
 
     GroupReplay(
             RestorePoint point,
-            List<RestorePoint.Span> spans,
+            RestorePath path,
             Restore.Choice choice,
+            ShardMap shards,
             Restore.Folder folder,
             Executor readers)
             throws IOException {
         this.point = point;
         this.choice = choice;
+        this.shards = shards;
         this.segments = new ReadAhead<>(
                 readers,
-                spans.stream()
+                path.spans().stream()
                         .flatMap(span -> LongStream.rangeClosed(span.first(), span.last())
-                                .mapToObj(number -> () -> span.chain().read(number))));
-        this.segmentMillis = point.base().getAtMillis();
+                                .mapToObj(number -> () -> span.read(number))));
+        this.segmentMillis = path.base().getAtMillis();
         GroupFolder source = point.chain().folder();
         load(
-                BaseFolder.of(source, point.base()),
+                BaseFolder.of(path.folder(), path.base()),
                 folder.disk(),
                 RestoredStore.incoming(folder.disk(), folder.engine(), source.group()),
                 readers);
@@ -79,6 +84,9 @@ final class GroupReplay implements AutoCloseable {
     boolean advanceWith(List<GroupReplay> others) throws IOException {
         Position before = store.end();
         for (LogTail.Entry entry = peek(); entry != null; entry = peek()) {
+            if (RestoredStore.forksFrom(shards.count(), entry.bytes())) {
+                break;
+            }
             if (!others.isEmpty()) {
                 EventMarks next = marks.with(RestoredStore.writesIn(entry.bytes(), EventMarks.KEYS)::get);
                 if (others.stream().anyMatch(other -> next.isAheadOf(other.marks))) {
@@ -94,6 +102,7 @@ final class GroupReplay implements AutoCloseable {
     /** Whether its rows are a state that the group has had, and that fits the others'. Otherwise its base is too late. */
     boolean fits(List<GroupReplay> others) {
         return store.end().index() >= point.base().getWholeAtIndex()
+                && RestoredFence.childrenIn(store::get).stream().allMatch(child -> child < shards.count())
                 && others.stream().noneMatch(other -> marks.isAheadOf(other.marks));
     }
 
@@ -103,7 +112,16 @@ final class GroupReplay implements AutoCloseable {
     }
 
     /** Makes the rows durable, with their shard closed, here and in the other folders. Returns their last entry. */
-    Position finish(List<Restore.Folder> others) {
+    Position finish(List<Restore.Folder> others) throws DamagedBackup {
+        GroupFolder source = point.chain().folder();
+        int shard = source.group().shard();
+        if ((shard >= shards.founded() && !RestoredFence.nameIn(store::get).startsWith(shard + "."))
+                || RestoredFence.childrenIn(store::get).size()
+                        < shards.rangeOf(shard).depth()
+                                - ShardRange.ofNew(shards.founded(), shard).depth()) {
+            throw new DamagedBackup(
+                    source.path() + " can't be read as far as its split. Give --before with a time before that split");
+        }
         RestoredFence.close(store::get, store::finish);
         others.forEach(other -> store.copyTo(other.disk(), other.engine()));
         return store.end();
@@ -131,7 +149,10 @@ final class GroupReplay implements AutoCloseable {
             throw new DamagedBackup("%s lacks the entries after %d"
                     .formatted(point.chain().folder().path(), store.end().index()));
         }
-        segmentMillis = segment.getState().getAtMillis();
+        // A chain's first segment is empty, though entries may be waiting.
+        if (segment.getEntriesCount() > 0) {
+            segmentMillis = segment.getState().getAtMillis();
+        }
         for (LogSegment.Entry entry : segment.getEntriesList()) {
             if (++index > store.end().index()) {
                 entries.add(new LogTail.Entry(new Position(entry.getTerm(), index), entry.getBytes()));

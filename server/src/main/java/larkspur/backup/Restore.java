@@ -9,6 +9,7 @@ import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -25,6 +26,7 @@ import larkspur.directory.MapFile;
 import larkspur.platform.Disk;
 import larkspur.platform.Releases;
 import larkspur.platform.Seal;
+import larkspur.platform.ShardMap;
 import larkspur.replication.GroupId;
 import larkspur.replication.Limits;
 import larkspur.replication.RestoredStore;
@@ -61,6 +63,7 @@ public final class Restore {
 
     private final Choice choice;
     private final ClusterShape shape;
+    private final ShardMap shardMap;
     private final Map<GroupId, RestorePoint> points = new LinkedHashMap<>();
 
     /** Finds where each group's backup ends, and writes nothing. */
@@ -79,6 +82,7 @@ public final class Restore {
         for (GroupId group : groupsOf(shape)) {
             points.put(group, ends.next());
         }
+        this.shardMap = addSplits(files, lineage);
         Optional<String> refusal = Releases.refusal(Releases.CURRENT, "The backup", clusterVersion());
         if (refusal.isPresent()) {
             throw new IOException(refusal.get());
@@ -91,6 +95,31 @@ public final class Restore {
                 .mapToInt(point -> point.state().getShape().getClusterVersion())
                 .max()
                 .orElseThrow();
+    }
+
+    /** Takes each split, in their order, while both its halves can be restored. The other shards then stop before their later forks. */
+    private ShardMap addSplits(BackupFiles files, String lineage) throws IOException {
+        for (ShardMap map = ShardMap.unsplit(shape.getShards()); ; map = new ShardMap(map.founded(), map.count() + 1)) {
+            GroupId child = new GroupId(shape.getGroups(0), map.count());
+            RestorePoint parent =
+                    Objects.requireNonNull(points.get(new GroupId(child.name(), map.parentOf(child.shard()))));
+            Optional<RestorePoint> point = parent.state().containsChildren(child.shard())
+                    ? RestorePoint.latest(new GroupFolder(files, lineage, child).chains(), choice)
+                    : Optional.empty();
+            if (point.isEmpty() || !splits().canTake(point.get())) {
+                return map;
+            }
+            points.put(child, point.get());
+        }
+    }
+
+    private StoredSplits splits() {
+        return new StoredSplits(
+                shape.getShards(), shard -> Optional.ofNullable(points.get(new GroupId(shape.getGroups(0), shard))));
+    }
+
+    public int shards() {
+        return shardMap.count();
     }
 
     /** The lineages that have a backup in the store. */
@@ -136,10 +165,12 @@ public final class Restore {
             throws IOException {
         Map<GroupId, List<Integer>> replicas = founding.replicas();
         Function<GroupId, List<Folder>> holders = group -> folders.stream()
-                .filter(folder -> replicas.getOrDefault(group, List.of()).contains(folder.node))
+                .filter(folder -> replicas.getOrDefault(
+                                new GroupId(group.name(), shardMap.rootOf(group.shard())), List.of())
+                        .contains(folder.node))
                 .toList();
         Map<Integer, Future<ShardRestore.Outcome>> shards = new TreeMap<>();
-        for (int shard = 0; shard < shape.getShards(); shard++) {
+        for (int shard = 0; shard < shardMap.count(); shard++) {
             Map<GroupId, RestorePoint> groups = new LinkedHashMap<>();
             for (String name : shape.getGroupsList()) {
                 groups.computeIfAbsent(new GroupId(name, shard), points::get);
@@ -149,7 +180,10 @@ public final class Restore {
             if (any.isPresent()) {
                 shards.put(
                         shard,
-                        ReadAhead.start(workers, new ShardRestore(groups, choice, holders, any.get(), readers)::run));
+                        ReadAhead.start(
+                                workers,
+                                new ShardRestore(groups, choice, shardMap, splits(), holders, any.get(), readers)
+                                        ::run));
             }
         }
         Map<GroupId, Position> ends = new LinkedHashMap<>();
@@ -163,7 +197,7 @@ public final class Restore {
             Map<GroupId, Position> held = new LinkedHashMap<>(ends);
             held.keySet().removeIf(group -> !holders.apply(group).contains(folder));
             RestoredStore.beginLog(folder.disk, limits, held);
-            MapFile.foundWithData(folder.disk, clusterId(founding), founding, clusterVersion());
+            MapFile.foundWithData(folder.disk, clusterId(founding), founding, points.keySet(), clusterVersion());
         }
         return reached;
     }

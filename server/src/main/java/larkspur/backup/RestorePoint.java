@@ -6,12 +6,32 @@ import java.util.List;
 import java.util.Optional;
 import larkspur.backup.v1.BaseRef;
 import larkspur.backup.v1.ChainState;
+import larkspur.backup.v1.ChainStateOrBuilder;
+import larkspur.backup.v1.LogSegment;
 import org.jspecify.annotations.Nullable;
 
 /** A state of one group that the store can give back: that at the end of a segment, from a base and the segments since. Its methods that can fail block. */
 record RestorePoint(Chain chain, long segment, ChainState state) {
-    /** Consecutive segments of one chain. */
-    record Span(Chain chain, long first, long last) {
+    /** Consecutive segments of one chain, without the entries after an index. */
+    record Span(Chain chain, long first, long last, long lastIndex) {
+        Span upTo(long index) {
+            return new Span(chain, first, last, Math.min(lastIndex, index));
+        }
+
+        LogSegment read(long number) throws IOException {
+            LogSegment whole = chain.read(number);
+            long surplus = whole.getState().getLast().getIndex() - lastIndex;
+            if (surplus <= 0) {
+                return whole;
+            }
+            LogSegment.Builder cut = whole.toBuilder()
+                    .clearEntries()
+                    .addAllEntries(whole.getEntriesList()
+                            .subList(0, (int) Math.max(0, whole.getEntriesCount() - surplus)));
+            cut.getStateBuilder().getLastBuilder().setIndex(lastIndex);
+            return cut.build();
+        }
+
         long count() {
             return last - first + 1;
         }
@@ -28,7 +48,9 @@ record RestorePoint(Chain chain, long segment, ChainState state) {
                 break;
             }
             RestorePoint end = endOf(chain, choice);
-            if (end != null && end.state.hasBase()) {
+            if (end != null
+                    && (end.state.hasBase()
+                            || (end.state.hasForkedAt() && !end.state.getName().isEmpty()))) {
                 best = best == null
                                 || end.state.getLast().getIndex()
                                         > best.state.getLast().getIndex()
@@ -92,9 +114,11 @@ record RestorePoint(Chain chain, long segment, ChainState state) {
         for (RestorePoint end = this;
                 ;
                 end = at(chain.folder().chain(end.state.getParent()), end.state.getParentSegment())) {
-            boolean hasBase = end.chain.name().equals(base().getChain());
-            spans.addFirst(new Span(end.chain, hasBase ? base().getFirstSegment() : 0, end.segment));
-            if (hasBase) {
+            boolean isFirst = state.hasBase()
+                    ? end.chain.name().equals(base().getChain())
+                    : end.state.getParent().isEmpty();
+            spans.addFirst(new Span(end.chain, isFirst ? base().getFirstSegment() : 0, end.segment, Long.MAX_VALUE));
+            if (isFirst) {
                 return spans;
             }
         }
@@ -102,14 +126,29 @@ record RestorePoint(Chain chain, long segment, ChainState state) {
 
     /** The same state from the base before, or if there is none, the latest state of the chains before this base's. */
     Optional<RestorePoint> withoutItsBase(Restore.Choice choice) throws IOException {
-        Chain ofBase = chain.folder().chain(base().getChain());
-        ChainState before = ofBase.read(base().getFirstSegment() - 1).getState();
-        return before.hasBase()
-                ? Optional.of(new RestorePoint(
-                        chain,
-                        segment,
-                        state.toBuilder().setBase(before.getBase()).build()))
-                : latestBefore(ofBase, choice);
+        Optional<RestorePoint> same = fromEarlierBase();
+        return same.isPresent()
+                ? same
+                : latestBefore(state.hasBase() ? chain.folder().chain(base().getChain()) : chain, choice);
+    }
+
+    /** The same state from the base before, which may be the parent's. */
+    Optional<RestorePoint> fromEarlierBase() throws IOException {
+        if (!state.hasBase()) {
+            return Optional.empty();
+        }
+        ChainState before = chain.folder()
+                .chain(base().getChain())
+                .read(base().getFirstSegment() - 1)
+                .getState();
+        ChainState.Builder same = before.hasBase()
+                ? state.toBuilder().setBase(before.getBase())
+                : state.toBuilder().clearBase();
+        return Optional.of(new RestorePoint(chain, segment, same.build())).filter(_ -> isRestorable(before));
+    }
+
+    static boolean isRestorable(ChainStateOrBuilder state) {
+        return state.hasBase() || state.hasForkedAt();
     }
 
     static Optional<RestorePoint> latestBefore(Chain chain, Restore.Choice choice) throws IOException {

@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
+import larkspur.platform.ShardMap;
 import larkspur.replication.GroupId;
 import larkspur.storage.Position;
 import larkspur.storage.StoreFolder;
@@ -25,6 +26,8 @@ final class ShardRestore {
 
     private final Map<GroupId, RestorePoint> points;
     private final Restore.Choice choice;
+    private final ShardMap shards;
+    private final StoredSplits splits;
     private final Function<GroupId, List<Restore.Folder>> holders;
     private final Restore.Folder scratch;
     private final Executor readers;
@@ -33,11 +36,15 @@ final class ShardRestore {
     ShardRestore(
             Map<GroupId, RestorePoint> points,
             Restore.Choice choice,
+            ShardMap shards,
+            StoredSplits splits,
             Function<GroupId, List<Restore.Folder>> holders,
             Restore.Folder scratch,
             Executor readers) {
         this.points = new LinkedHashMap<>(points);
         this.choice = choice;
+        this.shards = shards;
+        this.splits = splits;
         this.holders = holders;
         this.scratch = scratch;
         this.readers = readers;
@@ -77,24 +84,26 @@ final class ShardRestore {
     private boolean open(Map<GroupId, GroupReplay> replays) throws IOException {
         for (RestorePoint point : List.copyOf(points.values())) {
             GroupId group = point.chain().folder().group();
-            List<RestorePoint.Span> spans = List.of();
+            RestorePath path = null;
             try {
-                spans = point.spans();
+                path = RestorePath.to(point, splits)
+                        .orElseThrow(
+                                () -> new DamagedBackup(point.chain().folder().path()
+                                        + " has no base, and its parent's backup lacks the split"));
                 replays.put(
                         group,
                         new GroupReplay(
                                 point,
-                                spans,
+                                path,
                                 choice,
+                                shards,
                                 holders.apply(group).stream().findFirst().orElse(scratch),
                                 readers));
             } catch (DamagedBackup e) {
                 choice.onDamage().accept(e);
                 fallBack(
                         point,
-                        spans.isEmpty()
-                                ? RestorePoint.latestBefore(point.chain(), choice)
-                                : point.withoutItsBase(choice));
+                        path == null ? RestorePoint.latestBefore(point.chain(), choice) : point.withoutItsBase(choice));
                 return false;
             }
         }
@@ -128,14 +137,14 @@ final class ShardRestore {
                 earlier.orElseThrow(() -> new DamagedBackup(folder.path() + " has no base that can be used")));
     }
 
-    private Outcome finish(Map<GroupId, GroupReplay> replays) {
+    private Outcome finish(Map<GroupId, GroupReplay> replays) throws DamagedBackup {
         Map<GroupId, Position> ends = new LinkedHashMap<>();
-        replays.forEach((group, replay) -> {
-            List<Restore.Folder> folders = holders.apply(group);
+        for (var replay : replays.entrySet()) {
+            List<Restore.Folder> folders = holders.apply(replay.getKey());
             if (!folders.isEmpty()) {
-                ends.put(group, replay.finish(folders.subList(1, folders.size())));
+                ends.put(replay.getKey(), replay.getValue().finish(folders.subList(1, folders.size())));
             }
-        });
+        }
         return new Outcome(
                 ends,
                 replays.values().stream()

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
 import larkspur.backup.v1.ChainState;
+import larkspur.backup.v1.ChainStateOrBuilder;
 import larkspur.backup.v1.EntryId;
 import larkspur.backup.v1.LogSegment;
 import larkspur.replication.LogTail;
@@ -35,6 +36,10 @@ final class Shipper {
     private final Ancestry ancestry;
     private final BaseWriter bases;
     private final ChainUpkeep upkeep;
+
+    /** The shard that the group's latest split made, or 0. A fork ends the term. */
+    private final int lastSplit;
+
     private final Queue<Held> held = new ArrayDeque<>();
 
     /** Null until one is begun, and after it is given up. */
@@ -50,12 +55,18 @@ final class Shipper {
 
     private boolean busy;
     private boolean overtaken;
+    private boolean seekingSplit;
+
+    /** See {@link ChainState#getStoredSplit}. */
+    private int storedSplit;
+
     private boolean stopped;
 
     Shipper(Destination to, LedGroup group, LogTail tail) {
         this.to = to;
         this.group = group;
         this.tail = tail;
+        this.lastSplit = lastSplitOf(group);
         this.folder = new GroupFolder(to.files(), group.fence().lineage(), group.id());
         this.ancestry = new Ancestry(group.store());
         this.bases = new BaseWriter(to, tail, this::isLive);
@@ -75,7 +86,15 @@ final class Shipper {
         return Duration.ofNanos(to.loop().nanoTime() - coveredNanos);
     }
 
-    /** Whether its chain can be restored. */
+    /** Whether its chain can be restored, if only with the help of its parent's. */
+    boolean isRestorable() {
+        return isRestorable(stored);
+    }
+
+    private boolean isRestorable(ChainStateOrBuilder state) {
+        return RestorePoint.isRestorable(state) && storedSplit >= lastSplit;
+    }
+
     boolean hasBase() {
         return stored.hasBase();
     }
@@ -109,6 +128,7 @@ final class Shipper {
                             + ", which a restore would take. Give each its own --backup");
         }
         advance();
+        seekSplit();
         Chain current = chain;
         if (current != null && nextSegment > 0) {
             bases.advance(current, nextSegment, stored);
@@ -132,6 +152,32 @@ final class Shipper {
         } else {
             ship(chain);
         }
+    }
+
+    private static int lastSplitOf(LedGroup group) {
+        return group.fence().children().keySet().stream()
+                .max(Integer::compare)
+                .orElse(group.fence().birth().isPresent() ? group.id().shard() : 0);
+    }
+
+    /** A restore takes what either half has done since a split only once both halves have shipped that split. */
+    private void seekSplit() {
+
+        if (seekingSplit || storedSplit >= lastSplit || !RestorePoint.isRestorable(stored) || !isLive()) {
+            return;
+        }
+        seekingSplit = true;
+        StoredSplits splits = StoredSplits.beside(folder, to.shape().get().getShards());
+        to.segments().run(() -> splits.reach(lastSplit), reached -> {
+            seekingSplit = false;
+            if (reached.orElse(false)) {
+                storedSplit = lastSplit;
+                release();
+                advance();
+            } else if (!held.isEmpty()) {
+                to.loop().schedule(PERIOD.dividedBy(10), this::seekSplit);
+            }
+        });
     }
 
     private void giveUpChain() {
@@ -166,34 +212,53 @@ final class Shipper {
         busy = true;
         ancestry.add(fence);
         group.store()
-                .whenConfirmed(() -> begin(fence, own.flatMap(this::continuing).orElseGet(this::afresh)));
+                .whenConfirmed(() -> begin(
+                        fence, own.flatMap(this::continuing).or(this::fromFork).orElseGet(this::afresh)));
     }
 
     private Optional<ChainState.Builder> continuing(Survey parent) {
         EntryId last = parent.state().getLast();
-        return parent.state().hasBase() && tail.seek(new Position(last.getTerm(), last.getIndex()))
+        return RestorePoint.isRestorable(parent.state()) && tail.seek(new Position(last.getTerm(), last.getIndex()))
                 ? Optional.of(parent.state().toBuilder()
                         .setParent(parent.chain().name())
                         .setParentSegment(parent.lastSegment()))
                 : Optional.empty();
     }
 
+    /** A shard that has been split off inherits its parent's mark, which shows that the parent was being shipped to this store. */
+    private Optional<ChainState.Builder> fromFork() {
+        boolean inherited = StoreMark.read(group.store(), to)
+                .filter(mark -> !mark.row().getFolder().equals(folder.path()))
+                .isPresent();
+        return group.fence()
+                .birth()
+                .map(entry -> new Position(entry.getTerm(), entry.getIndex()))
+                .filter(fork -> inherited && tail.seek(fork))
+                .map(Shipper::idOf)
+                .map(fork ->
+                        ChainState.newBuilder().setForkedAt(fork).setLast(fork).setLastWrite(fork));
+    }
+
     private ChainState.Builder afresh() {
         LOG.info("The backup of {} starts from a new base", group.id());
         tail.seek(tail.end());
-        return ChainState.newBuilder().setLast(idOf(tail.end())).setLastWrite(ancestry.lastWrite());
+        return ChainState.newBuilder()
+                .setLast(idOf(tail.end()))
+                .setLastWrite(ancestry.lastWrite())
+                .setStoredSplit(lastSplit);
     }
 
     private void begin(Fence fence, ChainState.Builder first) {
         giveUpChain();
         chain = folder.chain(Chain.nameOf(fence, tail.end().term(), to.nextChainNumber()));
         nextSegment = 0;
+        storedSplit = first.getStoredSplit();
         write(chain, stamped(LogSegment.newBuilder(), first), coveredNanos);
     }
 
     private void ship(Chain into) {
         LogSegment.Builder segment = LogSegment.newBuilder();
-        ChainState.Builder state = stored.toBuilder();
+        ChainState.Builder state = stored.toBuilder().setStoredSplit(storedSplit);
         List<LogTail.Entry> entries = tail.take();
         for (LogTail.Entry entry : entries) {
             segment.addEntries(LogSegment.Entry.newBuilder()
@@ -208,7 +273,7 @@ final class Shipper {
                 .ifPresent(write -> state.setLastWrite(idOf(write.position())));
         bases.wholeAt(state.getLast().getIndex()).ifPresent(state::setBase);
         boolean covers =
-                state.hasBase() && state.getLast().getIndex() == tail.end().index();
+                isRestorable(state) && state.getLast().getIndex() == tail.end().index();
         long coveredThen = covers ? to.loop().nanoTime() : coveredNanos;
         if (state.build().equals(stored)) {
             coveredNanos = coveredThen;
@@ -218,6 +283,10 @@ final class Shipper {
     }
 
     private LogSegment stamped(LogSegment.Builder segment, ChainState.Builder state) {
+        // A term's first write is what divides a shard that has forked.
+        if (state.getLastWrite().getTerm() == tail.end().term()) {
+            state.setName(group.fence().name()).putAllChildren(group.fence().children());
+        }
         return segment.setState(state.setAtMillis(to.clock().millis())
                         .setShape(to.shape().get()))
                 .build();
@@ -260,6 +329,7 @@ final class Shipper {
         stored = segment.getState();
         coveredNanos = coveredThen;
         release();
+        seekSplit();
         if (leavesEntries || !held.isEmpty()) {
             advance();
         }
@@ -267,7 +337,7 @@ final class Shipper {
 
     private void release() {
         while (!held.isEmpty()
-                && hasBase()
+                && isRestorable()
                 && held.element().index <= stored.getLast().getIndex()) {
             held.remove().task.run();
         }

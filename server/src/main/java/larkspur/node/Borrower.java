@@ -85,6 +85,7 @@ final class Borrower {
                     .setBorrower(shard)
                     .setSpare(shortage.getSpare())
                     .setOwed(shortage.getOwed())
+                    .setShare(shortage.getShare())
                     .setBorrowed(borrowed);
             ask(lender, lender, Request.newBuilder().setBorrow(borrow), lent -> {
                 if (lent.getLoan().getTotal() > borrowed) {

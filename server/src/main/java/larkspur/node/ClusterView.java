@@ -112,6 +112,11 @@ record ClusterView(
         }
     }
 
+    @Override
+    public void splitTo(int shards, Consumer<Topology.Result> callback) {
+        submit(Command.newBuilder().setSplitTo(shards), callback);
+    }
+
     private void declareGone(int node, boolean mapIsCurrent, Consumer<Topology.Result> callback) {
         new GoneCheck(directory.atlas(), reports, node).run(doubt -> {
             Optional<String> refusal = doubt.or(() -> directory.refusalOfGone(node));

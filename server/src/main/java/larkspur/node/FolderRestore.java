@@ -40,6 +40,11 @@ public final class FolderRestore {
         restore = new Restore(new BackupFiles(from.open(), clusterSecret), choice, readers);
     }
 
+    /** How many shards come back, with those that splits have made. */
+    public int shards() {
+        return restore.shards();
+    }
+
     /**
      * The new cluster, which has the backup's shards.
      *

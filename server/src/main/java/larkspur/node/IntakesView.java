@@ -15,6 +15,7 @@ import larkspur.intake.v1.FeedPage;
 import larkspur.intake.v1.ReadFeed;
 import larkspur.intake.v1.Reply;
 import larkspur.intake.v1.Request;
+import larkspur.platform.ShardMap;
 
 /** Connects the archive and the feed to the runtime. */
 record IntakesView(
@@ -29,6 +30,11 @@ record IntakesView(
     @Override
     public int shards() {
         return placement.shards();
+    }
+
+    @Override
+    public ShardMap shardMap() {
+        return placement.shardMap();
     }
 
     @Override

@@ -46,6 +46,11 @@ final class MapPlacement implements Placement {
     }
 
     @Override
+    public boolean wantsShard(int shard) {
+        return shard == atlas.shardMap().count() && atlas.splitting().getAsked();
+    }
+
+    @Override
     public GroupId groupOf(StoreId store) {
         return new GroupId(
                 settings.serviceNodes().containsKey(store.service()) ? store.service() : SHARED, store.shard());

@@ -229,6 +229,7 @@ public record Node(
                 requests,
                 archive,
                 reports);
+        directory.splitWith(saga::promptSplit, backup::holdsSplits);
         directory.start((group, store) -> {
             Store.Leader leader = saga.lead(group, store);
             backup.lead(LedGroup.of(saga, group, store));

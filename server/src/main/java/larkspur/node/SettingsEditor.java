@@ -127,6 +127,11 @@ record SettingsEditor(
                             option -> texts.getOrDefault(named(option.flag), live.text(option))
                                     .strip())
                     .parse();
+            int shards = directory.atlas().shardMap().count();
+            Checks.require(
+                    next.backlogLimit() >= shards,
+                    "--backlog-limit must be at least %d, one order for each shard",
+                    shards);
         } catch (IllegalArgumentException e) {
             then.accept(new Topology.Refused(named(String.valueOf(e.getMessage()))));
             return;

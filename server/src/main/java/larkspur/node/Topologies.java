@@ -37,7 +37,9 @@ final class Topologies {
                 atlas.seats().stream()
                         .map(seat -> node(seat, holders.contains(seat.getNode())))
                         .toList(),
-                atlas.berths().stream().map(Topologies::group).toList());
+                atlas.berths().stream().map(Topologies::group).toList(),
+                new Topology.Splits(
+                        atlas.splitting().getWanted(), atlas.splitting().getWaitsFor()));
     }
 
     private static Topology.Node node(NodeRecord seat, boolean holdsAnything) {

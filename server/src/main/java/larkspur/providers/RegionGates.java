@@ -12,6 +12,7 @@ import larkspur.engine.calls.LedgerSource;
 import larkspur.engine.calls.Provider;
 import larkspur.engine.gate.Gate;
 import larkspur.platform.Buckets;
+import larkspur.platform.ShardMap;
 import larkspur.transport.HttpClient;
 
 /**
@@ -46,8 +47,9 @@ public final class RegionGates {
         }
     }
 
+    /** A shard that has been split off keeps the regions of its root, at all of which the family has its fences. */
     public LedgerSource of(int shard) {
-        return byShard.get(shard);
+        return byShard.get(ShardMap.unsplit(byShard.size()).rootOf(shard));
     }
 
     /** For the calls that are made from now on. */

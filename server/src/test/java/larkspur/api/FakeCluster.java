@@ -150,6 +150,11 @@ final class FakeCluster implements Cluster {
     }
 
     @Override
+    public void splitTo(int shards, Consumer<Topology.Result> callback) {
+        callback.accept(shards < shards() ? new Topology.Refused("No.") : new Topology.Done());
+    }
+
+    @Override
     public Topology topology() {
         return new Topology(
                 7,
@@ -158,7 +163,8 @@ final class FakeCluster implements Cluster {
                         .map(id -> new Topology.Node(
                                 id, "http://" + id + ".test", id == 0 ? "" : "z" + id, states.get(id)))
                         .toList(),
-                groups);
+                groups,
+                Topology.Splits.NONE);
     }
 
     @Override

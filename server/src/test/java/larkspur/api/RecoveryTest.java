@@ -53,7 +53,7 @@ class RecoveryTest {
                 {"shards": [{"shard": 0, "phase": "needs_take_over", "reason": "another copy runs", "timeline": 0, "undecided": 0,
                    "findings": {"calls": 0, "orders": 0, "lost": 2, "confirmed": 0, "rejected": 0, "cancelled": 0, "forgot_lost_orders": false,
                      "earlier_release": false}}],
-                 "unanswered_shards": [1, 2]}"""));
+                 "founded_shards": 3, "unanswered_shards": [1, 2]}"""));
         assertThat(rig.cluster.asked)
                 .noneMatch(asked -> asked.request().getRecover().getStart());
     }

@@ -19,6 +19,7 @@ import larkspur.archive.StoreAddress;
 import larkspur.intake.v1.ArchiveRequest;
 import larkspur.intake.v1.Reply;
 import larkspur.platform.MemoryBudget;
+import larkspur.platform.ShardMap;
 import larkspur.testkit.Simulation;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -61,6 +62,11 @@ class ArchiveStartTest {
         @Override
         public int self() {
             return 0;
+        }
+
+        @Override
+        public ShardMap shardMap() {
+            return ShardMap.unsplit(shards());
         }
 
         @Override

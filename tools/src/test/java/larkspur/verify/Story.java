@@ -248,7 +248,7 @@ final class Story {
     }
 
     Story recovered(int times) {
-        recoveries = new Recoveries(List.of(times));
+        recoveries = new Recoveries(1, List.of(times));
         return this;
     }
 

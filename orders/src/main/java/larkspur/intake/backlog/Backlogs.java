@@ -1,14 +1,17 @@
 package larkspur.intake.backlog;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import larkspur.events.OrderRef;
 import larkspur.events.v1.Step;
 import larkspur.intake.tables.Tables;
 import larkspur.intake.v1.Backlog;
 import larkspur.intake.v1.OrderCounts;
 import larkspur.intake.v1.Totals;
 import larkspur.intake.v1.Verb;
+import larkspur.spi.Half;
 import larkspur.spi.Transaction;
 
 /**
@@ -113,7 +116,10 @@ public final class Backlogs {
 
     /** Stuck orders count only while their provider is down. Captures and releases that are owed have a bound of their own. */
     private static long used(Transaction tx) {
-        Totals totals = totals(tx);
+        return used(tx, totals(tx));
+    }
+
+    private static long used(Transaction tx, Totals totals) {
         long unsettled = moving(totals)
                 + whileDown(tx, Step.PAYMENT, totals.getStuckAtPayment())
                 + whileDown(tx, Step.STOCK, totals.getStuckAtStock())
@@ -202,6 +208,39 @@ public final class Backlogs {
         return handed;
     }
 
+    /**
+     * Divides the counts so that the halves add up to the whole. Which of them has how many finished orders is not known, so each takes half.
+     *
+     * @param childs the open orders of the upper half
+     */
+    public void divide(Transaction tx, Half half, Map<OrderRef, Tally> childs) {
+        Totals whole = totals(tx);
+        Totals.Builder parent = whole.toBuilder();
+        Totals.Builder child = Totals.newBuilder()
+                .setLastStamp(whole.getLastStamp())
+                .setRetryBudgetMillis(whole.getRetryBudgetMillis())
+                .setAccepted(report(tx).getSettled() / 2);
+        List<Long> pendingStamps = new ArrayList<>();
+        childs.forEach((order, tally) -> {
+            add(parent, tally, -1);
+            add(child, tally, 1).setAccepted(child.getAccepted() + (isSettled(tally) ? 0 : 1));
+            if (tally == Tally.PENDING) {
+                pendingStamps.add(order.stamp());
+            }
+        });
+        parent.setAccepted(whole.getAccepted() - child.getAccepted());
+        PendingAges.move(parent, child, pendingStamps);
+
+        long share = Math.max(half.whole().partOf(clusterLimit), whole.getShare());
+        child.setShare(share / 2);
+        parent.setShare(share - share / 2);
+        // The half that has more orders than its share borrows from the other.
+        long parentsSpare = parent.getShare() + whole.getNetBorrowed() - used(tx, parent.build());
+        child.setNetBorrowed(Math.max(used(tx, child.build()) - child.getShare(), Math.min(0, parentsSpare)));
+        parent.setNetBorrowed(whole.getNetBorrowed() - child.getNetBorrowed());
+        Tables.TOTALS.set(tx, (half.isChild() ? child : parent).build());
+    }
+
     private static boolean isSettled(Tally tally) {
         return tally == Tally.FINISHING || tally == Tally.FINISHED;
     }
@@ -215,7 +254,7 @@ public final class Backlogs {
         return share(tx) + totals(tx).getNetBorrowed();
     }
 
-    private long share(Transaction tx) {
+    long share(Transaction tx) {
         return tx.range().partOf(clusterLimit);
     }
 

@@ -31,6 +31,7 @@ public final class Loans {
                         .setShard(tx.shard())
                         .setSpare(backlogs.spare(tx))
                         .setOwed(backlogs.owed(tx))
+                        .setShare(backlogs.share(tx))
                         .putAllBorrowed(Tables.LOAN_BOOK.get(tx).getBorrowedMap())
                         .build())
                 : Optional.empty();
@@ -52,7 +53,10 @@ public final class Loans {
 
     /** A lender with nothing to spare gives up even its kept part for a lowered limit, or the backlog could grow past that. */
     private long offer(Transaction tx, Borrow request) {
-        long offer = evenOut(tx, request.getSpare());
+        // The borrower is judged as if its share were as large as the lender's.
+        long share = backlogs.share(tx);
+        boolean alike = Math.abs(share - request.getShare()) <= 1 || request.getShare() == 0;
+        long offer = evenOut(tx, request.getSpare() + (alike ? 0 : share - request.getShare()));
         return offer > 0 ? offer : Math.min(request.getOwed(), backlogs.unused(tx));
     }
 

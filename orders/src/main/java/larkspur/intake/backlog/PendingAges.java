@@ -1,5 +1,6 @@
 package larkspur.intake.backlog;
 
+import java.util.List;
 import larkspur.intake.tables.Tables;
 import larkspur.intake.v1.Cohort;
 import larkspur.intake.v1.Totals;
@@ -55,6 +56,21 @@ public final class PendingAges {
                 return;
             }
         }
+    }
+
+    /** Hands the pending orders with these stamps to a shard that has no cohorts yet. They keep their ages. */
+    static void move(Totals.Builder from, Totals.Builder to, List<Long> stamps) {
+        long earlier = 0;
+        for (Cohort cohort : from.getCohortsList()) {
+            long through = stamps.stream()
+                    .filter(stamp -> stamp <= cohort.getLastStamp())
+                    .count();
+            if (through > earlier) {
+                to.addCohorts(cohort.toBuilder().setPending(through - earlier));
+            }
+            earlier = through;
+        }
+        stamps.forEach(stamp -> leave(from, stamp));
     }
 
     /** The clock slips back a little when the leader changes. */

@@ -10,6 +10,7 @@ import larkspur.intake.v1.FeedEvent;
 import larkspur.intake.v1.FeedPage;
 import larkspur.intake.v1.ReadFeed;
 import larkspur.spi.Bytes;
+import larkspur.spi.Half;
 import larkspur.spi.Transaction;
 
 /**
@@ -97,6 +98,29 @@ public final class FeedOutbox {
                 .setEvents(waiting(bounds))
                 .setLagMillis(Math.max(0, tx.wallMillis() - oldest))
                 .setDiscarded(bounds.getDiscarded());
+    }
+
+    /** The other half's events stay as blanks, so that the numbers in a report on an earlier page still fit. */
+    public static void divide(Transaction tx, Half half) {
+        FeedBounds bounds = bounds(tx);
+        for (long number = bounds.getGone() + 1; number <= bounds.getLast(); number++) {
+            FeedEvent event = event(tx, number);
+            if (!half.owns(event.getOrder())) {
+                Tables.FEED_EVENTS.put(
+                        tx,
+                        Bytes.of(number),
+                        FeedEvent.newBuilder()
+                                .setAt(event.getAt())
+                                .setSequence(Sequences.TOLD_ALREADY)
+                                .build());
+            }
+        }
+        Tables.FEED_BOUNDS.set(
+                tx,
+                bounds.toBuilder()
+                        .setAside(SetAside.divide(tx, half))
+                        .setDiscarded(half.isChild() ? 0 : bounds.getDiscarded())
+                        .build());
     }
 
     public static EventName nameOf(FeedEvent event) {

@@ -12,7 +12,7 @@ import larkspur.spi.Transaction;
  * does not know that last one. So each timeline has a range of numbers of its own, above those of all earlier timelines.
  */
 public final class Sequences {
-    /** Release 0.3.0 gave this number to an event that it had found in the topic, and so did not send. */
+    /** Release 0.3.0 gave this number to an event that it had found in the topic, and so did not send. A split gives it to those that the other half sends. */
     static final int TOLD_ALREADY = 0;
 
     /** Release 0.3.0 jumped to the seconds since 2020, which stay below this until 2054. */

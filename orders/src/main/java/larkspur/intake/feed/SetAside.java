@@ -9,6 +9,7 @@ import larkspur.intake.v1.FeedEvent;
 import larkspur.intake.v1.FeedNote;
 import larkspur.intake.v1.FeedPage;
 import larkspur.spi.Bytes;
+import larkspur.spi.Half;
 import larkspur.spi.Transaction;
 
 /** Events that the topic has refused, and the later ones of their orders. They wait here, in order, so that other orders' go on. */
@@ -70,5 +71,14 @@ final class SetAside {
 
     static void discard(Transaction tx) {
         Tables.FEED_NOTES.deleteAll(tx, PREFIX);
+    }
+
+    /** Returns how many events are left. */
+    static long divide(Transaction tx, Half half) {
+        return half.dropBySubject(tx, Tables.FEED_NOTES, PREFIX, (key, _) -> key.substring(PREFIX.size())).stream()
+                .filter(half::owns)
+                .mapToLong(order ->
+                        Tables.FEED_NOTES.getOrEmpty(tx, PREFIX.concat(order)).getEventsCount())
+                .sum();
     }
 }

@@ -49,6 +49,20 @@ public final class ActionLog {
                 Action.newBuilder().setDisplacedPart(job).build());
     }
 
+    /** In a shard that has just been split off. The list of all shards' actions would otherwise show each twice. */
+    public static void leaveToParent(Transaction tx) {
+        tx.deleteRange(Tables.ACTIONS, Bytes.after(UNLISTED), Bytes.of(-1));
+        tx.scan(Tables.ACTIONS, keyOfDisplaced("a"), Bytes.after(UNLISTED), (key, row) -> {
+            Tables.ACTIONS.put(
+                    tx,
+                    key,
+                    row.toBuilder()
+                            .setDisplacedPart(BulkJobs.withoutCounts(row.getDisplacedPart()))
+                            .build());
+            return true;
+        });
+    }
+
     static Optional<Job> displaced(Transaction tx, String id) {
         return Optional.ofNullable(Tables.ACTIONS.get(tx, keyOfDisplaced(id))).map(Action::getDisplacedPart);
     }

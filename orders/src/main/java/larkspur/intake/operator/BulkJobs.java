@@ -24,6 +24,7 @@ import larkspur.intake.v1.StartJob;
 import larkspur.intake.v1.Status;
 import larkspur.intake.v1.Verb;
 import larkspur.spi.Bytes;
+import larkspur.spi.Half;
 import larkspur.spi.Transaction;
 import larkspur.spi.Transactions;
 
@@ -144,6 +145,31 @@ public final class BulkJobs {
     public boolean advance(Transactions store) {
         boolean counted = store.attempt(BulkJobs::countNoted).orElse(false);
         return advanceInOrder(store) || counted;
+    }
+
+    public static boolean isAnyAtWork(Transaction tx) {
+        return book(tx).getEntriesList().stream().anyMatch(entry -> isRunning(entry) || entry.getAwaiting() > 0);
+    }
+
+    /**
+     * Both halves know every job, so that none is started again, and the parent keeps the counts. A split waits for running jobs, unless a cold start
+     * interrupts it. A job that was started meanwhile has done nothing yet, and is stopped.
+     */
+    public static void divide(Transaction tx, Half half) {
+        JobBook.Builder book = book(tx).toBuilder();
+        for (JobBook.Entry.Builder entry : book.getEntriesBuilderList()) {
+            if (isRunning(entry)) {
+                entry.getJobBuilder().setState(Job.State.STOPPED);
+            }
+            if (half.isChild()) {
+                entry.setJob(withoutCounts(entry.getJob()));
+            }
+        }
+        Tables.JOB_BOOK.set(tx, book.build());
+    }
+
+    static Job withoutCounts(Job job) {
+        return job.toBuilder().clearMatched().clearDone().clearRefused().build();
     }
 
     private boolean advanceInOrder(Transactions store) {

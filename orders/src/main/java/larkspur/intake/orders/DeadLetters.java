@@ -22,6 +22,7 @@ import larkspur.intake.v1.ListDeadLetters;
 import larkspur.intake.v1.OrderName;
 import larkspur.intake.v1.OrderRow.Letter;
 import larkspur.spi.Bytes;
+import larkspur.spi.Half;
 import larkspur.spi.Transaction;
 
 /**
@@ -155,6 +156,20 @@ public final class DeadLetters {
 
     public static long count(Transaction tx, DeadLetterFilter filter) {
         return matching(tx, filter).values().stream().mapToLong(Long::longValue).sum();
+    }
+
+    /** Drops the letters of the other half of a split, and returns the orders of both halves' letters. */
+    public static List<ByteString> divide(Transaction tx, Half half) {
+        LetterCounts.Builder counts = Tables.LETTER_COUNTS.get(tx).toBuilder();
+        List<ByteString> all = new ArrayList<>();
+        for (int cause : matching(tx, DeadLetterFilter.getDefaultInstance()).keySet()) {
+            List<ByteString> orders = half.dropBySubject(
+                    tx, Tables.DEAD_LETTERS, prefixOf(cause), (key, _) -> key.substring(CAUSE_BYTES));
+            counts.putByCause(cause, orders.stream().filter(half::owns).count());
+            all.addAll(orders);
+        }
+        Tables.LETTER_COUNTS.set(tx, counts.build());
+        return all;
     }
 
     private static SortedMap<Integer, Long> matching(Transaction tx, DeadLetterFilter filter) {

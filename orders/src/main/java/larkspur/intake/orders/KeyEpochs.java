@@ -8,6 +8,7 @@ import larkspur.intake.tables.Tables;
 import larkspur.intake.v1.KeyEpoch;
 import larkspur.intake.v1.KeyRow;
 import larkspur.spi.Bytes;
+import larkspur.spi.Half;
 import larkspur.spi.Transaction;
 import org.jspecify.annotations.Nullable;
 
@@ -106,6 +107,13 @@ public final class KeyEpochs {
     static long droppedAgeMillis(Transaction tx, Duration window) {
         KeyEpoch epoch = Tables.KEY_EPOCH.get(tx);
         return epoch.hasDroppedAgeMillis() ? epoch.getDroppedAgeMillis() : window.toMillis();
+    }
+
+    public static void divide(Transaction tx, Half half) {
+        half.dropByBucket(tx, Tables.EXPIRING_KEYS, current(tx));
+        if (Tables.KEY_EPOCH.get(tx).getNumber() > 0) {
+            half.dropByBucket(tx, Tables.EXPIRING_KEYS, previous(tx));
+        }
     }
 
     private static ByteString current(Transaction tx) {

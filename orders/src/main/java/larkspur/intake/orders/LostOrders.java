@@ -33,6 +33,10 @@ public final class LostOrders {
         }
         for (Copy copy : found.getCopiesList()) {
             OrderRef order = new OrderRef(copy.getKey());
+            // The shards of a family share their folders.
+            if (!tx.range().contains(order.bucket())) {
+                continue;
+            }
             OrderRow archived = Bytes.decode(OrderRow.parser(), copy.getRow());
             OrderRow stored = Tables.ORDERS.lenient().get(tx, order.key());
             if (stored != null) {

@@ -18,11 +18,21 @@ import larkspur.spi.Transaction;
  * writes each row once at most, however many orders it refuses. For the same reason, only the leader's memory has the time of a
  * row's last refusal.
  */
-final class RefusalFence {
+public final class RefusalFence {
+    /** More tokens than a shard ever issues. */
+    private static final long LEAP = 1L << 40;
+
     /** Enough that a key's row is seldom raised by another key between two tries. */
     private static final int ROWS = 1024;
 
     private RefusalFence() {}
+
+    /** In a shard that has just been split off. Callers may still bring it its parent's later tokens, which must not pass for its own. */
+    public static void leapAhead(Transaction tx) {
+        long token = Tables.FENCE_BOUNDS.get(tx).getNeeded() + LEAP;
+        Tables.FENCE_BOUNDS.set(
+                tx, FenceBounds.newBuilder().setIssued(token).setNeeded(token).build());
+    }
 
     static void raise(Transaction tx, ClientKeys.Key key) {
         tx.restartStopwatch(numberOf(key));

@@ -13,6 +13,7 @@ import larkspur.events.v1.Basket;
 import larkspur.intake.backlog.Backlogs;
 import larkspur.intake.feed.FeedOutbox;
 import larkspur.intake.recovery.Versions;
+import larkspur.intake.tables.Tables;
 import larkspur.intake.v1.Charge;
 import larkspur.intake.v1.Copy;
 import larkspur.intake.v1.FeedEvent;
@@ -41,6 +42,19 @@ public final class StoredOrder {
         this.tx = tx;
         this.subject = subject;
         this.state = state;
+    }
+
+    /** How an order that is in no slot counts in the backlog. A row that can't be understood must not stop a split, and gives nothing. */
+    public static Optional<Backlogs.Tally> tallyOfRow(Transaction tx, ByteString key) {
+        List<OrderRow> rows = new ArrayList<>();
+        tx.scan(Tables.ORDERS.lenient(), key, Bytes.next(key), (_, row) -> !rows.add(row));
+        try {
+            return rows.stream()
+                    .findFirst()
+                    .map(row -> OrderLayout.stateIn(row, new Subject(key)).tally());
+        } catch (RuntimeException _) {
+            return Optional.empty();
+        }
     }
 
     public static Layout<?> layout() {

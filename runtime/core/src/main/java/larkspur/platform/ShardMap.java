@@ -1,5 +1,7 @@
 package larkspur.platform;
 
+import java.util.stream.IntStream;
+
 /** Which shard owns each bucket, in a cluster that was founded with so many shards and has {@linkplain ShardRange split} them to so many. */
 public record ShardMap(int founded, int count) {
     public static ShardMap unsplit(int shards) {
@@ -38,6 +40,14 @@ public record ShardMap(int founded, int count) {
 
     public ShardRange nextToSplit() {
         return rangeOf(parentOf(count));
+    }
+
+    /** See {@link ShardRange#partOf}. */
+    public long smallestPartOf(long whole) {
+        return IntStream.range(0, count)
+                .mapToLong(shard -> rangeOf(shard).partOf(whole))
+                .min()
+                .orElseThrow();
     }
 
     /** With any more, some shard would have no bucket. */

@@ -1,6 +1,7 @@
 package larkspur.spi;
 
 import java.util.HexFormat;
+import java.util.random.RandomGenerator;
 import java.util.regex.Pattern;
 
 /**
@@ -13,6 +14,7 @@ import java.util.regex.Pattern;
  */
 public record Fence(int timeline, int starts, long random) {
     private static final Pattern FORM = Pattern.compile("[0-7][0-9a-f]{7}-[0-7][0-9a-f]{7}-[0-9a-f]{16}");
+    private static final long RECOVERY_BITS = -1L << 40;
     private static final HexFormat HEX = HexFormat.of();
 
     /** Throws {@link IllegalArgumentException} if the text is not that of a fence. */
@@ -24,6 +26,17 @@ public record Fence(int timeline, int starts, long random) {
                 HexFormat.fromHexDigits(text, 0, 8),
                 HexFormat.fromHexDigits(text, 9, 17),
                 HexFormat.fromHexDigitsToLong(text, 18, 34));
+    }
+
+    /** The fence that follows this one. Within a timeline it keeps the bits that tell which recovery began that timeline. */
+    public Fence next(int nextTimeline, RandomGenerator draws) {
+        long kept = nextTimeline == timeline ? RECOVERY_BITS : 0;
+        return new Fence(nextTimeline, starts + 1, (random & kept) | (draws.nextLong() & ~kept));
+    }
+
+    /** Whether both descend from one recovery. Two copies of a cluster may each have reached the same timeline by a recovery of its own. */
+    public boolean sharesRecoveryWith(Fence other) {
+        return timeline == other.timeline && ((random ^ other.random) & RECOVERY_BITS) == 0;
     }
 
     public String text() {

@@ -1,5 +1,6 @@
 package larkspur.spi;
 
+import com.google.protobuf.ByteString;
 import java.util.Optional;
 import java.util.Set;
 
@@ -40,6 +41,19 @@ public interface Service {
 
     /** An event has been parked. It stays until {@link Transaction#takeParked}. If this throws, it is tried again instead. */
     void onParked(Transaction tx, Message event, String error);
+
+    /** What the shard's split had better wait for, such as "its backlog to drain". The words should not change from moment to moment. */
+    default Optional<String> splitWaitsFor(Transaction tx) {
+        return Optional.empty();
+    }
+
+    /**
+     * The first transaction after a split, in each of the two shards. Rows that it leaves are in both, but each shard gets only the events and
+     * requests of its own buckets.
+     *
+     * @param withWork the subjects of either half for which any service had a call or an event outstanding
+     */
+    default void divide(Transaction tx, Half half, Set<ByteString> withWork) {}
 
     /** False if it has background work that writes nothing for now. A store whose services are at rest does its upkeep only every few seconds. */
     default boolean isAtRest(Transaction tx) {

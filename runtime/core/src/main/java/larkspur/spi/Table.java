@@ -102,6 +102,10 @@ public final class Table<M> {
         rows.delete(this, locate(key));
     }
 
+    void deleteRange(Rows rows, ByteString from, ByteString to) {
+        rows.deleteRange(this, locate(from), locate(to));
+    }
+
     public void deleteAll(Rows rows, ByteString prefix) {
         rows.deleteRange(this, locate(prefix), locate(endOf(prefix)));
     }

@@ -17,6 +17,7 @@ import larkspur.directory.v1.GroupPlacement;
 import larkspur.directory.v1.News;
 import larkspur.directory.v1.NodeRecord;
 import larkspur.directory.v1.Settings;
+import larkspur.directory.v1.Splitting;
 import larkspur.platform.ShardMap;
 import larkspur.replication.GroupId;
 
@@ -88,7 +89,31 @@ public final class ClusterMap {
         return Collections.unmodifiableCollection(berths.values());
     }
 
+    public Splitting splitting() {
+        return berth(Directory.GROUP).getSplitting();
+    }
+
+    /** The group whose turn it is to split, if the services share one. */
+    GroupId nextToSplit() {
+        return new GroupId(founding.sharedGroups().getFirst(), shardMap.parentOf(shardMap.count()));
+    }
+
+    boolean has(GroupId group) {
+        return berths.containsKey(group);
+    }
+
+    /** A group that has been split off, and that the map does not have yet, is where its parent is. */
     public GroupPlacement berth(GroupId group) {
+        if (group.shard() >= shardMap.count()) {
+            GroupPlacement parent = berth(new GroupId(group.name(), shardMap.parentOf(group.shard())));
+            return GroupPlacement.newBuilder()
+                    .setService(group.name())
+                    .setShard(group.shard())
+                    .addAllTarget(parent.getTargetList())
+                    .addAllAbsent(parent.getAbsentList())
+                    .setRecorded(parent.getRecorded())
+                    .build();
+        }
         return Objects.requireNonNull(berths.get(group), "the cluster has no such group");
     }
 

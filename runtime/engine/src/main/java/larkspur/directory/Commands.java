@@ -28,6 +28,8 @@ final class Commands {
     /** An operator gives these settings new values. There may be none. */
     record Changed(Map<String, Setting> settings, long atMillis) implements Ruling {}
 
+    record SplitTo(int shards) implements Ruling {}
+
     record Refused(String reason) implements Ruling {}
 
     private Commands() {}
@@ -42,6 +44,10 @@ final class Commands {
             case REFRESH -> new Granted(atlas.seats().getFirst());
             case DECLARE -> SettingsVote.judge(atlas, command.getDeclare(), version);
             case CHANGE_SETTINGS -> changeSettings(atlas.settings(), command.getChangeSettings());
+            case SPLIT_TO ->
+                Splits.refusalOf(atlas, command.getSplitTo())
+                        .<Ruling>map(Refused::new)
+                        .orElseGet(() -> new SplitTo(command.getSplitTo()));
             case KIND_NOT_SET -> new Refused("The directory's leader doesn't know this command. Upgrade it first.");
         };
     }

@@ -10,6 +10,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import larkspur.directory.v1.Briefing;
 import larkspur.directory.v1.Command;
@@ -73,6 +74,12 @@ public final class Directory {
     private Consumer<String> abandoned = reason -> {
         throw new IllegalStateException(reason);
     };
+    private Function<GroupId, String> splitter = _ -> "";
+    private Supplier<String> splitHold = () -> "";
+
+    /** The groups that this node has led. Of one that has been split off, that shows that its rows are on a majority. */
+    private final Set<GroupId> led = new HashSet<>();
+
     private Supplier<Map<String, Long>> proposals = Map::of;
     private Runnable settingsListener = () -> {};
     private @Nullable DirectoryLeader keeper;
@@ -119,6 +126,7 @@ public final class Directory {
     /** Opens the node's replicas. The function is called each time that one of them, the directory's aside, becomes the leader. */
     public void start(BiFunction<GroupId, Store, Store.Leader> onLeading) {
         this.onLeading = onLeading;
+        stores.leadForksWith(this::lead);
         stores.screenGates(() -> stamp().toByteString(), (from, stamp) -> admitsToGates(from, Stamp.parseFrom(stamp)));
         setGates();
         inquiry.start();
@@ -132,6 +140,21 @@ public final class Directory {
     /** Sets the one listener that hears, in sentences, that this node's folder or release does not suit the cluster in use. It must end the process. */
     public void onAbandoned(Consumer<String> listener) {
         abandoned = listener;
+    }
+
+    /**
+     * Connects it to what splits shards.
+     *
+     * @param splitter has a group split if this node leads it, and returns what that waits for, or ""
+     * @param hold what every split must wait for, or ""
+     */
+    public void splitWith(Function<GroupId, String> splitter, Supplier<String> hold) {
+        this.splitter = splitter;
+        this.splitHold = hold;
+    }
+
+    private String promptSplit() {
+        return atlas.splitting().getAsked() ? splitter.apply(atlas.nextToSplit()) : "";
     }
 
     /** Whether this node has heard of a working directory since it started, and has the map that stood then. */
@@ -299,6 +322,7 @@ public final class Directory {
             settingsListener.run();
         }
         follow(news.getSeatsList(), changed);
+        promptSplit();
     }
 
     private boolean concernsThisNode(GroupPlacement berth) {
@@ -318,6 +342,9 @@ public final class Directory {
         }
         for (GroupPlacement berth : berths) {
             GroupId group = GroupPlacements.idOf(berth);
+            if (group.shard() >= atlas.founding().shards()) {
+                stores.expectFork(new GroupId(group.name(), atlas.shardMap().parentOf(group.shard())), group);
+            }
             stores.place(
                     group,
                     GroupPlacements.assignmentOf(berth),
@@ -326,6 +353,7 @@ public final class Directory {
     }
 
     private Store.Leader lead(GroupId group, Store store) {
+        led.add(group);
         coldStarts.lead(group, store);
         catchUp.finish();
         return onLeading.apply(group, store);
@@ -372,13 +400,21 @@ public final class Directory {
                 .setProfile(self.profile())
                 .setRelease(self.release())
                 .addAllSought(addresses.sought())
+                .setSplitWaitsFor(promptSplit())
                 .setShortOfDisk(self.shortOfDisk().getAsBoolean() || stores.refusesNewStores());
+        if (atlas.splitting().getWanted() > 0) {
+            heartbeat.setHoldsSplits(
+                    stores.hasRoomToFork() ? splitHold.get() : "room on node %d's disk".formatted(self.node()));
+        }
         List<Stores.ReplicaStatus> replicas = stores.status();
         if (rebuilding && isConfirmed() && replicas.stream().allMatch(Stores.ReplicaStatus::ready)) {
             rebuilding = false;
             FolderFlag.rebuilding(self.disk()).clear();
         }
         for (Stores.ReplicaStatus replica : replicas) {
+            if (!atlas.has(replica.id()) && !led.contains(replica.id())) {
+                continue;
+            }
             GroupPlacement berth = atlas.berth(replica.id());
             Stores.Leadership leader = replica.leadership();
             if (leader != null && leader.node() == self.node()) {

@@ -17,6 +17,7 @@ import larkspur.directory.v1.Heartbeat;
 import larkspur.directory.v1.News;
 import larkspur.directory.v1.NodeRecord;
 import larkspur.directory.v1.Setting;
+import larkspur.directory.v1.Splitting;
 import larkspur.platform.Loop;
 import larkspur.platform.v1.Release;
 import larkspur.replication.GroupId;
@@ -70,6 +71,7 @@ final class DirectoryLeader implements Store.Leader {
     private final Map<Integer, Heard> heard = new HashMap<>();
     private final Map<Integer, Release> releases = new HashMap<>();
     private final Set<Integer> shortOfDisk = new HashSet<>();
+    private final Map<Integer, Heartbeat> lastHeartbeats = new HashMap<>();
     private final HotGroups hot = new HotGroups();
     private final List<Runnable> verdicts = new ArrayList<>();
     /** The requests to declare a node gone, which its next heartbeat refuses. */
@@ -119,6 +121,7 @@ final class DirectoryLeader implements Store.Leader {
             return;
         }
         heard.put(node, new Heard(review, version));
+        lastHeartbeats.put(node, heartbeat);
         releases.put(node, heartbeat.getRelease());
         awaitingSilence.getOrDefault(node, List.of()).forEach(answer -> refuseAsAlive(node, answer));
         awaitingSilence.remove(node);
@@ -133,6 +136,10 @@ final class DirectoryLeader implements Store.Leader {
                 .forEach(load -> hot.hear(new GroupId(load.getService(), load.getShard()), load.getBytesPerSecond()));
         for (Heartbeat.Report report : heartbeat.getReportsList()) {
             GroupPlacement berth = atlas.berth(new GroupId(report.getService(), report.getShard()));
+            if (!atlas.has(GroupPlacements.idOf(berth))) {
+                admitChild(berth, report);
+                continue;
+            }
             GroupPlacement.Builder reported = berth.toBuilder().setStarted(berth.getStarted() || report.getStarted());
             if (Memberships.isLater(report.getCommitted(), berth.getRecorded())) {
                 reported.setRecorded(report.getCommitted());
@@ -144,6 +151,27 @@ final class DirectoryLeader implements Store.Leader {
                 ledger.put(reported);
             }
         }
+    }
+
+    /** A group that has been split off is reported once it has had a leader. */
+    private void admitChild(GroupPlacement besideParent, Heartbeat.Report report) {
+        if (besideParent.getShard() == atlas.shardMap().count()) {
+            ledger.put(besideParent.toBuilder()
+                    .setRecorded(report.getCommitted())
+                    .setPlan(ledger.nextVersion())
+                    .setStarted(true));
+            // The next split waits for a review, which has this heartbeat's word on whether it may begin.
+            ledger.put(
+                    atlas.splitting().toBuilder().clearAsked().clearWaitsFor().build());
+            planIsOld = true;
+            // Moves wait while splits follow each other, since they then copy smaller stores, and each once.
+            seatsChangedAt = review;
+        }
+    }
+
+    private void reviewSplits() {
+        lastHeartbeats.keySet().removeIf(node -> !isPresent(node));
+        ledger.put(Splits.next(atlas, lastHeartbeats));
     }
 
     /** Answers with the refusal, or an empty one, once this node's map shows the command and the moves that follow from it. */
@@ -164,6 +192,15 @@ final class DirectoryLeader implements Store.Leader {
                     // It has until the usual time to make itself heard.
                     heard.put(seat.getNode(), new Heard(review - ABSENT_REVIEWS, 0));
                 }
+                verdicts.add(() -> answer.accept(""));
+            }
+            case Commands.SplitTo(int shards) -> {
+                ledger.put(
+                        shards == atlas.shardMap().count()
+                                ? Splitting.getDefaultInstance()
+                                : atlas.splitting().toBuilder()
+                                        .setWanted(shards)
+                                        .build());
                 verdicts.add(() -> answer.accept(""));
             }
             case Commands.Changed(Map<String, Setting> changed, long atMillis) -> {
@@ -232,6 +269,7 @@ final class DirectoryLeader implements Store.Leader {
         review++;
         callTheRoll();
         callOnTheSilent();
+        reviewSplits();
         // The first time, every node has reported, and nothing has been moved yet.
         if (review % QUIET_REVIEWS == 0) {
             planIsOld |= hot.review(

@@ -4,12 +4,14 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import larkspur.directory.v1.News;
 import larkspur.platform.Disk;
 import larkspur.platform.StorageFailure;
+import larkspur.replication.GroupId;
 import larkspur.storage.Checksum;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -30,11 +32,12 @@ public final class MapFile {
     }
 
     /** The same for a cluster whose groups have been restored. A group whose nodes all lack their data then stops, and does not begin empty. */
-    public static void foundWithData(Disk disk, String cluster, Founding founding, int clusterVersion) {
+    public static void foundWithData(
+            Disk disk, String cluster, Founding founding, Collection<GroupId> groups, int clusterVersion) {
         News.Builder map = News.newBuilder().setCluster(cluster).setVersion(1);
         map.getSettingsBuilder().setVersion(1).putByName(ClusterVersion.NAME, ClusterVersion.settingOf(clusterVersion));
-        founding.berths().stream()
-                .filter(berth -> !GroupPlacements.idOf(berth).equals(Directory.GROUP))
+        groups.stream()
+                .map(new ClusterMap(founding)::berth)
                 .forEach(berth -> map.addBerths(berth.toBuilder().setVersion(1).setStarted(true)));
         save(disk, map.build());
     }

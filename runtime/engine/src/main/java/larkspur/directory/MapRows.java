@@ -18,6 +18,7 @@ import larkspur.directory.v1.News;
 import larkspur.directory.v1.NodeRecord;
 import larkspur.directory.v1.Setting;
 import larkspur.directory.v1.Settings;
+import larkspur.directory.v1.Splitting;
 import larkspur.platform.StorageFailure;
 import larkspur.replication.Store;
 import larkspur.replication.v1.LogPosition;
@@ -107,6 +108,14 @@ final class MapRows {
         if (!old.getRecorded().equals(berth.getRecorded()) || old.getPlan() != berth.getPlan()) {
             concerned.addAll(GroupPlacements.nodesOf(old));
             concerned.addAll(GroupPlacements.nodesOf(berth));
+        }
+    }
+
+    /** The nodes of the group that is to split are told at once. */
+    void put(Splitting splitting) {
+        if (!splitting.equals(atlas.splitting())) {
+            put(atlas.berth(Directory.GROUP).toBuilder().setSplitting(splitting));
+            concerned.addAll(GroupPlacements.nodesOf(atlas.berth(atlas.nextToSplit())));
         }
     }
 

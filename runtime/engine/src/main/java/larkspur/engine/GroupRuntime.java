@@ -14,6 +14,7 @@ import larkspur.engine.messaging.LocalDelivery;
 import larkspur.engine.messaging.SiblingGroups;
 import larkspur.engine.recovery.GroupRecovery;
 import larkspur.engine.routing.LeaderRouter;
+import larkspur.engine.routing.Placement;
 import larkspur.engine.transactions.GroupStore;
 import larkspur.engine.transactions.Header;
 import larkspur.engine.transactions.NodeContext;
@@ -28,12 +29,14 @@ import larkspur.replication.Store;
 final class GroupRuntime implements Store.Leader {
     final SiblingGroups siblings;
     final GroupRecovery recovery;
+    final Splitter splitter;
     private final GroupStore group;
     private final List<ServiceRuntime> services;
 
     /** The others are the first store of each of the shard's other groups. */
     GroupRuntime(
             NodeContext world,
+            Placement placement,
             LeaderRouter router,
             GroupId id,
             Store store,
@@ -62,6 +65,9 @@ final class GroupRuntime implements Store.Leader {
         this.services = setups.stream()
                 .map(setup -> new ServiceRuntime(world, router, group, local, providers, setup))
                 .toList();
+        this.splitter = new Splitter(world, placement, id, store, fence, services);
+        fence.half().ifPresent(splitter::divide);
+        placement.hearOfShards(1 + fence.children().keySet().stream().reduce(id.shard(), Math::max));
         Map<String, Inbox> inboxes = services.stream()
                 .collect(Collectors.toMap(service -> service.store.id().service(), service -> service.inbox));
         services.forEach(service -> service.outbox.connect(inboxes));
@@ -82,6 +88,7 @@ final class GroupRuntime implements Store.Leader {
                 new GroupRecovery(services.stream().map(ServiceRuntime::asPart).toList(), siblings, router);
         services.forEach(service -> service.startRecovery(others, router, store.isColdStart()));
         recovery.start();
+        splitter.wake();
     }
 
     boolean isCurrent() {
@@ -111,6 +118,7 @@ final class GroupRuntime implements Store.Leader {
                 service.seal(writing);
             }
         });
+        splitter.forkIfReady();
     }
 
     @Override

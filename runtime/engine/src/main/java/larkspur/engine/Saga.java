@@ -102,7 +102,8 @@ public final class Saga {
                 others.putIfAbsent(placement.groupOf(id), id);
             }
         }
-        GroupRuntime runtime = new GroupRuntime(world, router, group, store, setups, List.copyOf(others.values()));
+        GroupRuntime runtime =
+                new GroupRuntime(world, placement, router, group, store, setups, List.copyOf(others.values()));
         groups.put(group, runtime);
         runtime.services().forEach(service -> runtimes.put(service.store.id(), service));
         return runtime;
@@ -116,6 +117,16 @@ public final class Saga {
     /** The fence of a group that this node leads. */
     public Optional<GroupFence> fenceOf(GroupId group) {
         return led(group).map(GroupRuntime::fence);
+    }
+
+    /** Has a group that this node leads look whether the map asks it to split, and returns what that waits for, or "". */
+    public String promptSplit(GroupId group) {
+        return led(group)
+                .map(runtime -> {
+                    runtime.splitter.wake();
+                    return runtime.splitter.waitsFor();
+                })
+                .orElse("");
     }
 
     private Optional<GroupRuntime> led(GroupId group) {

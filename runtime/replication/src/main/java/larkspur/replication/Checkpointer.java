@@ -112,10 +112,33 @@ final class Checkpointer {
             case IDLE, FROZEN, WRITING -> false;
         };
         if (due) {
-            rows.write(host.rowsWorker, () -> {
-                lacksRoom = false;
-                log.checkpointed(rows.checkpoint().index());
-            });
+            write(() -> {});
         }
+    }
+
+    /**
+     * Takes the next step toward a checkpoint of all that has been applied, with no ripening, and returns whether there is one. It is whole if
+     * nothing is applied meanwhile.
+     */
+    boolean hurry(Runnable onWritten) {
+        if (rows.stage() == Rows.Stage.IDLE && !rows.applied().equals(rows.checkpoint())) {
+            begin();
+        }
+        if (rows.stage() == Rows.Stage.FROZEN) {
+            rows.endRipening();
+            ripeAtIndex = rows.applied().index();
+        }
+        if (rows.stage() == Rows.Stage.RIPE && log.syncedIndex() >= ripeAtIndex) {
+            write(onWritten);
+        }
+        return rows.stage() == Rows.Stage.IDLE;
+    }
+
+    private void write(Runnable then) {
+        rows.write(host.rowsWorker, () -> {
+            lacksRoom = false;
+            log.checkpointed(rows.checkpoint().index());
+            then.run();
+        });
     }
 }

@@ -138,6 +138,10 @@ final class Consensus {
         return state.term();
     }
 
+    Membership members() {
+        return members;
+    }
+
     long commitIndex() {
         return state.commitIndex();
     }
@@ -381,6 +385,16 @@ final class Consensus {
     /** Counts this leader's own copy of what its log has synced. */
     void onSynced() {
         run(false);
+    }
+
+    /** Tells the followers what has committed, and stands for a new term at once. */
+    void renewTerm() {
+        members.getVotersList().forEach(this::greet);
+        stepDown();
+        if (state.leaderElectionQuorumSize() > 1) {
+            raft.runPreVote();
+            run(false);
+        }
     }
 
     void stepDown() {

@@ -58,6 +58,12 @@ final class Epochs {
         return next;
     }
 
+    /** Takes the earliest epoch that there is, which gives way to every other. */
+    long takeFirst() {
+        raise(group.self(), epoch(1, 0));
+        return epoch(1, 0);
+    }
+
     private static GroupLog recordOf(SharedLog log, String store, int node) {
         return log.group(store + "@" + node);
     }

@@ -4,12 +4,15 @@ import com.google.protobuf.ByteString;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.Queue;
 import java.util.concurrent.Future;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import larkspur.replication.v1.ColdStart;
+import larkspur.replication.v1.Fork;
 import larkspur.replication.v1.LogPosition;
 import larkspur.replication.v1.Membership;
 import larkspur.replication.v1.Room;
@@ -45,6 +48,11 @@ final class LeaderStore implements Store {
     private @Nullable Leader leader;
     private List<Runnable> tasks = new ArrayList<>();
     private @Nullable ByteString change;
+    private OptionalInt wantedFork = OptionalInt.empty();
+
+    /** The term's last entry, once it has been appended. */
+    private @Nullable Fork fork;
+
     private long lastIndex;
     private LogPosition lastWrite;
     private boolean writing;
@@ -149,6 +157,16 @@ final class LeaderStore implements Store {
     }
 
     @Override
+    public void fork(int shard) {
+        wantedFork = OptionalInt.of(shard);
+    }
+
+    @Override
+    public Optional<Fork> lastFork() {
+        return Optional.ofNullable(ForkRow.in(draft));
+    }
+
+    @Override
     public void hurry() {
         hurriedTasks++;
         requestEarlySeal.run();
@@ -213,6 +231,7 @@ final class LeaderStore implements Store {
         return wantsSeal
                 && !held
                 && change == null
+                && fork == null
                 && room != Room.ROOM_LOG_WAITS
                 && waiting.size() < Consensus.MOST_IN_FLIGHT;
     }
@@ -244,6 +263,21 @@ final class LeaderStore implements Store {
         wantsSeal = false;
         wantsConfirmation = false;
         hurriedTasks = 0;
+        if (wantedFork.isPresent()) {
+            fork = Fork.newBuilder()
+                    .setShard(wantedFork.getAsInt())
+                    .setPosition(Positions.write(consensus.term(), ++lastIndex))
+                    .setMembers(consensus.members())
+                    .build();
+            consensus.append(ForkRow.entryOf(fork));
+            waiting.add(new Waiting(lastIndex, null, List.of()));
+        }
+    }
+
+    /** This term's fork, once it has been applied. */
+    @Nullable
+    Fork appliedFork() {
+        return fork != null && rows.applied().index() == lastIndex ? fork : null;
     }
 
     /** Appends a change of members, as an entry of its own. The store must be drained, so that it is the next to commit. */
@@ -253,7 +287,9 @@ final class LeaderStore implements Store {
     }
 
     void commit(Position entry) {
-        if (change == null) {
+        if (fork != null && entry.index() == lastIndex) {
+            rows.apply(ForkRow.entryOf(fork), entry);
+        } else if (change == null) {
             draft.commit(entry);
             lastWrite = Positions.write(entry);
         } else {

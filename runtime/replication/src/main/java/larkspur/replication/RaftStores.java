@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BiFunction;
 import java.util.function.DoubleSupplier;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
@@ -43,14 +44,18 @@ import org.slf4j.LoggerFactory;
 public final class RaftStores implements Stores {
     private static final Logger LOG = LoggerFactory.getLogger(RaftStores.class);
     private static final int HAND_OVER_PULSES = 3 * RaftClock.PER_SECOND;
+    private static final int FORK_PULSES = 30 * RaftClock.PER_SECOND;
     private static final int WARNING_PULSES = 30 * RaftClock.PER_SECOND;
 
     private record HandOver(long deadline, Runnable done) {}
+
+    private record ExpectedFork(Replica parent, long deadline, Runnable place) {}
 
     private final Host host;
     private final SnapshotFetcher fetcher;
     private final SnapshotSender sender;
     private final Upkeep upkeep;
+    private final Forker forker;
     private final LogId logId;
 
     /** Why the log may lack entries. With peers the node is then just one with an old disk, which the start gate makes safe. */
@@ -61,14 +66,20 @@ public final class RaftStores implements Stores {
     private final Map<String, Membership> recorded = new HashMap<>();
     /** Stores that had a folder or entries at the start. Only a replica that is open can tell whether it may go. */
     private final Set<String> unopened;
-    /** What to do for each once its folder is gone. */
-    private final Map<GroupId, Runnable> deleting = new HashMap<>();
+    /** What to do for each once its folder is gone, or has been made by a fork. */
+    private final Map<GroupId, Runnable> unavailable = new HashMap<>();
+
+    /** Groups that the map has before their parents' replicas here have forked. Opened empty, they would wait for all peers, and fetch all rows. */
+    private final Map<GroupId, ExpectedFork> expectedForks = new LinkedHashMap<>();
 
     private final List<HandOver> handOvers = new ArrayList<>();
     private List<Integer> awaited = List.of();
     private Screen screen = (_, _) -> true;
     private List<GroupId> damaged = List.of();
     private boolean logIdChanged;
+    private BiFunction<GroupId, Store, Store.Leader> onLeadingFork = (id, _) -> {
+        throw new IllegalStateException("Nothing leads the fork " + id);
+    };
 
     /** Recovers the log, which blocks. */
     public RaftStores(Machine machine, Limits limits) {
@@ -86,6 +97,7 @@ public final class RaftStores implements Stores {
         unopened.addAll(log.groupsWithEntries());
         StoreFolder.inspectAfterDamage(machine.disk(), machine.engine());
         StoreExport.deleteLeftovers(machine.disk());
+        forker = new Forker(host, new Siblings());
         host.commit.knowLeading(() -> replicas.values().stream().anyMatch(Replica::leads));
         upkeep = new Upkeep(host);
         fetcher = new SnapshotFetcher(host);
@@ -156,17 +168,49 @@ public final class RaftStores implements Stores {
     public void place(GroupId id, Assignment assignment, Function<Store, Store.Leader> onLeading) {
         recorded.put(id.toString(), assignment.recorded());
         Replica replica = replicas.get(id);
+        ExpectedFork expected = expectedForks.get(id);
         if (replica != null) {
             replica.wake();
             replica.group().assign(assignment);
-        } else if (deleting.containsKey(id)) {
-            deleting.put(id, () -> place(id, assignment, onLeading));
+        } else if (unavailable.containsKey(id)) {
+            unavailable.put(id, () -> place(id, assignment, onLeading));
+        } else if (expected != null && assignment.names(host.machine.node())) {
+            expectedForks.put(
+                    id, new ExpectedFork(expected.parent, expected.deadline, () -> place(id, assignment, onLeading)));
         } else if (unopened.remove(id.toString()) || assignment.names(host.machine.node())) {
-            open(new Group(id, assignment, host.machine.node()), onLeading);
+            open(new Group(id, assignment, host.machine.node()), onLeading, false);
         }
     }
 
-    private void open(Group group, Function<Store, Store.Leader> onLeading) {
+    @Override
+    public void expectFork(GroupId parent, GroupId child) {
+        Replica source = replicas.get(parent);
+        boolean isNew = !recorded.containsKey(child.toString())
+                && !holds(child)
+                && !unavailable.containsKey(child)
+                && !unopened.contains(child.toString());
+        if (isNew && source != null && source.mayYetFork(child.shard())) {
+            expectedForks.put(child, new ExpectedFork(source, host.pulse.now() + FORK_PULSES, () -> {}));
+        }
+    }
+
+    private void giveUpMissedForks() {
+        for (var each : List.copyOf(expectedForks.entrySet())) {
+            ExpectedFork expected = each.getValue();
+            if (host.pulse.now() >= expected.deadline
+                    || !expected.parent.mayYetFork(each.getKey().shard())) {
+                expectedForks.remove(each.getKey());
+                expected.place.run();
+            }
+        }
+    }
+
+    @Override
+    public void leadForksWith(BiFunction<GroupId, Store, Store.Leader> onLeading) {
+        onLeadingFork = onLeading;
+    }
+
+    private void open(Group group, Function<Store, Store.Leader> onLeading, boolean newborn) {
         if (!group.hasPeers()) {
             SharedLog.requireNoneSetAside(host.machine.disk());
             if (logDamage.isPresent()) {
@@ -179,7 +223,7 @@ public final class RaftStores implements Stores {
         if (host.log.isBlank()) {
             host.log.begin();
         }
-        Replica replica = new Replica(host, group, fetcher, onLeading);
+        Replica replica = new Replica(host, group, fetcher, forker, onLeading, newborn);
         replicas.put(group.id(), replica);
         byName.put(group.name(), replica);
         host.countReplicas(replicas.size());
@@ -212,8 +256,8 @@ public final class RaftStores implements Stores {
             replicas.remove(id);
             byName.remove(replica.name());
             host.countReplicas(replicas.size());
-            deleting.put(id, () -> {});
-            replica.delete(() -> Objects.requireNonNull(deleting.remove(id)).run());
+            unavailable.put(id, () -> {});
+            replica.delete(() -> Objects.requireNonNull(unavailable.remove(id)).run());
         }
     }
 
@@ -302,6 +346,17 @@ public final class RaftStores implements Stores {
     @Override
     public boolean isRemote() {
         return host.loads.isRemote();
+    }
+
+    @Override
+    public boolean hasRoomToFork() {
+        long largest = replicas.values().stream()
+                .map(Replica::rows)
+                .filter(Objects::nonNull)
+                .mapToLong(rows -> rows.database().storedBytes())
+                .max()
+                .orElse(0);
+        return !host.machine.engine().isShortWith(largest, largest);
     }
 
     @Override
@@ -403,6 +458,7 @@ public final class RaftStores implements Stores {
             host.log.shrink(this::isStalled);
         }
         host.commit.onPulse();
+        giveUpMissedForks();
         finishHandOvers();
         if (host.pulse.now() % WARNING_PULSES == 0) {
             reportAwaited();
@@ -474,5 +530,39 @@ public final class RaftStores implements Stores {
             }
         }
         host.log.close();
+    }
+
+    private final class Siblings implements Forker.Siblings {
+        @Override
+        public boolean isPlaced(GroupId id) {
+            return recorded.containsKey(id.toString()) && !expectedForks.containsKey(id);
+        }
+
+        @Override
+        public boolean exists(GroupId id) {
+            return holds(id) || unavailable.containsKey(id);
+        }
+
+        @Override
+        public long committedIndex(GroupId id) {
+            return committed(id).getIndex();
+        }
+
+        @Override
+        public void reserve(GroupId id) {
+            ExpectedFork expected = expectedForks.remove(id);
+            unavailable.put(id, expected == null ? () -> {} : expected.place);
+        }
+
+        @Override
+        public void open(Group group, boolean newborn) {
+            unopened.remove(group.name());
+            RaftStores.this.open(group, store -> onLeadingFork.apply(group.id(), store), newborn);
+        }
+
+        @Override
+        public void release(GroupId id) {
+            Objects.requireNonNull(unavailable.remove(id)).run();
+        }
     }
 }

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.LongStream;
 import larkspur.platform.Network;
 import larkspur.replication.Stores.Leadership;
 import larkspur.replication.Stores.ReplicaStatus;
@@ -11,6 +12,7 @@ import larkspur.replication.v1.Answer;
 import larkspur.replication.v1.Ask;
 import larkspur.replication.v1.Endorsement;
 import larkspur.replication.v1.Envelope;
+import larkspur.replication.v1.Fork;
 import larkspur.replication.v1.Raft;
 import larkspur.replication.v1.Superseded;
 import larkspur.storage.Corruption;
@@ -68,6 +70,7 @@ final class Replica {
     private final Group group;
     private final Function<Store, Store.Leader> onLeading;
     private final SnapshotFetcher fetcher;
+    private final Forker forker;
     private final StoreFolder folder;
     private final GroupLog log;
     private final LogRate rate;
@@ -93,10 +96,24 @@ final class Replica {
 
     private State state = new Gated();
 
+    /** The fork that the rows name, until the {@link Forker} is done with it. Nothing is applied meanwhile. */
+    private @Nullable Fork fork;
+
+    /** The shard of the last fork that the forker is done with. */
+    private int forkedShard;
+
     /** Null unless this replica leads, and is being backed up. */
     private @Nullable LogTail tail;
 
-    Replica(Host host, Group group, SnapshotFetcher fetcher, Function<Store, Store.Leader> onLeading) {
+    /** @param newborn see {@link StartGate#StartGate} */
+    Replica(
+            Host host,
+            Group group,
+            SnapshotFetcher fetcher,
+            Forker forker,
+            Function<Store, Store.Leader> onLeading,
+            boolean newborn) {
+        this.forker = forker;
         this.host = host;
         this.group = group;
         this.fetcher = fetcher;
@@ -105,7 +122,7 @@ final class Replica {
         this.log = host.log.group(group.name());
 
         this.rate = new LogRate(host.machine.loop(), log);
-        this.gate = newGate();
+        this.gate = newGate(newborn);
         this.quiescence = new Quiescence(host.pulse, host.contacts);
         log.onSynced(() -> host.commit.noteSynced(this));
         adopt(folder.recover(group.hasPeers()));
@@ -127,7 +144,7 @@ final class Replica {
         });
     }
 
-    private StartGate newGate() {
+    private StartGate newGate(boolean newborn) {
         return new StartGate(
                 group,
                 log,
@@ -135,7 +152,8 @@ final class Replica {
                 host.gone,
                 host.machine.random(),
                 this::send,
-                this::forgetAcknowledgements);
+                this::forgetAcknowledgements,
+                newborn);
     }
 
     private void forgetAcknowledgements(int node) {
@@ -156,6 +174,7 @@ final class Replica {
             log.dropOversized(checkpoint.index(), Network.MOST_MESSAGE_BYTES);
         }
         group.roster().load(rows, log);
+        fork = ForkRow.inCheckpointOf(rows);
         checkpointer = new Checkpointer(host, rows, log);
         lineage = host.machine.random().nextLong();
     }
@@ -259,7 +278,7 @@ final class Replica {
         if (state instanceof Running) {
             stopConsensus(new Gated());
         }
-        gate = newGate();
+        gate = newGate(false);
         start();
     }
 
@@ -511,6 +530,11 @@ final class Replica {
             return;
         }
         apply();
+        if (fork != null && forker.advance(this, rows, fork)) {
+            forkedShard = fork.getShard();
+            fork = null;
+            host.commit.include(this);
+        }
         if (!(state instanceof Leading(Consensus consensus, LeaderTerm term))) {
             return;
         }
@@ -520,6 +544,11 @@ final class Replica {
             term.considerHandOver(mustHandOver());
         } else if (store.runReadyTasks()) {
             host.commit.hurryAnswers();
+        }
+        if (store != null && store.appliedFork() != null) {
+            consensus.renewTerm();
+            followRole();
+            return;
         }
         term.proceed();
         if (term.wantsHandOver(mustHandOver())) {
@@ -548,7 +577,8 @@ final class Replica {
         long target = commitIndex();
         group.roster().committedUpTo(target);
         LeaderStore store = leaderStore();
-        for (long bytes = 0; rows.applied().index() < target && !rows.areLost() && !checkpointer.isFull(); ) {
+        for (long bytes = 0;
+                rows.applied().index() < target && !rows.areLost() && !checkpointer.isFull() && fork == null; ) {
             if (bytes > APPLY_BYTES) {
                 host.commit.include(this);
                 break;
@@ -559,10 +589,12 @@ final class Replica {
             }
             if (store != null) {
                 store.commit(entry);
+                fork = store.appliedFork();
             } else {
                 ByteString effects = log.read(entry.index());
                 bytes += effects.size();
                 rows.apply(effects, entry);
+                fork = ForkRow.writtenBy(effects);
             }
         }
         if (store == null) {
@@ -571,6 +603,15 @@ final class Replica {
             tail.collect();
         }
         log.release(target - ENTRIES_KEPT_IN_HEAP);
+    }
+
+    boolean mayYetFork(int shard) {
+        return forkedShard < shard && gate.isOpen() && !rows.areLost();
+    }
+
+    boolean hasCommittedWriteAfter(Position entry) {
+        return LongStream.rangeClosed(entry.index() + 1, commitIndex())
+                .anyMatch(index -> MembershipLog.isWrite(log.read(index)));
     }
 
     LogTail tail() {

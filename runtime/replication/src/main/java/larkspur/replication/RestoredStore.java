@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import larkspur.platform.Disk;
+import larkspur.replication.v1.Fork;
 import larkspur.storage.Corruption;
 import larkspur.storage.Database;
 import larkspur.storage.Draft;
@@ -66,6 +67,12 @@ public final class RestoredStore implements AutoCloseable {
         return values;
     }
 
+    /** Whether the entry forks a shard of this number or a higher one. */
+    public static boolean forksFrom(int shard, ByteString entry) {
+        Fork fork = ForkRow.writtenBy(entry);
+        return fork != null && fork.getShard() >= shard;
+    }
+
     /** The last entry that it has. */
     public Position end() {
         return rows.applied();
@@ -88,7 +95,8 @@ public final class RestoredStore implements AutoCloseable {
     /** Makes it durable, with one row replaced. It forgets its members, since it will have those of a new cluster. */
     public void finish(ByteString key, ByteString value) {
         rows.apply(
-                Effects.encode(List.of(MembershipLog.removal(), new Effect(Effect.Kind.PUT, Key.of(key), value))),
+                Effects.encode(List.of(
+                        MembershipLog.removal(), ForkRow.removal(), new Effect(Effect.Kind.PUT, Key.of(key), value))),
                 end());
         rows.checkpointNow();
     }

@@ -78,7 +78,11 @@ final class StartGate {
     private final Map<Integer, Peer> peers = new TreeMap<>();
     private final long life;
     private final long epoch;
+    private final boolean newborn;
     private int highestTerm;
+
+    /** The latest entry that this replica or any peer held when it opened. */
+    private Position latestAtOpening = Position.START;
     /** Those whose logs make the floor. Empty until it opens. */
     private List<Integer> witnesses = List.of();
 
@@ -95,6 +99,8 @@ final class StartGate {
     /**
      * @param gone the nodes whose disks an operator has declared gone, which count as empty
      * @param onPeerRestart told of a peer that may have restarted, so that nothing that it acknowledged counts any longer
+     * @param newborn this process was a member of the group's parent before the group was forked from it. No earlier process can then have
+     *     taken part in the group, so the gate waits for nobody
      */
     StartGate(
             Group group,
@@ -103,7 +109,9 @@ final class StartGate {
             Set<Integer> gone,
             RandomGenerator random,
             BiConsumer<Integer, Envelope.Builder> send,
-            IntConsumer onPeerRestart) {
+            IntConsumer onPeerRestart,
+            boolean newborn) {
+        this.newborn = newborn;
         this.group = group;
         this.log = log;
         this.gone = gone;
@@ -112,7 +120,7 @@ final class StartGate {
         this.epochs = epochs;
         this.onPeerRestart = onPeerRestart;
         this.life = random.nextLong();
-        this.epoch = epochs.takeNext(random);
+        this.epoch = newborn ? epochs.takeFirst() : epochs.takeNext(random);
     }
 
     /** Asks the peers whose ticket this replica lacks, and those that it depends on. */
@@ -250,7 +258,8 @@ final class StartGate {
             return false;
         }
         open = true;
-        witnesses = List.copyOf(required());
+        witnesses = newborn ? List.of() : List.copyOf(required());
+        latestAtOpening = floor().reaches(log.last()) ? floor() : log.last();
         int term = Math.max(highestTerm, Math.max(log.term(), log.last().term()));
         // A peer that stayed up may still lead in a term that the others had left behind before they were restored.
         // A new term deposes it, and this replica's vote then tells the next leader of the doubt.
@@ -281,6 +290,11 @@ final class StartGate {
 
     boolean isOpen() {
         return open;
+    }
+
+    /** Whether this committed entry was committed only after the gate had opened. */
+    boolean openedBefore(Position entry) {
+        return open && !latestAtOpening.reaches(entry);
     }
 
     boolean isPastFloor() {
@@ -348,7 +362,9 @@ final class StartGate {
     /** The peers that have not answered, or else those whose logs it must reach. */
     List<Integer> waitingFor() {
         if (!open) {
-            return required().stream().filter(node -> !peer(node).answered).toList();
+            return required().stream()
+                    .filter(node -> !newborn && !peer(node).answered)
+                    .toList();
         }
         return isPastFloor()
                 ? List.of()

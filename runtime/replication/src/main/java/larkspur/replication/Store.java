@@ -1,7 +1,9 @@
 package larkspur.replication;
 
 import com.google.protobuf.ByteString;
+import java.util.Optional;
 import java.util.function.BiPredicate;
+import larkspur.replication.v1.Fork;
 import larkspur.replication.v1.LogPosition;
 import org.jspecify.annotations.Nullable;
 
@@ -69,6 +71,15 @@ public interface Store {
 
     /** The last committed entry that holds a write, which a term's first entry and a change of members don't. Its index is 0 if there is none. */
     LogPosition lastWrite();
+
+    /**
+     * Ends this term after the entry that is being sealed, and begins a new group with the rows and members as they then are. It has this
+     * group's name, and the given shard. Call it only from {@link Leader#sealing}. The next leaders learn from {@link #lastFork} whether it happened.
+     */
+    void fork(int shard);
+
+    /** The shard that was last forked from these rows. In a new group that is its own. */
+    Optional<Fork> lastFork();
 
     /** The size of the writes that have not committed, for back-pressure. */
     long uncommittedBytes();

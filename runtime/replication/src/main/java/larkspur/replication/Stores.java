@@ -5,6 +5,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
+import java.util.function.BiFunction;
 import java.util.function.DoubleSupplier;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
@@ -24,6 +25,12 @@ public interface Stores {
      * @param onLeading called each time this replica becomes the leader
      */
     void place(GroupId id, Assignment assignment, Function<Store, Store.Leader> onLeading);
+
+    /** Sets what leads a group that has been {@linkplain Store#fork forked} on this node, which nobody may have placed yet. */
+    void leadForksWith(BiFunction<GroupId, Store, Store.Leader> onLeading);
+
+    /** Call it before a forked group is placed. If the parent's replica here has yet to reach the fork, the child's is then made from that. */
+    void expectFork(GroupId parent, GroupId child);
 
     /** Takes an operator's word that a node's disk is gone for good. No replica waits for that node, or hears it, again. */
     void declareGone(int node);
@@ -65,6 +72,9 @@ public interface Stores {
 
     /** How fast the group's log has grown over the last few minutes, or 0 if this node has no such replica. */
     long loggedBytesPerSecond(GroupId id);
+
+    /** Whether the disk could take the largest store once more. The halves of a fork share files only until each has merged its own. */
+    boolean hasRoomToFork();
 
     /** Whether a store that it was last given would leave the node short of disk, and so has not been fetched. */
     boolean refusesNewStores();

@@ -32,6 +32,11 @@ public interface Database extends AutoCloseable {
     /** Whether the last such merge has ended, and its inputs are deleted. */
     boolean hasMergedAll();
 
+    /** The size of its files. It does not block. */
+    default long storedBytes() {
+        return 0;
+    }
+
     /** Starts a merge that had to be put off, if it can be done now. It does not block. */
     void retryMerges();
 

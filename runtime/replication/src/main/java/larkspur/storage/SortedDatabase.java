@@ -109,6 +109,11 @@ final class SortedDatabase implements Database {
     }
 
     @Override
+    public long storedBytes() {
+        return merger.storedBytes();
+    }
+
+    @Override
     public void retryMerges() {
         merger.consider();
     }

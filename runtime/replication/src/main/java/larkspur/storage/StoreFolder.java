@@ -93,6 +93,23 @@ public final class StoreFolder {
         return reopen();
     }
 
+    /** Gives a replica that has no rows links to another's files. A crash leaves all of them or none. Returns false if the disk has no room. */
+    public boolean fillIfEmpty(Database source) {
+        try {
+            if (!has(COMPLETE) && lastCheckpoint().index() == 0) {
+                disk.delete(path(INCOMING));
+                source.export(path(INCOMING));
+                disk.rename(path(INCOMING), path(COMPLETE));
+            }
+            if (has(COMPLETE)) {
+                replaceRows();
+            }
+            return true;
+        } catch (DiskFull _) {
+            return false;
+        }
+    }
+
     /** Notes an epoch that the log durably holds. Returns false if the disk has no room for that. */
     public boolean noteEpoch(long epoch) {
         return epochs.replaceAll(epoch);

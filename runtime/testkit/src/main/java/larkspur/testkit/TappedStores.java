@@ -4,11 +4,13 @@ import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
+import java.util.function.BiFunction;
 import java.util.function.DoubleSupplier;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import larkspur.replication.GroupId;
 import larkspur.replication.LogTail;
+import larkspur.replication.Store;
 import larkspur.replication.Stores;
 import larkspur.replication.Stores.Leadership;
 import larkspur.replication.Stores.ReplicaStatus;
@@ -116,7 +118,22 @@ public abstract class TappedStores implements Stores {
     }
 
     @Override
+    public void expectFork(GroupId parent, GroupId child) {
+        real.expectFork(parent, child);
+    }
+
+    @Override
+    public void leadForksWith(BiFunction<GroupId, Store, Store.Leader> onLeading) {
+        real.leadForksWith(onLeading);
+    }
+
+    @Override
     public DoubleSupplier purgeWithin(Supplier<Duration> time, InstantSource wallClock) {
         return real.purgeWithin(time, wallClock);
+    }
+
+    @Override
+    public boolean hasRoomToFork() {
+        return real.hasRoomToFork();
     }
 }

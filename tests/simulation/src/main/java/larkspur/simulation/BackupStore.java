@@ -25,6 +25,7 @@ final class BackupStore implements ObjectStore {
     private final Dice dice;
     private final NavigableMap<String, byte[]> files = new TreeMap<>();
     private Trouble trouble = Trouble.NONE;
+    private boolean refusesBases;
 
     BackupStore(Dice dice) {
         this.dice = dice;
@@ -32,6 +33,10 @@ final class BackupStore implements ObjectStore {
 
     NavigableMap<String, byte[]> files() {
         return files;
+    }
+
+    void refuseBases() {
+        refusesBases = true;
     }
 
     void setTrouble(Trouble next) {
@@ -48,7 +53,7 @@ final class BackupStore implements ObjectStore {
     @Override
     public void put(String name, byte[] bytes) throws IOException {
         requireUp();
-        if (trouble == Trouble.FULL) {
+        if (trouble == Trouble.FULL || (refusesBases && name.contains("/bases/"))) {
             throw new IOException("No space left on device");
         }
         byte[] stored = bytes.clone();

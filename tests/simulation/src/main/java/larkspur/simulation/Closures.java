@@ -3,17 +3,16 @@ package larkspur.simulation;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import larkspur.engine.v1.StoredFence;
 import larkspur.platform.Buckets;
+import larkspur.platform.ShardMap;
+import larkspur.platform.ShardRange;
 import larkspur.replication.GroupId;
 import larkspur.replication.Store;
 import larkspur.spi.Bytes;
@@ -24,15 +23,17 @@ import org.jspecify.annotations.Nullable;
  * restore. Any other closing stops the run, so no power cut or failover can get away with one.
  */
 final class Closures {
-    private static final ByteString FENCE = ByteString.copyFrom(new byte[] {0, 'f'});
+    static final ByteString FENCE = ByteString.copyFrom(new byte[] {0, 'f'});
 
     /** The time for which a group was closed. It lasts until the group opens, or the nodes are restored. */
     private static final class Spell {
         final GroupId group;
+        final ShardRange range;
         final long fromMicros;
         long untilMicros = Long.MAX_VALUE;
 
-        Spell(GroupId group, long fromMicros) {
+        Spell(GroupId group, ShardRange range, long fromMicros) {
+            this.range = range;
             this.group = group;
             this.fromMicros = fromMicros;
         }
@@ -42,7 +43,11 @@ final class Closures {
     private final Story story;
     private final List<Spell> spells = new ArrayList<>();
     private final Map<GroupId, Spell> closed = new HashMap<>();
-    private final Set<Integer> mayClose = new HashSet<>();
+    private boolean hasCause;
+
+    /** The ranges that have been recovered since the last cause. */
+    private final List<ShardRange> recovered = new ArrayList<>();
+
     private final SortedSet<Long> restoreMicros = new TreeSet<>(List.of(Long.MAX_VALUE));
 
     Closures(Plan plan, Story story) {
@@ -87,7 +92,8 @@ final class Closures {
 
     /** Each shard may close now, until it has been recovered. */
     void giveCause() {
-        IntStream.range(0, plan.shards()).forEach(mayClose::add);
+        hasCause = true;
+        recovered.clear();
     }
 
     /** The disks have been replaced, and with them what the groups had committed. */
@@ -131,19 +137,25 @@ final class Closures {
 
     private void note(GroupId group, StoredFence fence) {
         String reason = fence.getClosedReason();
+        ShardRange range = new ShardMap(
+                        plan.shards(),
+                        1
+                                + fence.getChildrenMap().keySet().stream()
+                                        .reduce(Math.max(group.shard(), plan.shards() - 1), Math::max))
+                .rangeOf(group.shard());
         if (!reason.isEmpty() && !closed.containsKey(group)) {
             story.tell(group + " closes: " + reason);
-            if (!mayClose.contains(group.shard())) {
+            if (!hasCause || recovered.stream().anyMatch(done -> done.contains(range.first()))) {
                 throw new AssertionError(group + " closed, though nothing had been rolled back: " + reason);
             }
-            spells.add(new Spell(group, story.micros()));
+            spells.add(new Spell(group, range, story.micros()));
             closed.put(group, spells.getLast());
         } else if (reason.isEmpty() && closed.containsKey(group)) {
             story.tell(group + " opens");
             closed.remove(group).untilMicros = story.micros();
             if (!closedShards().contains(group.shard())) {
                 story.count("shards recovered", 1);
-                mayClose.remove(group.shard());
+                recovered.add(range);
             }
         }
     }
@@ -158,8 +170,7 @@ final class Closures {
     }
 
     private Stream<Spell> of(String customer) {
-        int shard = Buckets.shardOf(Buckets.of(customer), plan.shards());
-        return spells.stream().filter(spell -> spell.group.shard() == shard);
+        return spells.stream().filter(spell -> spell.range.contains(Buckets.of(customer)));
     }
 
     private boolean isIntake(Spell spell) {

@@ -126,7 +126,7 @@ final class Fleet {
         this.settings = settings(plan, plan.backlogLimit(), KEY_WINDOW, BackupSettings.OFF);
         this.poison = new Poison(new Dice(simulation.newRandom()));
         this.closures = new Closures(plan, story);
-        this.leaders = new Leaders(plan, plant, poison, story, cues, closures);
+        this.leaders = new Leaders(plan, plant, poison, story, cues, closures, this::mappedShards);
         this.cluster = new SimulatedCluster(simulation, network, plan.storage(), this::planted, this::boot);
     }
 
@@ -227,6 +227,17 @@ final class Fleet {
 
     boolean isAlive(int node) {
         return cluster.process(node).isAlive();
+    }
+
+    /** A dead node's map may be of a history that a restore has given up. */
+    private int mappedShards() {
+        return hosts.keySet().stream()
+                .filter(this::isAlive)
+                .map(this::map)
+                .max(Comparator.comparingLong(ClusterMap::version))
+                .orElseGet(this::newestMap)
+                .shardMap()
+                .count();
     }
 
     boolean isReady(int node) {

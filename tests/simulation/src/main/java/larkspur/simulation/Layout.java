@@ -44,6 +44,10 @@ final class Layout {
                 .collect(groupingBy(GroupPlacement::getService, TreeMap::new, toList()))
                 .forEach(layout::judgeService);
         layout.judgeTotals();
+        if (layout.map.splitting().getWanted() > 0
+                && layout.map.shardMap().nextToSplit().partOf(fleet.backlogLimit()) > 1) {
+            layout.flaws.add("shards are still splitting: " + layout.map.splitting());
+        }
         return layout.flaws;
     }
 

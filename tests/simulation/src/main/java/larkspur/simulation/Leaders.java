@@ -15,9 +15,11 @@ import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.BiFunction;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
+import java.util.function.IntSupplier;
 import java.util.stream.IntStream;
 import larkspur.directory.Directory;
 import larkspur.engine.transactions.SlotLog;
@@ -85,12 +87,22 @@ final class Leaders {
     private final Story story;
     private final Cues cues;
     private final Closures closures;
+    private final IntSupplier mappedShards;
+    private IntConsumer onSplitStep = _ -> {};
     private final Map<GroupId, Term> newest = new HashMap<>();
     private final Map<GroupId, Assignment> assignments = new HashMap<>();
     private final SortedSet<Long> leaderlessMicros = new TreeSet<>();
     private final Map<GroupId, IntConsumer> awaitedWrites = new HashMap<>();
 
-    Leaders(Plan plan, Plant plant, Poison poison, Story story, Cues cues, Closures closures) {
+    Leaders(
+            Plan plan,
+            Plant plant,
+            Poison poison,
+            Story story,
+            Cues cues,
+            Closures closures,
+            IntSupplier mappedShards) {
+        this.mappedShards = mappedShards;
         this.poison = poison;
         this.plan = plan;
         this.plant = plant;
@@ -104,6 +116,16 @@ final class Leaders {
         awaitedWrites.put(group, task);
     }
 
+    /** With those that have been split off, and that the map may not have yet. */
+    int shards() {
+        return newest.keySet().stream().mapToInt(group -> group.shard() + 1).reduce(mappedShards.getAsInt(), Math::max);
+    }
+
+    /** Gives the task each leader that has just taken a step of a split, before that step has left it. */
+    void onSplitStep(IntConsumer task) {
+        onSplitStep = task;
+    }
+
     void awaitNoWrite() {
         awaitedWrites.clear();
     }
@@ -114,20 +136,26 @@ final class Leaders {
             @Override
             public void place(GroupId id, Assignment assignment, Function<Store, Store.Leader> onLeading) {
                 notice(process.node(), id, assignment);
-                stores.place(id, assignment, store -> {
-                    int number = Objects.requireNonNull(stores.leadership(id)).term();
-                    Store watched =
-                            closures.watch(id, announcingWrites(id, process.node(), store), () -> isNewest(id, number));
-                    Store given =
-                            id.equals(Directory.GROUP) ? store : poison.lace(plant.store(watched, process.loop()));
-                    Term term = new Term(number, process, store, onLeading.apply(given));
-                    // A node that was frozen may begin to serve a term that is long over.
-                    newest.merge(id, term, (known, _) -> known.number > number ? known : term);
-                    story.tell(story.micros(), () -> "node " + process.node() + " leads " + id + " in term " + number);
-                    story.count("terms served", 1);
-                    cues.happened(Cues.Moment.BEGAN_TO_LEAD, process.node());
-                    return term;
-                });
+                stores.place(id, assignment, store -> lead(id, store, onLeading));
+            }
+
+            @Override
+            public void leadForksWith(BiFunction<GroupId, Store, Store.Leader> onLeading) {
+                stores.leadForksWith((id, store) -> lead(id, store, given -> onLeading.apply(id, given)));
+            }
+
+            private Term lead(GroupId id, Store store, Function<Store, Store.Leader> onLeading) {
+                int number = Objects.requireNonNull(stores.leadership(id)).term();
+                Store watched =
+                        closures.watch(id, announcingWrites(id, process.node(), store), () -> isNewest(id, number));
+                Store given = id.equals(Directory.GROUP) ? store : poison.lace(plant.store(watched, process.loop()));
+                Term term = new Term(number, process, store, onLeading.apply(given));
+                // A node that was frozen may begin to serve a term that is long over.
+                newest.merge(id, term, (known, _) -> known.number > number ? known : term);
+                story.tell(story.micros(), () -> "node " + process.node() + " leads " + id + " in term " + number);
+                story.count("terms served", 1);
+                cues.happened(Cues.Moment.BEGAN_TO_LEAD, process.node());
+                return term;
             }
         };
     }
@@ -157,9 +185,23 @@ final class Leaders {
 
     private Store announcingWrites(GroupId group, int node, Store store) {
         return new SameStore(store) {
+            private boolean splitting = isSplitting(store);
+
+            @Override
+            public void fork(int shard) {
+                super.fork(shard);
+                story.tell(group + " forks shard " + shard + " on node " + node);
+                story.count("forks begun", 1);
+                onSplitStep.accept(node);
+            }
+
             @Override
             public void put(ByteString key, ByteString value) {
                 super.put(key, value);
+                if (key.equals(Closures.FENCE) && (splitting || isSplitting(store))) {
+                    splitting = isSplitting(store);
+                    onSplitStep.accept(node);
+                }
                 if (!awaitedWrites.isEmpty() && awaitedWrites.containsKey(group)) {
                     awaitedWrites.remove(group).accept(node);
                 }
@@ -167,9 +209,18 @@ final class Leaders {
         };
     }
 
+    private static boolean isSplitting(Store store) {
+        StoredFence fence = Closures.fenceIn(store);
+        return fence != null && fence.hasSplit();
+    }
+
     /** Terms go back when nodes are restored from a copy. */
     void forgetTerms(Collection<Integer> nodes) {
         newest.values().removeIf(term -> nodes.contains(term.process.node()));
+        // The copy may be from before a split whose child has since moved to a node that the copy lacks.
+        newest.entrySet()
+                .removeIf(led -> led.getKey().shard() >= plan.shards()
+                        && !led.getValue().process.isAlive());
     }
 
     boolean leads(int node, GroupId group) {
@@ -179,7 +230,7 @@ final class Leaders {
 
     /** Call it several times a second. */
     void noteLeaderlessShards() {
-        for (int shard = 0; shard < plan.shards(); shard++) {
+        for (int shard = 0, count = shards(); shard < count; shard++) {
             Term term = newest.get(plan.groupOf("intake", shard));
             if (term == null || !term.isServing() || closures.closedShards().contains(shard)) {
                 leaderlessMicros.add(story.micros());
@@ -193,7 +244,9 @@ final class Leaders {
     }
 
     boolean isEveryGroupLed() {
-        return newest.size() == assignments.size() && newest.values().stream().allMatch(Term::isServing);
+        int count = shards();
+        return assignments.keySet().stream().allMatch(group -> newest.containsKey(group) || group.shard() >= count)
+                && newest.values().stream().allMatch(Term::isServing);
     }
 
     /** Counts the rows of every store, by table. */
@@ -204,7 +257,7 @@ final class Leaders {
     /** The same for the rows that hold this text. */
     SortedMap<Character, Integer> rowsWith(String text) {
         SortedMap<Character, Integer> rows = new TreeMap<>();
-        for (int shard = 0; shard < plan.shards(); shard++) {
+        for (int shard = 0, count = shards(); shard < count; shard++) {
             for (String service : Plan.SERVICES) {
                 Term term = Objects.requireNonNull(newest.get(plan.groupOf(service, shard)));
                 for (char table : TableByte.TABLES.toCharArray()) {
@@ -226,7 +279,7 @@ final class Leaders {
     Keys keys() {
         int withoutAnOrder = 0;
         List<String> ordersWithoutOne = new ArrayList<>();
-        for (int shard = 0; shard < plan.shards(); shard++) {
+        for (int shard = 0, count = shards(); shard < count; shard++) {
             Term term = Objects.requireNonNull(newest.get(plan.groupOf("intake", shard)));
             List<Long> keys = new ArrayList<>();
             List<OrderRef> orders = new ArrayList<>();
@@ -249,7 +302,7 @@ final class Leaders {
     /** Names the stores that have no leader, are in an outage, or have rows in these tables. */
     List<String> leftIn(SortedMap<Character, String> tables) {
         List<String> left = new ArrayList<>();
-        for (int shard = 0; shard < plan.shards(); shard++) {
+        for (int shard = 0, count = shards(); shard < count; shard++) {
             for (String service : Plan.SERVICES) {
                 StoreId id = new StoreId(service, shard);
                 Term term = newest.get(plan.groupOf(service, shard));
@@ -277,7 +330,7 @@ final class Leaders {
 
     /** Names the groups that have no leader, are closed, or wait for a provider to take their fence. */
     List<String> withoutFences() {
-        return IntStream.range(0, plan.shards())
+        return IntStream.range(0, shards())
                 .boxed()
                 .flatMap(shard -> Plan.SERVICES.stream().map(service -> plan.groupOf(service, shard)))
                 .distinct()
@@ -288,7 +341,7 @@ final class Leaders {
 
     boolean waitsForAProvider() {
         return !withoutFences().isEmpty()
-                || IntStream.range(0, plan.shards())
+                || IntStream.range(0, shards())
                         .anyMatch(shard -> Plan.SERVICES.stream()
                                 .anyMatch(service -> findsItsProviderDown(
                                         Objects.requireNonNull(newest.get(plan.groupOf(service, shard))), service)));

@@ -27,7 +27,7 @@ final class Recoveries {
     private final Dice dice;
     private final Story story;
     private final Fleet fleet;
-    private final int shards;
+
     private final SortedMap<Integer, Session> sessions = new TreeMap<>();
     private final List<RecoveryReport> reports = new ArrayList<>();
     private boolean attending = true;
@@ -38,7 +38,7 @@ final class Recoveries {
         this.dice = world.dice();
         this.story = world.story;
         this.fleet = fleet;
-        this.shards = world.plan.shards();
+
         loop.schedule(ROUND, this::makeRound);
     }
 
@@ -54,7 +54,7 @@ final class Recoveries {
 
     /** Runs the command once, although no shard may be closed. That is how a lost fence is found. */
     void recoverAll() {
-        IntStream.range(0, shards)
+        IntStream.range(0, fleet.leaders().shards())
                 .forEach(shard ->
                         sessions.computeIfAbsent(shard, _ -> new Session()).next.setStart(true));
     }

@@ -1,8 +1,10 @@
 package larkspur.simulation;
 
 import com.google.protobuf.ByteString;
+import java.util.Optional;
 import java.util.function.BiPredicate;
 import larkspur.replication.Store;
+import larkspur.replication.v1.Fork;
 import larkspur.replication.v1.LogPosition;
 import org.jspecify.annotations.Nullable;
 
@@ -87,5 +89,15 @@ class SameStore implements Store {
     @Override
     public LogPosition lastWrite() {
         return inner.lastWrite();
+    }
+
+    @Override
+    public void fork(int shard) {
+        inner.fork(shard);
+    }
+
+    @Override
+    public Optional<Fork> lastFork() {
+        return inner.lastFork();
     }
 }

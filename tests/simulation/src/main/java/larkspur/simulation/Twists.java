@@ -54,10 +54,12 @@ final class Twists {
                 ? dice.oneOf(Mishap.NONE, Mishap.RESTORE, Mishap.RESTORE, Mishap.RESTORE, Mishap.TWIN)
                 : dice.chance(0.1) ? Mishap.LOST_FENCES : Mishap.NONE;
         boolean copiesInARenewal = shortHolds && mishap == Mishap.RESTORE && dice.chance(0.3);
-        if (!copiesInARenewal) {
+        world.splits.start();
+        if (!copiesInARenewal && !world.splits.offerStep(() -> begin(mishap))) {
             world.simulation.loop().schedule(dice.upTo(world.plan.storm()), () -> begin(mishap));
         }
         Run.weather(world);
+        world.splits.end();
         world.fleet.leaders().awaitNoWrite();
         world.restartsAtRest = dice.chance(0.5);
         if (copiesInARenewal || (shortHolds && dice.chance(0.6))) {

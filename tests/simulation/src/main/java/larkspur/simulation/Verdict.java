@@ -16,6 +16,7 @@ import larkspur.events.v1.Address;
 import larkspur.load.history.OrderJson;
 import larkspur.load.v1.Contents;
 import larkspur.load.v1.Exchange;
+import larkspur.platform.ShardMap;
 import larkspur.simulators.v1.Call;
 import larkspur.verify.checks.Budgets;
 import larkspur.verify.checks.Faults;
@@ -69,9 +70,11 @@ final class Verdict {
 
     /** Each refusal has a floor of its own, so one in a bad second lowers that of no other. */
     private Stream<Finding> earlyRefusals(Evidence evidence) {
-        long share = world.fleet.backlogLimit() / world.plan.shards();
-        Predicate<Exchange> whileLeaderless = refusal ->
-                world.plan.shards() > 1 && world.fleet.leaders().wasAShardOutOfReach(refusal.getAnsweredMicros());
+        int shards = world.splits.mostShards();
+        long whole = world.fleet.backlogLimit() / world.plan.shards() * world.plan.shards();
+        long share = Math.max(1, new ShardMap(world.plan.shards(), shards).smallestPartOf(whole));
+        Predicate<Exchange> whileLeaderless =
+                refusal -> shards > 1 && world.fleet.leaders().wasAShardOutOfReach(refusal.getAnsweredMicros());
         return Stream.concat(
                 evidence.judgeRefusals(whileLeaderless.negate(), terms(new Terms.BacklogLimit(share, 0))).stream(),
                 evidence

@@ -26,6 +26,7 @@ final class World {
     final Clients clients;
     final Shoppers shoppers;
     final Recoveries recoveries;
+    final SplitRequests splits;
 
     /** Whether all nodes lose power once more before the closing replay. */
     boolean restartsAtRest;
@@ -47,6 +48,7 @@ final class World {
         clients = new Clients(simulation, story, wire, cues, fleet, plan.shards());
         shoppers = new Shoppers(plan, simulation.loop(), dice(), clients);
         recoveries = new Recoveries(this, fleet);
+        splits = new SplitRequests(this, new Dice(new SplittableRandom(Long.reverse(seed) + 2)));
     }
 
     Dice dice() {

@@ -375,6 +375,96 @@ class BackupTest {
         });
     }
 
+    @Test
+    void theShardsThatSplitsHaveMadeComeBackAndCanSplitAgain() {
+        run(Layout.TOGETHER, shop -> {
+            turnOn(shop, WEEK, false);
+            List<Exchange> safe = new ArrayList<>();
+            for (int shards : List.of(5, 8)) {
+                safe.addAll(shop.sell(1));
+                shop.splitTo(shards);
+                safe.addAll(shop.sell(1));
+                shop.idle(15);
+
+                restore(shop, Restore.Choice.LATEST);
+
+                assertThat(shop.get("/v1/shards").get("count").asInt()).isEqualTo(shards);
+                assertWhole(shop, safe);
+            }
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {4, 13})
+    void aSplitLosesNoMoreThanTheLastTwoSecondsThoughNoChildHasABase(int shards) {
+        run(Layout.TOGETHER, shop -> {
+            turnOn(shop, WEEK, false);
+            shop.world.backupStore.refuseBases();
+            shop.askForShards(shards);
+            List<Exchange> safe = new ArrayList<>(shop.sell(shards));
+            shop.awaitShards(shards);
+            safe.addAll(shop.sell(1));
+            shop.idle(2);
+
+            restore(shop, Restore.Choice.LATEST);
+
+            assertThat(shop.get("/v1/shards").get("count").asInt()).isEqualTo(shards);
+            assertWhole(shop, safe);
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2, 4, 7})
+    void aRestoreInTheMidstOfSplitsLosesNoMoreThanTheLastTwoSeconds(int seconds) {
+        run(Layout.TOGETHER, shop -> {
+            turnOn(shop, WEEK, false);
+            List<Exchange> safe = new ArrayList<>(shop.sell(1));
+            shop.askForShards(24);
+            safe.addAll(shop.sell(seconds));
+            shop.idle(2);
+
+            restore(shop, Restore.Choice.LATEST);
+
+            assertWhole(shop, safe);
+        });
+    }
+
+    @Test
+    void aSplitThatTheBackupLacksIsRestoredAsIfItHadNotHappened() {
+        run(Layout.TOGETHER, shop -> {
+            turnOn(shop, WEEK, false);
+            List<Exchange> safe = shop.sell(2);
+            shop.idle(2);
+            shop.askForShards(4);
+            shop.world.simulation.runUntil(() -> shop.world.fleet.leaders().shards() == 4, Duration.ofMinutes(1));
+
+            restore(shop, Restore.Choice.LATEST);
+
+            assertThat(shop.get("/v1/shards").get("count").asInt()).isEqualTo(3);
+            assertWhole(shop, safe);
+            shop.splitTo(4);
+            assertWhole(shop, safe);
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3, 5, 9})
+    void everyOrderWhose202WaitedForTheBackupIsRestoredInTheMidstOfSplits(int seconds) {
+        run(Layout.TOGETHER, shop -> {
+            turnOn(shop, WEEK, true);
+            shop.askForShards(24);
+            List<Exchange> answered = shop.sell(seconds);
+            List<Exchange> safe = answered.stream()
+                    .filter(placing -> placing.getHttpStatus() == 202)
+                    .toList();
+            assertThat(safe).hasSizeGreaterThan(seconds * Shop.ORDERS_A_SECOND / 2);
+
+            restore(shop, Restore.Choice.LATEST);
+
+            assertWhole(shop, safe);
+        });
+    }
+
     private static void restart(Shop shop, int node) {
         shop.world.fleet.cluster().kill(node);
         shop.idle(3);

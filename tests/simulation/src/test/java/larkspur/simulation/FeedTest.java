@@ -40,6 +40,19 @@ class FeedTest {
     }
 
     @Test
+    void eventsThatWaitWhileTheirShardSplitsAreSentByTheHalfThatOwnsThem() {
+        withFeed((shop, topic) -> {
+            topic.failingShare = 1;
+            shop.sell(3);
+            shop.splitTo(6);
+            shop.sell(1);
+            topic.failingShare = 0;
+
+            assertThat(topic.differences(drain(shop))).isEmpty();
+        });
+    }
+
+    @Test
     void aBrokerThatLosesWhatItAcknowledgedIsNoticed() {
         Topic topic = new Topic(1);
         topic.lying = true;
@@ -528,7 +541,9 @@ class FeedTest {
             played.add(world);
             topic.standIn(world);
             topic.failingShare = 0.2;
+            world.splits.start();
             Run.weather(world);
+            world.splits.end();
             topic.failingShare = 0;
         }));
         World world = played.getFirst();

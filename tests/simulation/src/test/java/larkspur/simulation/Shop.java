@@ -281,6 +281,23 @@ final class Shop {
     }
 
     /** Until nothing moves by itself. */
+    void askForShards(int count) {
+        post("/v1/shards/split", "{\"to\":" + count + "}");
+    }
+
+    /** Returns once every node knows of so many. */
+    void splitTo(int count) {
+        askForShards(count);
+        awaitShards(count);
+    }
+
+    void awaitShards(int count) {
+        world.simulation.runUntil(
+                () -> world.fleet.inService().stream()
+                        .allMatch(node -> world.fleet.map(node).shardMap().count() == count),
+                Duration.ofSeconds(PATIENCE_SECONDS));
+    }
+
     void awaitRest() {
         await(
                 "/v1/cluster",

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.stream.LongStream;
 import larkspur.platform.Buckets;
+import larkspur.platform.ShardMap;
 import larkspur.simulators.v1.Call;
 import larkspur.verify.evidence.OrderEvidence;
 import larkspur.verify.evidence.Sighting;
@@ -14,8 +15,8 @@ import larkspur.verify.evidence.Sighting;
  *
  * @param timelines each shard's present one
  */
-public record Recoveries(List<Integer> timelines) {
-    public static final Recoveries NONE = new Recoveries(List.of(0));
+public record Recoveries(int foundedShards, List<Integer> timelines) {
+    public static final Recoveries NONE = new Recoveries(1, List.of(0));
 
     private static final int VERSION_BITS = 42;
     private static final int TIMELINE_DIGITS = 8;
@@ -25,7 +26,7 @@ public record Recoveries(List<Integer> timelines) {
     }
 
     int shardOf(String customer) {
-        return Buckets.shardOf(Buckets.of(customer), timelines.size());
+        return new ShardMap(foundedShards, timelines.size()).shardOf(Buckets.of(customer));
     }
 
     long present(String customer) {

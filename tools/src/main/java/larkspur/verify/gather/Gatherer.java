@@ -99,12 +99,15 @@ public final class Gatherer implements AutoCloseable {
         for (int tries = 0; tries < RECOVERY_TRIES; tries++) {
             JsonNode report = ask("/v1/recovery");
             if (report.path("unanswered_shards").isEmpty()) {
-                return new Recoveries(report.path("shards")
-                        .valueStream()
-                        .sorted(Comparator.comparingInt(
-                                shard -> shard.path("shard").asInt()))
-                        .map(shard -> shard.path("timeline").asInt())
-                        .toList());
+                return new Recoveries(
+                        report.path("founded_shards")
+                                .asInt(report.path("shards").size()),
+                        report.path("shards")
+                                .valueStream()
+                                .sorted(Comparator.comparingInt(
+                                        shard -> shard.path("shard").asInt()))
+                                .map(shard -> shard.path("timeline").asInt())
+                                .toList());
             }
             LockSupport.parkNanos(Patience.POLL.toNanos());
         }

@@ -1,5 +1,6 @@
 package larkspur.engine.calls;
 
+import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -14,6 +15,7 @@ import larkspur.engine.transactions.ServiceStore;
 import larkspur.engine.transactions.Slot;
 import larkspur.spi.Call;
 import larkspur.spi.Caller;
+import larkspur.spi.Half;
 import larkspur.spi.RecordReader;
 import larkspur.spi.Subject;
 import org.jspecify.annotations.Nullable;
@@ -152,6 +154,11 @@ public final class Dispatcher {
     /** Whether it has no call, and no outage to time. */
     public boolean isIdle() {
         return !outage.isDown() && !hasCallsInFlight() && operations.stream().allMatch(Lanes::isEmpty);
+    }
+
+    /** Drops what belongs to the other half of a split, and returns the subjects of both halves. */
+    public List<ByteString> divide(Half half) {
+        return TaskQueue.divide(store, half);
     }
 
     public boolean hasCallsInFlight() {

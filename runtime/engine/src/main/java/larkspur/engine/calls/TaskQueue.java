@@ -1,6 +1,7 @@
 package larkspur.engine.calls;
 
 import com.google.protobuf.ByteString;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
@@ -8,12 +9,15 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import larkspur.engine.calls.Task.Place;
 import larkspur.engine.gate.Gate.Lane;
 import larkspur.engine.transactions.ServiceStore;
 import larkspur.engine.v1.StoredTask;
 import larkspur.spi.Bytes;
 import larkspur.spi.Call;
+import larkspur.spi.Half;
 import larkspur.spi.Table;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -32,6 +36,9 @@ final class TaskQueue {
     private static final Table<StoredTask> INDEX = TASKS.inSection('@');
 
     private static final Logger LOG = LoggerFactory.getLogger(TaskQueue.class);
+    /** The mark of the index, or else a queue's prefix and a place. */
+    private static final Pattern BEFORE_SUBJECT = Pattern.compile("@|[^/]+(/[ah])?/[fsrp].{16}", Pattern.DOTALL);
+
     private static final int MOST_IN_MEMORY = 2048;
 
     /** These two are for one lane of one operation, in all the stores that a node leads. A collection may have to copy them all. */
@@ -94,6 +101,18 @@ final class TaskQueue {
                     case RETRY -> "/r";
                     case REPLAY -> "/p";
                 });
+    }
+
+    /** Drops what belongs to the other half of a split, and returns the subjects of both halves. */
+    static List<ByteString> divide(ServiceStore store, Half half) {
+        return half.dropBySubject(store.rows(), TASKS, ByteString.EMPTY, TaskQueue::subjectOf);
+    }
+
+    private static ByteString subjectOf(ByteString key, StoredTask row) {
+        Matcher before = BEFORE_SUBJECT.matcher(key.toString(StandardCharsets.ISO_8859_1));
+        return before.lookingAt() && before.end() < key.size()
+                ? key.substring(before.end())
+                : row.getCall().getSubject();
     }
 
     Lane lane() {

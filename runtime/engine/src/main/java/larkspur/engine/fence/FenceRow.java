@@ -3,8 +3,11 @@ package larkspur.engine.fence;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.Optional;
+import java.util.random.RandomGenerator;
 import larkspur.engine.v1.StoredFence;
+import larkspur.platform.ShardRange;
 import larkspur.replication.Store;
+import larkspur.replication.v1.LogPosition;
 import larkspur.spi.Bytes;
 import larkspur.spi.Fence;
 import larkspur.spi.Position;
@@ -47,6 +50,43 @@ final class FenceRow {
             claim.addReplaces(row.getFence());
         }
         return redrawn.build();
+    }
+
+    /** The row of the half that goes on as the parent. */
+    static StoredFence ofParent(StoredFence row, int child) {
+        return row.toBuilder()
+                .clearSplit()
+                .putChildren(child, row.getSplit().getChildName())
+                .build();
+    }
+
+    /** The row of a new shard. It replaces the fence that its parent installed for it, which fails if another copy of it has run. */
+    static StoredFence ofChild(StoredFence row, LogPosition fork, RandomGenerator random) {
+        Fence given = Fence.parse(row.getSplit().getChildFence());
+        StoredFence.Builder child = row.toBuilder()
+                .clearSplit()
+                .clearChildren()
+                .setBirthTerm(fork.getTerm())
+                .setBirthIndex(fork.getIndex())
+                .setName(row.getSplit().getChildName())
+                .setFence(Fence.parse(row.getFence())
+                        .next(given.timeline(), random)
+                        .text());
+        for (StoredFence.Claim.Builder claim : child.getClaimsBuilderList()) {
+            claim.setInstalled(false)
+                    .clearReplaces()
+                    .addReplaces(given.text())
+                    .setUpTo(new Position(given, 0, 0).text());
+        }
+        return child.build();
+    }
+
+    static ShardRange rangeOf(StoredFence row, int founded, int shard) {
+        ShardRange range = ShardRange.ofNew(founded, shard);
+        while (row.containsChildren(range.nextChild())) {
+            range = range.lowerHalf();
+        }
+        return range;
     }
 
     static StoredFence.Claim installed(String region) {

@@ -3,15 +3,19 @@ package larkspur.engine.fence;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.random.RandomGenerator;
 import larkspur.engine.v1.StoredFence;
 import larkspur.platform.Loop;
+import larkspur.platform.ShardMap;
 import larkspur.platform.ShardRange;
 import larkspur.replication.GroupId;
 import larkspur.replication.Store;
+import larkspur.replication.v1.Fork;
 import larkspur.replication.v1.LogPosition;
 import larkspur.spi.Fence;
+import larkspur.spi.Half;
 import larkspur.spi.Position;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -42,6 +46,7 @@ public final class GroupFence {
     private final Store store;
     private final GroupId id;
     private final ShardRange range;
+    private final Optional<Half> half;
     private final Loop loop;
     private final RandomGenerator random;
     private final Lineage lineage;
@@ -53,6 +58,7 @@ public final class GroupFence {
     private State state;
     private boolean holdsAll;
     private boolean upgrading;
+    private boolean shedsNewWork;
     private SiblingState siblings = SiblingState.NONE;
     private long siblingFailedNanos;
 
@@ -72,7 +78,7 @@ public final class GroupFence {
             boolean hasData) {
         this.store = store;
         this.id = id;
-        this.range = ShardRange.ofNew(foundedShards, id.shard());
+
         this.loop = loop;
         this.random = random;
         this.lineage = lineage;
@@ -84,11 +90,13 @@ public final class GroupFence {
                 .setFence(new Fence(hasData ? 1 : 0, hasData ? 2 : 1, random.nextLong()).text())
                 .setUpgrading(hasData)
                 .build());
+        this.half = finishSplit(foundedShards);
+        this.range = FenceRow.rangeOf(row, foundedShards, id.shard());
         this.fence = Fence.parse(row.getFence());
         this.upgrading = row.getUpgrading();
         this.state = row.getClosedReason().isEmpty() ? State.OPEN : State.CLOSED;
         this.regions = called.stream()
-                .map(region -> new RegionFence(this, loop, region, callerPrefix() + id.name() + "/" + region.name()))
+                .map(region -> new RegionFence(this, loop, region, names().of(row.getName(), id, region)))
                 .toList();
         if (stored.isEmpty()) {
             save(row.toBuilder());
@@ -107,6 +115,78 @@ public final class GroupFence {
         changed();
     }
 
+    /** If the rows have just been forked, makes the fence that of one half. */
+    private Optional<Half> finishSplit(int foundedShards) {
+        Fork fork = store.lastFork().orElse(Fork.getDefaultInstance());
+        int child = fork.getShard();
+        if (!row.getSplit().getChildName().startsWith(child + ".")) {
+            return Optional.empty();
+        }
+        boolean isChild = id.shard() == child;
+        save((isChild ? FenceRow.ofChild(row, fork.getPosition(), random) : FenceRow.ofParent(row, child)).toBuilder());
+        return Optional.of(new Half(new ShardMap(foundedShards, child).nextToSplit(), isChild));
+    }
+
+    /** Present if this term's first entry must divide the rows. */
+    public Optional<Half> half() {
+        return half;
+    }
+
+    /** See {@link StoredFence#getName}. */
+    public String name() {
+        return row.getName();
+    }
+
+    /** The entry that split the group off, if one did. */
+    public Optional<LogPosition> birth() {
+        return Optional.of(LogPosition.newBuilder()
+                        .setTerm(row.getBirthTerm())
+                        .setIndex(row.getBirthIndex())
+                        .build())
+                .filter(entry -> entry.getIndex() > 0);
+    }
+
+    /** See {@link StoredFence#getChildrenMap}. */
+    public Map<Integer, String> children() {
+        return row.getChildrenMap();
+    }
+
+    /** Whether a split has begun, and has neither forked nor been given up. */
+    public boolean isSplitting() {
+        return row.hasSplit();
+    }
+
+    /** Stops calling, and replaces the group's fence. Once the regions have the new one, every earlier copy of the group is shut out. */
+    void beginSplit(String childName, Fence childFence) {
+        draw(fence.timeline());
+        save(row.toBuilder()
+                .setSplit(StoredFence.Split.newBuilder()
+                        .setChildName(childName)
+                        .setChildFence(childFence.text())
+                        .setParentFence(fence.text())));
+        regions.forEach(RegionFence::ask);
+        changed();
+    }
+
+    /** Not after a cold start. The rows may then be a copy whose original has forked, and only the child's own fence can show that. */
+    public boolean mayGiveUpSplit() {
+        return row.getSplit().getParentFence().equals(row.getFence());
+    }
+
+    /** Whether a split that can't be given up has as much open work as it can divide. */
+    public boolean shedsNewWork() {
+        return shedsNewWork && isSplitting();
+    }
+
+    public void shedNewWork(boolean sheds) {
+        shedsNewWork = sheds;
+    }
+
+    public void giveUpSplit() {
+        save(row.toBuilder().clearSplit());
+        changed();
+    }
+
     /** The buckets for which the group answers and calls. */
     public ShardRange range() {
         return range;
@@ -122,7 +202,7 @@ public final class GroupFence {
 
     /** Whether the group may make calls, do background work, and pass events to other groups. */
     public boolean isWorking() {
-        return isOpen() && !siblings.paused() && !upgrading;
+        return isOpen() && !siblings.paused() && !upgrading && !isSplitting();
     }
 
     /** Whether no call waits for any fence, as is usual. */
@@ -182,9 +262,8 @@ public final class GroupFence {
         return row.getLineage();
     }
 
-    /** How the names of all this shard's callers begin. */
-    public String callerPrefix() {
-        return row.getLineage() + "/s" + id.shard() + "/";
+    public CallerNames names() {
+        return new CallerNames(row.getLineage(), range);
     }
 
     /** Whether the group has data of a release before fences, whose outstanding work recovery has yet to take. */
@@ -243,6 +322,7 @@ public final class GroupFence {
     public Fence raiseTimeline(int highestSeen) {
         close("an operator has begun its recovery");
         siblings = new SiblingState("", siblings.paused(), siblings.fences());
+        save(row.toBuilder().clearSplit());
         draw(Math.max(highestSeen, fence.timeline()) + 1);
         state = State.RECOVERING;
         changed();
@@ -329,7 +409,7 @@ public final class GroupFence {
     private void draw(int timeline) {
         LogPosition write = store.lastWrite();
         Position last = new Position(fence, write.getTerm(), write.getIndex());
-        fence = new Fence(timeline, fence.starts() + 1, random.nextLong());
+        fence = fence.next(timeline, random);
         save(FenceRow.redrawn(row, fence, last).toBuilder());
         regions.forEach(RegionFence::suspend);
     }

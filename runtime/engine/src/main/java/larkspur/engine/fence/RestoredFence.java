@@ -3,6 +3,8 @@ package larkspur.engine.fence;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
+import java.util.Objects;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import larkspur.engine.v1.StoredFence;
@@ -25,5 +27,20 @@ public final class RestoredFence {
                         .setClosedReason("it was restored from a backup")
                         .build()
                         .toByteString());
+    }
+
+    /** The shards that the group has split off. */
+    public static Set<Integer> childrenIn(Function<ByteString, @Nullable ByteString> rows) {
+        return in(rows).getChildrenMap().keySet();
+    }
+
+    /** See {@link StoredFence#getName}. */
+    public static String nameIn(Function<ByteString, @Nullable ByteString> rows) {
+        return in(rows).getName();
+    }
+
+    private static StoredFence in(Function<ByteString, @Nullable ByteString> rows) {
+        return Bytes.decode(
+                StoredFence.parser(), Objects.requireNonNullElse(rows.apply(FenceRow.KEY), ByteString.EMPTY));
     }
 }

@@ -2,6 +2,7 @@ package larkspur.engine.messaging;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Empty;
+import larkspur.spi.Half;
 import larkspur.spi.Rows;
 import larkspur.spi.Table;
 
@@ -34,6 +35,11 @@ final class FailedOutcomes {
             SUBJECTS.delete(rows, subject);
             look();
         }
+    }
+
+    void divide(Half half) {
+        half.dropByBucket(rows, SUBJECTS, ByteString.EMPTY);
+        look();
     }
 
     private void look() {

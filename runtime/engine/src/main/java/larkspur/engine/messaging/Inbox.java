@@ -19,6 +19,7 @@ import larkspur.engine.v1.FailedEvent;
 import larkspur.engine.v1.Receipt;
 import larkspur.engine.v1.SagaMessage;
 import larkspur.spi.Bytes;
+import larkspur.spi.Half;
 import larkspur.spi.Message;
 import larkspur.spi.Recoverable;
 import larkspur.spi.Service;
@@ -183,6 +184,16 @@ public final class Inbox {
                 Bytes.of(due, store.world().random().nextLong()),
                 FailedEvent.newBuilder().setEvent(event).setFailures(failures).build());
         mayHaveFailed = true;
+    }
+
+    /** Drops what belongs to the other half of a split, and returns the subjects of both halves. */
+    public List<ByteString> divide(Half half) {
+        failedOutcomes.divide(half);
+        return half.dropBySubject(
+                store.rows(),
+                FAILED,
+                ByteString.EMPTY,
+                (_, row) -> row.getEvent().getSubject());
     }
 
     /** False if the service can't report it either. Parked in silence, no operator would ever know to replay it. */

@@ -1,5 +1,6 @@
 package larkspur.engine.messaging;
 
+import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -11,6 +12,7 @@ import larkspur.engine.transactions.ServiceStore;
 import larkspur.engine.v1.Batch;
 import larkspur.engine.v1.Receipt;
 import larkspur.spi.Bytes;
+import larkspur.spi.Half;
 import larkspur.spi.Message;
 import larkspur.spi.Service;
 import larkspur.spi.Table;
@@ -124,6 +126,23 @@ public final class Outbox {
             served &= relay.serveIfNeighbour();
         }
         return served;
+    }
+
+    /** Drops what belongs to the other half of a split, and returns the subjects of both halves. */
+    public List<ByteString> divide(Half half) {
+        List<ByteString> subjects = new ArrayList<>();
+        for (long sequence = trimmed() + 1; sequence <= last(); sequence++) {
+            Batch batch = BATCHES.getOrEmpty(store.rows(), Bytes.of(sequence));
+            Batch.Builder own = batch.toBuilder().clearEvents();
+            for (Envelope event : batch.getEventsList()) {
+                subjects.add(event.getSubject());
+                if (half.owns(event.getSubject())) {
+                    own.addEvents(event);
+                }
+            }
+            BATCHES.put(store.rows(), Bytes.of(sequence), own.build());
+        }
+        return subjects;
     }
 
     public void upkeep() {

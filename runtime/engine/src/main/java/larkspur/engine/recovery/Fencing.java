@@ -2,11 +2,14 @@ package larkspur.engine.recovery;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
+import larkspur.engine.fence.CallerNames;
 import larkspur.engine.fence.Region;
 import larkspur.engine.fence.Witness;
 import larkspur.engine.fence.Witness.CallerFence;
@@ -34,8 +37,13 @@ final class Fencing {
      */
     record Fenced(int timeline, List<RecoveryReply> groups, List<Caller> callers, boolean listsSuffice) {}
 
-    /** What one region holds of the shard's callers. */
-    private record Survey(Region region, List<CallerFence> fences) {
+    /**
+     * What one region holds of the shard's family.
+     *
+     * @param fences of the shard's own names, and of those that were split off from its buckets in a history that it has forgotten
+     * @param usurpers of the shards that it was split off from, if one may have taken its buckets back in the recovery of an earlier copy
+     */
+    private record Survey(Region region, List<CallerFence> fences, List<CallerFence> usurpers) {
         Optional<CallerFence> of(String caller) {
             return fences.stream().filter(each -> each.caller().equals(caller)).findFirst();
         }
@@ -68,6 +76,10 @@ final class Fencing {
                 run.finish(
                         Phase.NEEDS_WHOLE_RESTORE,
                         "one service's folders are older than another's, so every node must be restored from one backup");
+            } else if (run.store.fence().range().nextChild() < run.shardCount()) {
+                run.finish(
+                        Phase.NEEDS_WHOLE_RESTORE,
+                        "its folders are from before a split that other nodes know of, so every node must be restored from one backup");
             } else if (groups.stream().allMatch(RecoveryReply::getCompared)) {
                 survey(this::check);
             } else {
@@ -100,11 +112,11 @@ final class Fencing {
     }
 
     private void survey(Region region, Consumer<Survey> next) {
-        region.witness().fences(run.store.fence().callerPrefix(), run.whileLive(answer -> {
+        region.witness().fences(run.store.fence().names().familyPrefix(), run.whileLive(answer -> {
             switch (answer) {
                 case Witness.Fences(List<CallerFence> fences) -> {
                     run.waitFor("");
-                    next.accept(new Survey(region, fences));
+                    next.accept(sort(region, fences));
                 }
                 case Witness.Failed(String error) -> {
                     run.waitFor(region.name() + " gives no list of fences: " + error);
@@ -112,6 +124,31 @@ final class Fencing {
                 }
             }
         }));
+    }
+
+    private Survey sort(Region region, List<CallerFence> family) {
+        CallerNames names = run.store.fence().names();
+        List<CallerFence> own = family.stream()
+                .filter(held -> names.isOwnOrDescendant(held.caller()))
+                .toList();
+        Predicate<CallerFence> later = held -> held.fence().timeline() > knownTimeline(region);
+        List<CallerFence> usurpers = family.stream()
+                .filter(held -> names.isAncestor(held.caller())
+                        && later.test(held)
+                        && own.stream().anyMatch(later))
+                .sorted(Comparator.comparingInt(held -> names.shardOf(held.caller())))
+                .toList();
+        return new Survey(region, own, usurpers);
+    }
+
+    /** The timeline of the shard's data, as far as this region is concerned. The recovery that began it has dealt with every earlier call. */
+    private int knownTimeline(Region region) {
+        return callersAt(region, groups)
+                .mapToInt(each -> upToOf(each.getValue())
+                        .map(last -> last.fence().timeline())
+                        .orElse(0))
+                .min()
+                .orElse(0);
     }
 
     /** The fences that the groups know this region to have taken. */
@@ -174,7 +211,8 @@ final class Fencing {
                 + Stream.concat(
                                 groups.stream().map(group -> Fence.parse(group.getFence())),
                                 surveys.stream()
-                                        .flatMap(survey -> survey.fences.stream())
+                                        .flatMap(survey ->
+                                                Stream.concat(survey.fences.stream(), survey.usurpers.stream()))
                                         .map(CallerFence::fence))
                         .mapToInt(Fence::timeline)
                         .max()
@@ -213,6 +251,19 @@ final class Fencing {
     /** A region may also hold names that no group uses there any more, since the list of regions has changed. They are fenced too. */
     private void install(Survey survey, Consumer<List<Caller>> next) {
         List<Map.Entry<Fence, Caller>> callers = new ArrayList<>();
+        int known = knownTimeline(survey.region);
+        List<Caller> onlyListed = new ArrayList<>();
+        for (CallerFence usurper : survey.usurpers) {
+            Caller caller = new Caller(survey.region, usurper.caller(), startOf(known + 1));
+            // A recovery puts one fence on all the names that it takes. After any other recovery the ancestor has its
+            // own
+            // buckets to serve.
+            if (survey.fences.stream().anyMatch(held -> held.fence().sharesRecoveryWith(usurper.fence()))) {
+                callers.add(Map.entry(run.store.fence().fence(), caller));
+            } else {
+                onlyListed.add(caller);
+            }
+        }
         callersAt(survey.region, groups)
                 .forEach(each -> callers.add(Map.entry(
                         each.getKey(), new Caller(survey.region, each.getValue().getName(), upToOf(each.getValue())))));
@@ -220,7 +271,10 @@ final class Fencing {
             if (callers.stream().noneMatch(each -> each.getValue().name.equals(held.caller()))) {
                 callers.add(Map.entry(
                         run.store.fence().fence(),
-                        new Caller(survey.region, held.caller(), lowestUpTo(held.caller()))));
+                        new Caller(
+                                survey.region,
+                                held.caller(),
+                                lowestUpTo(held.caller()).or(() -> startOf(known)))));
             }
         }
         Run.<Map.Entry<Fence, Caller>, Caller>inTurn(
@@ -230,7 +284,13 @@ final class Fencing {
                         each.getKey(),
                         survey.of(each.getValue().name).map(CallerFence::fence),
                         installed),
-                next);
+                fenced -> next.accept(
+                        Stream.concat(fenced.stream(), onlyListed.stream()).toList()));
+    }
+
+    /** Below every position of this timeline. */
+    private static Optional<Position> startOf(int timeline) {
+        return Optional.of(new Position(new Fence(timeline, 0, 0), 0, 0)).filter(_ -> timeline > 0);
     }
 
     private void install(Caller caller, Fence fence, Optional<Fence> current, Consumer<Caller> next) {

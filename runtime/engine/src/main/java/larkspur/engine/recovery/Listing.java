@@ -12,6 +12,7 @@ import larkspur.engine.fence.Witness.HeardCall;
 import larkspur.engine.transactions.StoreId;
 import larkspur.engine.v1.RecoveryReply;
 import larkspur.engine.v1.RecoveryRequest;
+import larkspur.platform.Buckets;
 import larkspur.spi.Bytes;
 import larkspur.spi.RecoveryRow;
 import larkspur.spi.RecoveryRules.ListedCall;
@@ -91,7 +92,11 @@ final class Listing {
         }));
     }
 
-    private boolean take(Transaction tx, List<HeardCall> calls) {
+    private boolean take(Transaction tx, List<HeardCall> page) {
+        // In another history the same caller may have owned more buckets.
+        List<HeardCall> calls = page.stream()
+                .filter(call -> call.customer().isEmpty() || tx.range().contains(Buckets.of(call.customer())))
+                .toList();
         for (HeardCall call : calls) {
             run.rules.take(
                     tx,

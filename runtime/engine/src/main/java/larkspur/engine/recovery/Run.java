@@ -185,4 +185,8 @@ final class Run {
             }
         };
     }
+
+    int shardCount() {
+        return router.shardMap().count();
+    }
 }

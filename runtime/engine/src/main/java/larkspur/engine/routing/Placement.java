@@ -16,6 +16,11 @@ public interface Placement {
     /** Takes a shard's word that there are at least so many, which the cluster's map may not show yet. */
     default void hearOfShards(int count) {}
 
+    /** Whether the split that makes this shard is asked for now. */
+    default boolean wantsShard(int shard) {
+        return false;
+    }
+
     /** The Raft group that holds a service's store. It may hold other services' stores of that shard too, and never changes. */
     GroupId groupOf(StoreId store);
 

@@ -3,6 +3,7 @@ package larkspur.engine.transactions;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import larkspur.engine.v1.ParkedEvents;
+import larkspur.spi.Half;
 import larkspur.spi.Rows;
 import larkspur.spi.Table;
 import larkspur.spi.v1.Envelope;
@@ -31,5 +32,9 @@ final class ParkedMessages {
             PARKED.delete(rows, subject);
         }
         return events;
+    }
+
+    static List<ByteString> divide(Rows rows, Half half) {
+        return half.dropBySubject(rows, PARKED, ByteString.EMPTY, (subject, _) -> subject);
     }
 }

@@ -1,0 +1,73 @@
+# Splitting a shard while orders go on
+
+The number of shards was fixed, so a default cluster of 48 nodes left 24 leading nothing. A split must divide a Raft group, all that four services key by
+shard, and a fence at each provider, and it must stay right when any of them is restored from before or after it.
+
+## Which shard, and when
+
+| Option | Why, or why not |
+|---|---|
+| A table of ranges, cut anywhere | It could cut a hot range finely. But the map, the backup, the providers' names and the archive would each need the table, also after a restore had lost it |
+| **Halve the shards in the order of their numbers** | Chosen. Two numbers give every range, and a child's number gives its parent and its folder. Buckets are hashes, so load is even anyway, and no split helps one customer |
+
+Splits go one at a time, so the shards are always numbered without a gap. One that must wait holds up the rest, and `shards show` says why.
+
+## The rows
+
+Copying the upper half to a new group takes as long as the store is large. Instead the leader appends a *fork* entry, and each replica checkpoints there and links
+its files into the child's folder. Each half's first leader then deletes the other's finished orders by range, and reads and filters the open work in one entry.
+A split waits while a shard has over 10,000 open orders, which bounds that entry. Filtering lazily would lift the limit, but every queue and counter would then have to know of splits.
+
+- **The map hears of the child last.** Had the directory placed the child first, a node's death would have frozen the parent's repair, or needed a way to take the child back. So the parent's replicas open the child themselves, and a node that hears of a higher shard looks for it beside its parent.
+- **The parent applies nothing until the child has committed.** Otherwise two followers could skip the fork by a snapshot, and the upper half would be on one disk.
+- **A newborn replica waits for nobody.** An ordinary start gate needs all three nodes, so one death at the fork would have closed half a shard. A process whose parent gate opened before the fork can have forgotten nothing of the child. It takes the lowest epoch, so a frozen twin of it gives way.
+
+## The fences
+
+An old copy of the parent must never call for orders that the child has handled. [The model](../tests/models/split.pml) charges twice without any one of these rules.
+
+1. The parent installs the child's first fence, and only then replaces its own. A recovery of an old copy then either sees the child's name or loses the race.
+2. It makes no call from there to the fork, and forks only when every region has its new fence.
+3. It may give the split up if a provider falls silent, but not after a cold start, when it may be a copy whose original has forked.
+4. Recovery takes every name that was split off from the shard's buckets. A child's name has random digits, since a restored cluster makes the same number again.
+5. A child's recovery also fences an ancestor that has taken its buckets back.
+
+The first design had the child wait for its parent's fence after the fork, which needed messages between the two groups. Rule 5 first recognised such an ancestor by its having the same fence as the child's name. The model found
+that the ancestor may have drawn another since. So fences now keep 24 of their random bits within a timeline.
+The model has one provider, one order, one copy that is started once and two recoveries: 671,287 states.
+
+## The rest
+
+| State | At a split |
+|---|---|
+| Backlog counts and shares | Divided so that they add up. The finished orders are counted half and half |
+| Feed | The other half's waiting events become blanks |
+| Archive | A family shares its root's folders, and both halves keep all slices, so no file moves. A search for lost orders and an erasure read the whole family's files |
+| Jobs, actions | The parent keeps the counts and the list. A split waits for running jobs |
+| Fencing tokens | The child's leap ahead |
+| Backup | The child ships its log from the fork on. Until it has a base, a restore builds it from its parent's base and log. With `--backup-wait`, both halves hold their 202s until the store has that split and all before it |
+| Regions | A child keeps its root's |
+
+## What a second pair of eyes found
+
+The seeds had passed 500 times before someone who had not written the code tried it on real processes.
+
+| Find | Fix |
+|---|---|
+| The first design let the child start a base of its own, and restored the parent as before the fork until then. That lost 6.5 s of orders where the backup promises 2 | The child's backup rests on its parent's, which also ended the wait for `--backup-wait` |
+| After a cold start a split can't be given up (rule 3), so it forked with a backlog of 200,000, and two nodes stood still | Such a shard sheds new orders at the bound. Giving up by taking the child's name away would keep it open, but the parent would then have its buckets back without a recovery, which rule 5 can't see |
+| A replica that reached the fork after the map had the child opened that empty, and waited for both peers. One death then closed the child | It waits up to 30 s for its own parent to fork |
+| A restore named a later time than it had reached, since a new leader's first segment is empty | Empty segments don't count |
+| `--to 65536` was accepted on three nodes, and can't be undone | At most 128 replicas on a node |
+| Cursors of dead letters repeated letters, and previews of jobs were refused | A child takes its ancestor's place in both |
+
+## Runs
+
+Three nodes, a load and both simulators shared seven cores, at 4,000 orders a second. Six shards became 24 in 13 s. The slowest accept took 631 ms, no request needed a second try, and `verify` passed.
+A second run, at 1,500 a second with an archive and a backup, killed a node in a split, grew to nine nodes, which split by themselves, and was restored from the backup. The slowest accept took 655 ms, and `verify` passed.
+
+Of the seeds whose services share a group, seven in ten ask for splits during their storm, with power cuts and copies aimed at the steps.
+
+## Not tried
+
+A child's restore through its parent has not met S3, damaged files or the expiry of `--backup-keep`. No split has run on separate machines, on a store of gigabytes, or above 4,000 orders a second.

@@ -1,0 +1,190 @@
+package larkspur.engine;
+
+import com.google.protobuf.ByteString;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import larkspur.engine.fence.ChildFence;
+import larkspur.engine.fence.GroupFence;
+import larkspur.engine.routing.Placement;
+import larkspur.engine.transactions.NodeContext;
+import larkspur.replication.GroupId;
+import larkspur.replication.Store;
+import larkspur.spi.Half;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Splits a shard when the map asks for that, during one term as its leader. See journal/splitting.md, and the model in tests/models/.
+ *
+ * <pre>
+ * install the child's fence ─▶ stop calling, and replace the own fence ─▶ fork ─▶ each half's first leader divides the rows
+ * </pre>
+ *
+ * Orders are accepted until the fork, and again after the two elections that follow it.
+ */
+final class Splitter {
+    private static final Logger LOG = LoggerFactory.getLogger(Splitter.class);
+    private static final Duration RETRY = Duration.ofSeconds(1);
+    private static final Duration POLL = Duration.ofMillis(10);
+
+    /** For how long calls may stand still, until the split is given up for now. */
+    private static final Duration PATIENCE = Duration.ofSeconds(2);
+
+    private static final Duration AFTER_GIVING_UP = Duration.ofSeconds(10);
+    private static final String PROVIDERS = "the providers to answer";
+
+    private final NodeContext world;
+    private final Placement placement;
+    private final GroupId id;
+    private final Store store;
+    private final GroupFence fence;
+    private final List<ServiceRuntime> services;
+    private @Nullable ChildFence child;
+    private boolean active;
+    private long giveUpNanos;
+    private String waitsFor = "";
+
+    Splitter(
+            NodeContext world,
+            Placement placement,
+            GroupId id,
+            Store store,
+            GroupFence fence,
+            List<ServiceRuntime> services) {
+        this.world = world;
+        this.placement = placement;
+        this.id = id;
+        this.store = store;
+        this.fence = fence;
+        this.services = services;
+        this.giveUpNanos = world.loop().nanoTime() + PATIENCE.toNanos();
+    }
+
+    /** Drops the other half's rows. Call it before the services start. */
+    void divide(Half half) {
+        LOG.info(
+                "Shard {} has split. {} now owns buckets {} to {}",
+                half.whole().shard(),
+                id,
+                fence.range().first(),
+                fence.range().end() - 1);
+        Set<ByteString> withWork = new LinkedHashSet<>();
+        services.forEach(service -> withWork.addAll(service.divideWork(half)));
+        for (ServiceRuntime service : services) {
+            RuntimeException failure =
+                    service.store.attempt(tx -> service.store.service().divide(tx, half, withWork));
+            if (failure != null) {
+                throw failure;
+            }
+        }
+    }
+
+    /** Call it as the term begins, and when the map may have asked for the split. */
+    void wake() {
+        if (!active && (fence.isSplitting() || isWanted())) {
+            active = true;
+            stepAfter(POLL);
+        }
+    }
+
+    /** Empty unless the split is held up. */
+    String waitsFor() {
+        return waitsFor;
+    }
+
+    /** Call it last as an entry is sealed, when no call is in flight that the rows don't show. */
+    void forkIfReady() {
+        if (fence.isSplitting() && isReady()) {
+            store.fork(fence.range().nextChild());
+        }
+    }
+
+    private boolean isWanted() {
+        return placement.wantsShard(fence.range().nextChild());
+    }
+
+    private boolean isReady() {
+        return fence.isOpen()
+                && fence.holdsAll()
+                && services.stream().noneMatch(ServiceRuntime::hasCallsInFlight)
+                && (!fence.mayGiveUpSplit() || objection().isEmpty());
+    }
+
+    private void stepAfter(Duration pause) {
+        world.loop().schedule(pause, this::step);
+    }
+
+    private boolean isCurrent() {
+        return services.getFirst().store.isCurrent();
+    }
+
+    private void step() {
+        if (!isCurrent()) {
+            return;
+        }
+        if (fence.isSplitting()) {
+            awaitFork();
+        } else if (isWanted()) {
+            prepare();
+        } else {
+            active = false;
+            waitsFor = "";
+        }
+    }
+
+    private void prepare() {
+        if (mustWait()) {
+            stepAfter(RETRY);
+            return;
+        }
+        ChildFence next = child == null || child.isOutdated() ? new ChildFence(fence, id, world.random()) : child;
+        child = next;
+        next.install(installed -> {
+            if (installed && isCurrent() && !next.isOutdated() && !mustWait()) {
+                giveUpNanos = world.loop().nanoTime() + PATIENCE.toNanos();
+                next.beginSplit();
+                stepAfter(POLL);
+            } else {
+                waitsFor = installed ? waitsFor : PROVIDERS;
+                stepAfter(RETRY);
+            }
+        });
+    }
+
+    private boolean mustWait() {
+        Optional<String> reason = !fence.isWorking()
+                ? Optional.of("its recovery")
+                : !fence.holdsAll() ? Optional.of(PROVIDERS) : objection();
+        reason.ifPresent(words -> waitsFor = words);
+        return reason.isPresent();
+    }
+
+    private void awaitFork() {
+        fence.shedNewWork(!fence.mayGiveUpSplit() && objection().isPresent());
+        if (isReady()) {
+            services.getFirst().store.requestSeal();
+        }
+        if (world.loop().nanoTime() - giveUpNanos < 0) {
+            stepAfter(POLL);
+            return;
+        }
+        waitsFor = objection().orElse(PROVIDERS);
+        if (fence.mayGiveUpSplit()) {
+            LOG.warn("The split of {} is put off, since it waits for {}", id, waitsFor);
+            fence.giveUpSplit();
+        }
+        stepAfter(fence.isSplitting() ? RETRY : AFTER_GIVING_UP);
+    }
+
+    private Optional<String> objection() {
+        List<String> reasons = new ArrayList<>();
+        services.forEach(service -> service.store.attempt(
+                tx -> service.store.service().splitWaitsFor(tx).ifPresent(reasons::add)));
+        return reasons.stream().findFirst();
+    }
+}

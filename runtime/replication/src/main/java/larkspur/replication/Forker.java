@@ -1,0 +1,100 @@
+package larkspur.replication;
+
+import java.util.Comparator;
+import java.util.List;
+import larkspur.replication.v1.Fork;
+import larkspur.replication.v1.Membership;
+import larkspur.storage.GroupLog;
+import larkspur.storage.Position;
+import larkspur.storage.Rows;
+import larkspur.storage.StoreFolder;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Makes this node's replica of a group that another has {@linkplain Store#fork forked}, from links to the parent's files.
+ *
+ * <p>A parent's replica stops applying at the fork's entry, and checkpoints there. It goes on only once the child has committed an entry, and
+ * so has its rows on a majority. Until then every snapshot of the parent can still yield the child. The map learns of the child only
+ * afterwards, so a replica that finds it there as it starts copies nothing, and fetches the child's rows as any new replica does.
+ */
+final class Forker {
+    /** The node's other replicas. */
+    interface Siblings {
+        /** Whether the map has the group, and its replica here does not wait for the fork. */
+        boolean isPlaced(GroupId id);
+
+        /** Whether the replica is open, or its folder is being worked on. */
+        boolean exists(GroupId id);
+
+        long committedIndex(GroupId id);
+
+        /** Keeps the replica from being opened until it is released. */
+        void reserve(GroupId id);
+
+        /** See {@link StartGate#StartGate} for what makes it newborn. */
+        void open(Group group, boolean newborn);
+
+        void release(GroupId id);
+    }
+
+    private final Host host;
+    private final Siblings siblings;
+
+    Forker(Host host, Siblings siblings) {
+        this.host = host;
+        this.siblings = siblings;
+    }
+
+    /** Takes the next step for a fork that the parent's rows name, and returns whether none is left. */
+    boolean advance(Replica parent, Rows rows, Fork fork) {
+        GroupId child = new GroupId(parent.group().id().name(), fork.getShard());
+        Position entry = Positions.read(fork.getPosition());
+        boolean atFork = rows.applied().equals(entry);
+        if (child.equals(parent.group().id())) {
+            return true;
+        }
+        if (atFork && !parent.checkpointer().hurry(() -> host.commit.include(parent))) {
+            return false;
+        }
+        if (siblings.isPlaced(child)) {
+            return true;
+        }
+        if (!siblings.exists(child) && Memberships.includes(fork.getMembers(), host.machine.node())) {
+            boolean isFirst = atFork && host.log.group(child.toString()).lastIndex() == 0;
+            open(
+                    new Group(child, firstAssignment(parent.group(), fork), host.machine.node()),
+                    isFirst ? rows : null,
+                    parent.gate().openedBefore(entry));
+        }
+        return !atFork || siblings.committedIndex(child) > entry.index() || parent.hasCommittedWriteAfter(entry);
+    }
+
+    /** @param source null if the parent has gone on, or the child has been here before */
+    private void open(Group child, @Nullable Rows source, boolean sawBirth) {
+        StoreFolder folder = new StoreFolder(host.machine.disk(), host.machine.engine(), child.name());
+        siblings.reserve(child.id());
+        host.rowsWorker.call(() -> source == null || folder.fillIfEmpty(source.database()), hadRoom -> {
+            if (hadRoom) {
+                GroupLog log = host.log.group(child.name());
+                if (log.lastIndex() == 0 && !child.hasPeers()) {
+                    log.reset(folder.lastCheckpoint());
+                }
+                siblings.open(
+                        child,
+                        sawBirth
+                                && source != null
+                                && Epochs.latest(host.log, child.name(), child.self()) == Epochs.NONE);
+            }
+            siblings.release(child.id());
+        });
+    }
+
+    /** It stays where it was born until the map has it. */
+    private static Assignment firstAssignment(Group parent, Fork fork) {
+        Membership members = fork.getMembers();
+        List<Integer> target = members.getVotersList().stream()
+                .sorted(Comparator.comparingInt(parent.assignment()::rank))
+                .toList();
+        return new Assignment(target, List.of(), members.getPlan(), members, false, true);
+    }
+}

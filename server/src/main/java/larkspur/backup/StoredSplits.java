@@ -1,0 +1,57 @@
+package larkspur.backup;
+
+import java.io.IOException;
+import java.util.Optional;
+import larkspur.platform.ShardMap;
+import larkspur.replication.GroupId;
+
+/**
+ * Finds out which splits a restore can take. It takes them in their order, and stops the other shards before their later forks. All methods block.
+ *
+ * @param founded the cluster's first number of shards
+ */
+record StoredSplits(int founded, Points points) {
+    interface Points {
+        Optional<RestorePoint> latestOf(int shard) throws IOException;
+    }
+
+    /** Reads the store as it is at each call, beside this group's folder. */
+    static StoredSplits beside(GroupFolder any, int founded) {
+        return new StoredSplits(
+                founded,
+                shard -> RestorePoint.latest(
+                        new GroupFolder(
+                                        any.files(),
+                                        any.lineage(),
+                                        new GroupId(any.group().name(), shard))
+                                .chains(),
+                        Restore.Choice.LATEST));
+    }
+
+    /** Whether a restore would take the split that made this shard, and all before it. */
+    boolean reach(int shard) throws IOException {
+        Optional<RestorePoint> child = points.latestOf(shard);
+        return child.isPresent()
+                && canTake(child.get())
+                && (shard == founded
+                        || points.latestOf(shard - 1)
+                                .filter(before -> before.state().getStoredSplit() >= shard - 1)
+                                .isPresent());
+    }
+
+    /** Whether both halves of the split that made this group can be restored. */
+    boolean canTake(RestorePoint child) throws IOException {
+        return child.state().hasBase()
+                ? parentOf(child).isPresent()
+                : RestorePath.to(child, this).isPresent();
+    }
+
+    /** Empty unless it has split this very group off. A restored cluster may have made another of the same number. */
+    Optional<RestorePoint> parentOf(RestorePoint child) throws IOException {
+        int shard = child.chain().folder().group().shard();
+        return points.latestOf(new ShardMap(founded, shard).parentOf(shard))
+                .filter(parent -> child.state()
+                        .getName()
+                        .equals(parent.state().getChildrenMap().get(shard)));
+    }
+}

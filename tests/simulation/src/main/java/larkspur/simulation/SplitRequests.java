@@ -1,0 +1,101 @@
+package larkspur.simulation;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import larkspur.platform.Loop;
+
+/** The operator who asks for more shards in a storm, and the faults that hit the steps of those splits. */
+final class SplitRequests {
+    private static final Duration RETRY = Duration.ofMillis(500);
+
+    /** A split writes its beginning, each region's answer, its fork and each half's first entry. */
+    private static final int STEPS_OF_A_SPLIT = 6;
+
+    private final World world;
+    private final Dice dice;
+    private final Loop loop;
+    private final List<Loop.Timer> timers = new ArrayList<>();
+    private final List<Integer> crashed = new ArrayList<>();
+    private final Map<Integer, Runnable> atStep = new HashMap<>();
+    private int wanted;
+    private int steps;
+    private double crashChance;
+    private boolean ended;
+
+    SplitRequests(World world, Dice dice) {
+        this.world = world;
+        this.dice = dice;
+        this.loop = world.simulation.loop();
+        world.fleet.leaders().onSplitStep(node -> loop.execute(() -> step(node)));
+    }
+
+    /** In most runs whose services share their groups, asks at some time in the first half of the storm. */
+    void start() {
+        if (world.plan.serviceNodes().isEmpty() && dice.chance(0.7)) {
+            wanted = world.plan.shards() + dice.oneOf(1, 2, 3, 6);
+            crashChance = dice.oneOf(0.0, 0.1, 0.3);
+            timers.add(loop.schedule(dice.upTo(world.plan.storm().dividedBy(2)), this::ask));
+        }
+    }
+
+    /** In half of the runs that split, runs the task at a step of a split, and returns true. That step may never come. */
+    boolean offerStep(Runnable task) {
+        boolean taken = wanted > 0 && dice.chance(0.5);
+        if (taken) {
+            atStep.put(dice.between(1, 2 * STEPS_OF_A_SPLIT), task);
+        }
+        return taken;
+    }
+
+    /** The splits that were asked for go on, without faults. */
+    void end() {
+        ended = true;
+        timers.forEach(Loop.Timer::cancel);
+        crashed.stream().filter(world.fleet::isInService).forEach(world.fleet::startIfDead);
+    }
+
+    /** That the cluster has had at any time. */
+    int mostShards() {
+        return Math.max(wanted, world.fleet.leaders().shards());
+    }
+
+    private void ask() {
+        world.clients.operate("POST", "/v1/shards/split", "{\"to\":" + wanted + "}", answer -> {
+            if (answer != null) {
+                world.story.tell("the shards are to split to " + wanted);
+            } else if (!ended) {
+                timers.add(loop.schedule(RETRY, this::ask));
+            }
+        });
+    }
+
+    private void step(int node) {
+        if (ended) {
+            return;
+        }
+        Runnable task = atStep.remove(++steps);
+        if (task != null) {
+            timers.add(loop.schedule(dice.millis(0.01, 30), task));
+        }
+        if (dice.chance(crashChance)) {
+            timers.add(loop.schedule(dice.millis(0.01, 100), () -> crash(node)));
+        }
+    }
+
+    private void crash(int leader) {
+        List<Integer> all = world.fleet.inService();
+        List<Integer> nodes = dice.pick(List.of(List.of(leader), List.of(dice.pick(all)), all)).stream()
+                .filter(world.fleet::isAlive)
+                .toList();
+        world.story.tell("nodes " + nodes + " lose power in a split");
+        world.story.count("crashes in a split", 1);
+        nodes.forEach(world.fleet.cluster()::losePower);
+        crashed.addAll(nodes);
+        timers.add(loop.schedule(
+                dice.millis(10, 4000),
+                () -> nodes.stream().filter(world.fleet::isInService).forEach(world.fleet::startIfDead)));
+    }
+}

@@ -1,0 +1,219 @@
+package larkspur.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import larkspur.api.Topology;
+import larkspur.load.v1.Exchange;
+import larkspur.simulators.Provider;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.databind.JsonNode;
+
+/** Each run ends with every promise judged, and with the backlog's counts compared with the orders. */
+class SplitTest {
+    @Test
+    void ordersGoOnWhileThreeShardsBecomeTwelveAndOldKeysFindTheirOrders() {
+        Shop.run(shop -> {
+            List<Exchange> before = shop.sell(2);
+            shop.askForShards(12);
+            List<Exchange> during = shop.sell(15);
+
+            assertThat(shop.get("/v1/topology").get("shards")).hasSize(12);
+            assertThat(during)
+                    .allMatch(placing -> placing.getHttpStatus() == 202
+                            && placing.getAnsweredMicros() - placing.getSentMicros() < 1_000_000);
+            assertThat(before)
+                    .allMatch(placing -> shop.repeat(placing)
+                            .getOrders(0)
+                            .getId()
+                            .equals(placing.getOrders(0).getId()));
+        });
+    }
+
+    @Test
+    void aBacklogAndItsDeadLettersAreDividedAndNoneIsCountedTwice() {
+        Shop.run(shop -> {
+            shop.fail("refuse reserve");
+            shop.sell(3);
+            shop.await("/v1/cluster", status -> status.at("/backlog/moving").asLong(1) == 0);
+            JsonNode backlog = shop.get("/v1/cluster").get("backlog");
+            assertThat(backlog.get("dead_letters").asLong()).isGreaterThan(100);
+
+            shop.splitTo(7);
+
+            assertThat(shop.get("/v1/cluster").get("backlog")).isEqualTo(backlog);
+            shop.askForShards(12);
+            shop.sell(6);
+            shop.heal();
+        });
+    }
+
+    @Test
+    void aFinishedJobKeepsItsCountsAndEachActionIsListedOnce() {
+        Shop.run(shop -> {
+            shop.takeDown(Provider.PAYMENT);
+            List<Exchange> placings = shop.place(30);
+            shop.await("/v1/cluster", status -> status.at("/backlog/stuck").asLong(0) == 30);
+            shop.heal();
+            shop.read(placings.subList(0, 10)).forEach(order -> shop.intervene("replay", order));
+            String job =
+                    "/v1/replays/" + shop.post("/v1/replays", "{}").get("id").asString();
+            JsonNode finished =
+                    shop.await(job, state -> state.get("state").asString().equals("finished"));
+            JsonNode actions = shop.get("/v1/actions");
+
+            shop.splitTo(6);
+
+            assertThat(shop.get(job)).isEqualTo(finished);
+            assertThat(shop.get("/v1/actions")).isEqualTo(actions);
+        });
+    }
+
+    @Test
+    void aCursorAndAPreviewFromBeforeASplitStillCoverEachLetterOnce() {
+        Shop.run(shop -> {
+            shop.takeDown(Provider.PAYMENT);
+            shop.place(90);
+            shop.await("/v1/cluster", status -> status.at("/backlog/stuck").asLong(0) == 90);
+            shop.heal();
+            String preview =
+                    shop.post("/v1/replays?dry_run=true", "{}").get("preview").asString();
+            List<String> listed = new ArrayList<>();
+            String cursor = "";
+            for (int shards = 4; listed.isEmpty() || !cursor.isEmpty(); shards += 2) {
+                JsonNode page = shop.get("/v1/dead-letters?limit=20&cursor=" + cursor);
+                listed.addAll(page.findValuesAsString("order"));
+                cursor = page.get("next_cursor").stringValueOpt().orElse("");
+                shop.splitTo(shards);
+            }
+
+            assertThat(listed).hasSize(90).doesNotHaveDuplicates();
+            assertThat(shop.post("/v1/replays", "{\"preview\":\"" + preview + "\"}")
+                            .get("matched")
+                            .asInt())
+                    .isEqualTo(90);
+        });
+    }
+
+    @Test
+    void aSplitWaitsForAProviderThatIsDownAndSaysSo() {
+        Shop.run(shop -> {
+            shop.sell(1);
+            shop.takeDown(Provider.WAREHOUSE);
+            shop.askForShards(4);
+
+            assertThat(shop.sell(4)).allMatch(placing -> placing.getHttpStatus() == 202);
+            assertThat(shop.get("/v1/shards").get("waits_for").asString()).isEqualTo("the providers to answer");
+            shop.heal();
+            shop.awaitShards(4);
+        });
+    }
+
+    @Test
+    void aSplitThatCannotBeGivenUpTakesNoMoreOrdersThanItCanDivide() {
+        Shop.run(Shop.small(Duration.ofMinutes(15), Duration.ofSeconds(1), 11_010), Plant.NONE, shop -> {
+            shop.world.fleet.leaders().onSplitStep(_ -> shop.takeDown(Provider.PAYMENT));
+            shop.askForShards(2);
+            shop.idle(1);
+            shop.cutPower(() -> shop.world.fleet.leaders().onSplitStep(_ -> {}));
+
+            shop.sell(55);
+
+            assertThat(shop.backlog("moving")).isBetween(10_000L, 10_000L + 2 * Shop.ORDERS_A_SECOND);
+            shop.heal();
+            shop.awaitShards(2);
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2})
+    void bothHalvesServeThoughANodeDiesAsTheShardForks(int victim) {
+        Shop.run(shop -> {
+            shop.sell(3);
+            shop.askForShards(4);
+            shop.world.simulation.runUntil(
+                    () -> shop.world.story.counts().containsKey("forks begun"), Duration.ofMinutes(1));
+            shop.world.fleet.cluster().losePower(victim);
+            shop.idle(4);
+
+            assertThat(shop.world.fleet.leaders().shards()).isEqualTo(4);
+            assertThat(shop.place(60)).allMatch(placing -> placing.getHttpStatus() == 202);
+            shop.world.fleet.startIfDead(victim);
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void bothHalvesServeThoughOneNodeIsLateForTheForkAndAnotherDies(int victim) {
+        Shop.run(shop -> {
+            shop.sell(1);
+            shop.askForShards(4);
+            shop.world.simulation.runUntil(
+                    () -> shop.world.story.counts().containsKey("forks begun"), Duration.ofMinutes(1));
+            shop.world.fleet.cluster().process(2).pause();
+            shop.idle(2);
+            shop.world.fleet.cluster().losePower(victim);
+            shop.world.fleet.cluster().process(2).resume();
+            shop.idle(6);
+
+            assertThat(shop.place(60)).allMatch(placing -> placing.getHttpStatus() == 202);
+            shop.world.fleet.startIfDead(victim);
+        });
+    }
+
+    @Test
+    void copiesFromBeforeAndAfterASplitEachFindTheOrdersThatTheOtherHasTaken() {
+        Shop.run(shop -> {
+            List<Exchange> placings = new ArrayList<>(shop.place(20));
+            shop.awaitRest();
+            Backups.Copy whole = shop.world.backups.take();
+            shop.splitTo(8);
+            Backups.Copy split = shop.world.backups.take();
+            for (Backups.Copy copy : List.of(whole, split, whole)) {
+                placings.addAll(shop.place(40));
+                shop.awaitRest();
+
+                shop.world.backups.rollBack(copy, () -> {});
+                shop.awaitRecovery();
+
+                assertThat(placings)
+                        .allMatch(placing -> shop.repeat(placing)
+                                .getOrders(0)
+                                .getId()
+                                .equals(placing.getOrders(0).getId()));
+            }
+        });
+    }
+
+    @Test
+    void aClusterThatHasGrownPastItsShardsSplitsByItself() {
+        Shop.run(shop -> {
+            shop.sell(1);
+            shop.world.caretaker.addLike(shop.world.fleet.profile(0));
+            shop.sell(3);
+
+            shop.awaitShards(12);
+        });
+    }
+
+    @Test
+    void aClusterWithServiceNodesRefusesByName() {
+        Shop.run(Shop.apart(Duration.ofSeconds(5)), Plant.NONE, shop -> {
+            shop.awaitNodes();
+            List<Topology.Result> results = new ArrayList<>();
+            shop.world
+                    .fleet
+                    .cluster()
+                    .process(0)
+                    .loop()
+                    .execute(() -> shop.world.fleet.node(0).cluster().splitTo(8, results::add));
+            shop.idle(5);
+
+            assertThat(results).singleElement().asString().contains("Refused", "--service-nodes");
+        });
+    }
+}
