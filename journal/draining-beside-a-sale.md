@@ -42,8 +42,9 @@ Each row is one run at 6,250 orders/s on three one-core nodes, and adds to the r
 | Starts at the proven headroom | 50 s, 51 s | 43 ms | 26 | 9.7 s |
 | Aims at 72% of the loop and not 82%, and brakes at once beyond it | 60 s, 32 s | 22 ms, most seconds being after the drain. The load lagged | 15, of up to 236 ms | 303 ms |
 | Goes only 1.25 times as fast as new calls while stalls pass 30 ms | 90 s, 87 s | 42 ms, but the load lagged | 32 | 218 ms |
-| **One burst for the node and not for each store** | 90 s, 90 s | 40 ms | 25 | 198 ms |
+| One burst for the node and not for each store | 90 s, 90 s | 40 ms | 25 | 198 ms |
 | Rests before each collection, and goes 1.8 times as fast between. Two runs | 40 s, 44 s; 90 s, 79 s | 62 ms with a lagging load; 57 ms | 37; 71 | 224; 242 ms |
+| **No rests, 1.33 times as fast, and the limit on delay below.** Ticks were 10 ms by then | 90 s, 86 s | 30 ms | 11 | 258 ms |
 
 No order went undecided in any. In the second run, checkpoints, merges and the compiler took a quarter of the CPU beside the loop. One node handed five groups to peers that were as full, and they stood still for seconds. The brake is for that.
 
@@ -56,5 +57,5 @@ It is `rest-before-a-collection.patch` in `experiments/provider-calls/`.
 
 ## Where it stands
 
-The product has the pace in bold, with the limit on delay, and 1.33 in place of 1.25. The drain is about as long as the outage, and the median second holds the limit. Most seconds that miss it have a collection, so fewer objects for each order in flight would help most.
+The product has the pace in bold. The drain is a little shorter than the outage, and the median second holds the limit. Of the 11 seconds that missed it, seven reached 54 to 71 ms, which fits a collection. Two at the start of the drain and two in its middle reached 139 to 235 ms, and were not traced.
 The first 6 s still go to a probe and the gate's ramp. The first second of the outage misses the limit too, in code that is not compiled yet.
