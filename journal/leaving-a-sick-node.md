@@ -92,6 +92,7 @@ The followers' rule acted in a run with 400 ms each way, at 150 orders a second 
 
 Two more faults of 50 ms in one run at the full rate left none undecided, and `verify` passed. Their slowest accepts took 2.3 and 1.3 s, and the limit held again after 8 and 4 s. In the first, the four hand-overs to one heir failed,
 and those groups moved 3 s later. Probably only that heir's link had clogged, so the other follower refused its pre-vote. A follower now also joins an election if its own link to the leader is merely slow.
+With that, two faults of 12 s cost accepts of 1.9 and 0.8 s, none was undecided, and `verify` passed. Their median seconds had p99s of 65 and 51 ms, but the load's own lag was 11 to 16 ms, so that run is void as a test of the limit.
 
 ## Near capacity, the hand-overs were the fault
 
