@@ -296,6 +296,11 @@ public final class Intake implements RequestHandler<Request, Reply> {
     }
 
     @Override
+    public boolean isWrite(Request request) {
+        return RequestHandler.super.isWrite(request) || request.hasRefund() || request.hasAddShipment();
+    }
+
+    @Override
     public boolean isRepeatable(Request request) {
         return !request.hasReplay() && !request.hasDismiss() && !Erasures.mayBeRefused(request);
     }

@@ -15,6 +15,11 @@ public interface RequestHandler<Q extends MessageLite, R extends MessageLite> ex
 
     /** Whether its reply promises that a change will last, and so waits for the backup in a cluster that asks for that. */
     default boolean awaitsBackup(Q request) {
+        return isWrite(request);
+    }
+
+    /** Whether a stray copy that was served after a refusal could have an effect. Each term takes such a request at most once. */
+    default boolean isWrite(Q request) {
         return isSheddable(request) || !isRepeatable(request);
     }
 

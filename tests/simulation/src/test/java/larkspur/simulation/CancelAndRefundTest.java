@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import larkspur.testkit.SimulatedNetwork.Conditions;
+import java.util.ArrayList;
 import java.time.Duration;
 import java.util.List;
 import larkspur.load.v1.SeenOrder;
@@ -55,6 +57,26 @@ class CancelAndRefundTest {
                 assertThat(shop.read(order).getHold()).isEqualTo("none");
             }
             shop.heal();
+        });
+    }
+
+    @Test
+    void aLateCopyOfARefundThatWasRefusedPaysNothing() {
+        Shop.run(plan(false), Plant.NONE, shop -> {
+            shop.world.simulation.network().set(new Conditions(Duration.ofMillis(1), Duration.ofMillis(200), 0, 1));
+            List<SeenOrder> orders = new ArrayList<>();
+            int refused = 0;
+            while (orders.size() < CUSTOMERS - 1) {
+                orders.add(shop.place(1).getFirst().getOrders(0));
+                while (shop.refund(orders.getLast(), "try-" + refused, 1).getHttpStatus() == 409) {
+                    refused++;
+                }
+            }
+            shop.world.simulation.network().set(Conditions.CALM);
+            shop.awaitRest();
+
+            assertThat(refused).isPositive();
+            assertThat(orders).map(order -> shop.read(order).getRefundsCount()).containsOnly(1);
         });
     }
 

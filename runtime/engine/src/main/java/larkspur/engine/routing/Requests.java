@@ -377,7 +377,7 @@ public final class Requests<Q extends MessageLite, R extends MessageLite> {
             this.route = route;
             this.asker = asker;
             this.request = request;
-            this.writes = service.isSheddable(request) || !service.isRepeatable(request);
+            this.writes = service.isWrite(request);
             this.waitUntilNanos = wait.isZero() ? 0 : askedNanos + wait.toNanos();
             this.deadline = wait.isZero() ? null : failAfter(stopping ? PATIENCE : PATIENCE.plus(wait));
         }
