@@ -4,13 +4,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import larkspur.testkit.SimulatedNetwork.Conditions;
-import java.util.ArrayList;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import larkspur.load.v1.SeenOrder;
 import larkspur.load.v1.SeenRefund;
 import larkspur.platform.Loop;
+import larkspur.testkit.SimulatedNetwork.Conditions;
 import larkspur.transport.HttpClient;
 import larkspur.transport.HttpResponse;
 import org.junit.jupiter.api.Test;
