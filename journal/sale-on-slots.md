@@ -113,6 +113,8 @@ A third fleet of twelve ran b29a8fe, which [polls busy sockets](polling.md) and 
 
 `verify` passed for both together. The sale had no election, and the median second's accept p99 was 77 to 223 ms, by minute. There was no control.
 
+![Run 8, second by second](sale-0.2.0.svg)
+
 | Node | 0 | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 | 9 | 10 | 11 |
 |---|---|---|---|---|---|---|---|---|---|---|---|---|
 | Process, % | 40 | 45 | 52 | 44 | 52 | 39 | 37 | 47 | 48 | 43 | 48 | 41 |

@@ -86,3 +86,50 @@ The returning node's loop got 3% to 16% of its core beside its rehearsal and its
 ## The third question
 
 Do twelve machines hold the limits for a whole sale of 20 minutes, how does release 0.3.0 do on the same ones, and what do the faults cost now?
+
+Over the whole sale they do, but not in its worst minute. These runs shared a third set of machines, with default settings. `verify` passed in both, and no try failed.
+
+| Run | Minutes at the peak | Accept median, ms | Its p99 | In the worst minute | The load's own lag in its worst minute | The nodes' processes | Idle |
+|---|---|---|---|---|---|---|---|
+| 6. 107bc3e3 | 20 | 18 | 43 | 91 | 7 | 29% to 37% | 31% to 43% |
+| 7. Release 0.3.0, with its own load and simulators | 3 | 21 | 83 | 108 | 5 | 31% to 45% | 20% to 48% |
+
+The control did far better than [any earlier fleet](sale-on-slots.md) of twelve, so much of the fall from those figures is the machines'. The new code's cores are no more idle, since it spends on packets what it saves on orders.
+
+Run 6's slow seconds follow the hosts:
+
+| The most that any node's host withheld in a second | Seconds | With an accept p99 over 50 ms |
+|---|---|---|
+| Under 10% | 193 | 12 |
+| 10% to 20% | 397 | 27 |
+| 20% to 30% | 373 | 61 |
+| 30% or more | 237 | 67 |
+
+In its worst minute three or four hosts took 10% to 38% at once. Nodes handed shards over 25 times in the run, and nearly every second over 150 ms came with a hand-over. Three things look worth trying, and none is built:
+
+- A node gives its shards away one after another, 1.5 s apart, since the first hand-over itself makes it look slow. That can leave five or six shards with one heir.
+- An heir's compiler still takes 10% to 23% of the core for a second or two, just when it has none to spare.
+- With 24 shards the smallest move adds half to an heir's work. Only run 2 had smaller ones.
+
+Six nodes were not tried, since twelve don't hold.
+
+## Beside it, on one machine
+
+Commit 030f58c8 alternated with release 0.3.0 on a machine with 32 cores that ran nothing else. Each used its own simulators and load, and every run passed `verify`.
+
+```sh
+bench/cost --node-cores 2,4,6 --load-cores 8-31 --warm 64 --window 15 --step 10 --climb 10000,15000,20000 --verify -- --warm-up 20s
+```
+
+The columns of rates have the accept p99 of the median second, in ms. A star marks a step that is void, since the load's own lag was over 10 ms.
+
+| Build | CPU that the host withheld, s | µs an order at 6,250 | 6,250 | 10,000 | 15,000 | 20,000 |
+|---|---|---|---|---|---|---|
+| 0.3.0 | 34 | 228 | 38 | 59 | 409* | 6,078* |
+| 0.3.0 | 33 | 199 | 36 | 52 | 93 | 371* |
+| 0.3.0 | 2 | 179 | 36 | 42 | 66 | 101* |
+| New | 1 | 143 | 18 | 21 | 25 | 40 |
+| New | 2 | 187 | 20 | 25 | 29 | 48 |
+| New | 46 | 171 | 20 | 23 | 48* | 102* |
+
+The CPU is 0.86 of the release's by the medians, against a goal of 0.5.
