@@ -27,6 +27,7 @@ import org.openapitools.client.model.RecoveryRequest;
 import org.openapitools.client.model.Service;
 import org.openapitools.client.model.SettingsChange;
 import org.openapitools.client.model.Shipment;
+import org.openapitools.client.model.SplitRequest;
 
 /** At least one call of every operation, and the orders and jobs that those calls need. A new route needs a line here. */
 final class Calls {
@@ -147,6 +148,8 @@ final class Calls {
         add("readRecovery", DefaultApi::readRecovery);
         add("readSettings", DefaultApi::readSettings);
         add("changeSettings", api -> api.changeSettings(new SettingsChange().keyWindow("25h")));
+        add("readShards", DefaultApi::readShards);
+        add("splitShards", api -> api.splitShards(new SplitRequest().to(3L)));
         add("readTopology", DefaultApi::readTopology);
         add("liveness", DefaultApi::liveness);
         add("health", DefaultApi::health);

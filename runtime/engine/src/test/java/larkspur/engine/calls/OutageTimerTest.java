@@ -47,7 +47,7 @@ class OutageTimerTest {
     private OutageTimer newTimer() {
         NodeContext world = new NodeContext(
                 0, loop, new Ticker(loop, () -> Duration.ZERO), null, () -> Instant.EPOCH, simulation.newRandom());
-        Store empty = answering(Store.class, Map.of("isColdStart", () -> false));
+        Store empty = answering(Store.class, Map.of("isColdStart", () -> false, "lastFork", Optional::empty));
         GroupFence fence = new GroupFence(
                 empty, new GroupId("payment", 0), 1, loop, world.random(), world.lineage(), List.of(), false);
         Caller caller = answering(Caller.class, Map.of("number", () -> 0, "layout", Optional::empty));
