@@ -51,6 +51,8 @@ and the row share, answers 503 to others, and reads unready. That time only choo
 A node that had joined has no options to go by, and at first accepted the old key until that vote was committed, for about 240 ms. A test on real processes came upon that by chance. Starting nodes now put the digests of what they propose
 in their stamps. A node that hears of one while it catches up passes it on, and answers 503 to that kind of key until the row has the digest or the 5 s are over.
 
+That test then failed again on a busy machine. In a run that passed, 2.2 of the 5 s went by before the directory had a leader, so they had probably run out. They now count from when the directory works, or from 20 s on if it doesn't.
+
 ## How are keys kept?
 
 Maps go into logs and backups, and the file `welcome` had been encrypted, so keys in plain text would have been a step back. Each is encrypted with the cluster's secret. The nonce is a MAC of the text, so equal keys give equal bytes:

@@ -43,6 +43,11 @@ public final class LiveSettings {
     /** Several times as long as it takes founders that start together to have their new options committed. */
     private static final Duration VOTE = Duration.ofSeconds(5);
 
+    /** A vote can't begin until the directory works, but orders must not wait for the directory without end. */
+    private static final Duration LONGEST_WAIT_FOR_DIRECTORY = Duration.ofSeconds(20);
+
+    private static final Duration LOOK = Duration.ofMillis(250);
+
     /** The limits and times. */
     record Tuning(
             long backlogLimit, Duration retryBudget, Duration keyWindow, Duration callTimeout, Duration repairAfter) {}
@@ -201,10 +206,7 @@ public final class LiveSettings {
     private void review() {
         if (stage == Stage.CATCHING_UP && directory.hasCaughtUp()) {
             stage = Stage.VOTING;
-            loop.schedule(VOTE, () -> {
-                stage = Stage.SETTLED;
-                review();
-            });
+            endVoteLater(LONGEST_WAIT_FOR_DIRECTORY);
         }
         tuning = read();
         listeners.forEach(Runnable::run);
@@ -212,6 +214,17 @@ public final class LiveSettings {
             // The directory may be in the middle of a tick.
             loop.execute(options::declare);
             log();
+        }
+    }
+
+    private void endVoteLater(Duration patience) {
+        if (!directory.isConfirmed() && !options.openProposals().isEmpty() && patience.isPositive()) {
+            loop.schedule(LOOK, () -> endVoteLater(patience.minus(LOOK)));
+        } else {
+            loop.schedule(VOTE, () -> {
+                stage = Stage.SETTLED;
+                review();
+            });
         }
     }
 
