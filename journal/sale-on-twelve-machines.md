@@ -113,6 +113,19 @@ In its worst minute three or four hosts took 10% to 38% at once. Nodes handed sh
 
 Six nodes were not tried, since twelve don't hold.
 
+## Faults at the peak, again
+
+Run 8 is of 87f26c52 on the same machines, at 3,000 orders a second for 30 s and then at 25,000 for 8.5 minutes. `verify` passed. Its minute before any fault was worse than run 6's, with a p99 of 37 to 340 ms. I did not find out
+whether the hosts, the shorter start or the newer code were to blame.
+
+| Fault | Each second's accept p99, ms | Undecided |
+|---|---|---|
+| One node loses power, and starts 5 s later | 897, 725, 77 and 48. Then 4,456 to 9,110 for 10 s of its return | 5,922 |
+| Payment is down for 90 s | Mostly under 50. Mostly 55 to 130 while the backlog drained | 0 |
+| One node is destroyed, late in that drain | 1,417, 680, 492, 2,097, and then about 55. Up to 469 in the 18 s of its repair | 0 |
+
+The backlog took about 195 s to drain, where it had taken 95 in run 4. The drain's pace had been [capped](draining-beside-a-sale.md) in between, and here that bought no shorter accepts.
+
 ## Beside it, on one machine
 
 Commit 030f58c8 alternated with release 0.3.0 on a machine with 32 cores that ran nothing else. Each used its own simulators and load, and every run passed `verify`.
