@@ -119,6 +119,7 @@ Each bug that was fixed has its story in [bugs](bugs/).
 - [Ready for a sale](ready-for-a-sale.md)
 - [Rehearsing the sale on three machines](rehearsing-on-three-machines.md)
 - [The sale on twelve machines](sale-on-twelve-machines.md)
+- [Fleets of 48 and 192 machines](larger-fleets.md)
 - [Where the latency goes](where-the-latency-goes.md)
 - [Where the CPU goes, and how far local changes reach](where-the-cpu-goes.md)
 - [Taking the stalls off the loop](stalls-on-the-loop.md)
