@@ -39,5 +39,5 @@ option and no setting of the cluster, which would put it into the directory's lo
 two adapters behind nginx, and 1,500 orders in two minutes. An adapter was killed 15 times, and the fake lost, delayed or failed requests throughout, for 703 logged warnings.
 It ended with 906 orders charged, 688 refunds, 362 cancellations and 232 rejections. Within 32 s of the last fault each order's hold, charge and refunds at the fake were what the cluster said.
 
-Not solved: a process that freezes for over a day just before it sends a refund could repeat it after Stripe has forgotten the key. No tool rebuilds the tables from Stripe's records,
+A process that froze for over a day could at first [repeat a refund](refund-after-a-freeze.md). Not solved: no tool rebuilds the tables from Stripe's records,
 and notes could not be rebuilt from them. Nothing deletes old rows.

@@ -1,6 +1,5 @@
 package larkspur.adapter;
 
-import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 
@@ -26,10 +25,9 @@ public interface Action {
      * Finds out what became of a plan whose request may have been lost, have executed, or still be on its way. It may finish the work
      * itself if that can't happen twice, but not for a reserve or a book, whose Execute-Before may have passed.
      *
-     * @param age since the call arrived
      * @return empty if it has had no effect so far, and {@link #callOff} can make that final
      */
-    Optional<Verdict> settle(Plan plan, Duration age) throws ProviderFailure;
+    Optional<Verdict> settle(Plan plan) throws ProviderFailure;
 
     /** Makes sure that the plan never takes effect, and takes back any that it has had since it was settled. It may be repeated. */
     default void callOff(Plan plan) throws ProviderFailure {

@@ -90,7 +90,7 @@ record KeyProtocol(KeyTable keys, Map<Operation, Action> actions, InstantSource 
     private void settle(Row row) throws ProviderFailure {
         Attempt call = row.call().orElseThrow();
         actionOf(call.operation())
-                .settle(call.plan().orElseThrow(), row.age())
+                .settle(call.plan().orElseThrow())
                 .ifPresentOrElse(verdict -> keys.store(row, verdict), () -> keys.move(row, State.CLOSING));
     }
 

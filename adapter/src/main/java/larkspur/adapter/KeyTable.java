@@ -2,7 +2,6 @@ package larkspur.adapter;
 
 import java.sql.ResultSet;
 import java.sql.SQLException;
-import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -13,7 +12,6 @@ import tools.jackson.databind.json.JsonMapper;
 
 /** Each key's state. Every change is a compare-and-set on the row's version, and gives an empty result to the loser. */
 record KeyTable(Database database) {
-    private static final String COLUMNS = "*, extract(epoch FROM now() - created_at)::bigint AS age";
     private static final TypeReference<Map<String, String>> FIELDS = new TypeReference<>() {};
 
     enum State {
@@ -37,19 +35,13 @@ record KeyTable(Database database) {
      * One key.
      *
      * @param version is drawn anew for each change, so it also puts verdicts in order
-     * @param age since a call took the key, by the database's clock
      * @param call empty for a key that was closed before any call had it
      */
     record Row(
-            String key,
-            long version,
-            State state,
-            Duration age,
-            @Nullable String fingerprint,
-            Optional<Attempt> call) {}
+            String key, long version, State state, @Nullable String fingerprint, Optional<Attempt> call) {}
 
     Optional<Row> find(String key) {
-        return one("SELECT " + COLUMNS + " FROM keys WHERE key = ?", key);
+        return one("SELECT * FROM keys WHERE key = ?", key);
     }
 
     List<Attempt> attemptsOf(String order) {
@@ -62,7 +54,7 @@ record KeyTable(Database database) {
     Optional<Row> insertOpen(Call call) {
         return one(
                 "INSERT INTO keys (key, order_id, state, operation, fingerprint) VALUES (?, ?, 'open', ?, ?)"
-                        + " ON CONFLICT DO NOTHING RETURNING " + COLUMNS,
+                        + " ON CONFLICT DO NOTHING RETURNING *",
                 call.key(),
                 call.order(),
                 call.operation().word(),
@@ -71,8 +63,7 @@ record KeyTable(Database database) {
 
     Optional<Row> insertClosed(String key, String order) {
         return one(
-                "INSERT INTO keys (key, order_id, state) VALUES (?, ?, 'closed') ON CONFLICT DO NOTHING RETURNING "
-                        + COLUMNS,
+                "INSERT INTO keys (key, order_id, state) VALUES (?, ?, 'closed') ON CONFLICT DO NOTHING RETURNING *",
                 key,
                 order);
     }
@@ -92,14 +83,14 @@ record KeyTable(Database database) {
 
     /** Makes the key as if no call had had it. */
     boolean free(Row row) {
-        return one("DELETE FROM keys WHERE key = ? AND version = ? RETURNING " + COLUMNS, row.key, row.version)
+        return one("DELETE FROM keys WHERE key = ? AND version = ? RETURNING *", row.key, row.version)
                 .isPresent();
     }
 
     private Optional<Row> change(Row row, State next, @Nullable String plan, @Nullable String verdict) {
         return one(
                 "UPDATE keys SET version = DEFAULT, state = ?, plan = coalesce(?::jsonb, plan),"
-                        + " verdict = ?::jsonb WHERE key = ? AND version = ? RETURNING " + COLUMNS,
+                        + " verdict = ?::jsonb WHERE key = ? AND version = ? RETURNING *",
                 next.word(),
                 plan,
                 verdict,
@@ -116,7 +107,6 @@ record KeyTable(Database database) {
                 row.getString("key"),
                 row.getLong("version"),
                 State.valueOf(row.getString("state").toUpperCase(Locale.ROOT)),
-                Duration.ofSeconds(row.getLong("age")),
                 row.getString("fingerprint"),
                 row.getString("operation") == null ? Optional.empty() : Optional.of(attempt(row)));
     }

@@ -3,9 +3,8 @@ package larkspur.adapter;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.handler.codec.http.QueryStringDecoder;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
 import java.net.URI;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -18,8 +17,6 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Supplier;
 import larkspur.transport.HttpRequest;
 import larkspur.transport.HttpResponse;
-import larkspur.transport.HttpServer;
-import larkspur.transport.NettyLoop;
 import org.jspecify.annotations.Nullable;
 
 /** Stripe's API on loopback, as its documentation describes it: the key, idempotency, and the ways in which a request can fail. */
@@ -43,28 +40,16 @@ public final class FakeStripe implements AutoCloseable {
 
     private record Saved(String request, HttpResponse answer) {}
 
-    private final NettyLoop loop = new NettyLoop("stripe");
-    private final HttpServer server;
     private final Map<String, Saved> saved = new HashMap<>();
     private final List<Runnable> late = new ArrayList<>();
     private final Map<String, Fault> faults = new ConcurrentHashMap<>();
     private final Map<String, Runnable> beforeEffect = new ConcurrentHashMap<>();
     private final Map<String, Runnable> beforeAnswer = new ConcurrentHashMap<>();
     private final Queue<String> heard = new ConcurrentLinkedQueue<>();
-
-    public FakeStripe() {
-        server = HttpServer.start(
-                loop, new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), 1 << 16, exchange -> {
-                    HttpRequest request = exchange.request();
-                    Thread.startVirtualThread(() -> {
-                        Optional<HttpResponse> answer = receive(request);
-                        loop.execute(() -> answer.ifPresentOrElse(exchange::respond, exchange::closeConnection));
-                    });
-                });
-    }
+    private final FakeGateway gateway = new FakeGateway(this::receive);
 
     public URI url() {
-        return URI.create("http://127.0.0.1:" + server.address().getPort());
+        return URI.create("http://127.0.0.1:" + gateway.port());
     }
 
     /** A step is create, confirm, capture, cancel, read, list, refund or refunds. */
@@ -85,7 +70,14 @@ public final class FakeStripe implements AutoCloseable {
         late.clear();
     }
 
+    /** Moves the clock on, and closes the connections whose clients are silent. */
+    void pass(Duration time) {
+        gateway.pass(time);
+    }
+
+    /** Lets a day pass, after which Stripe has forgotten its idempotency keys. */
     synchronized void forgetKeys() {
+        pass(Duration.ofDays(1));
         saved.clear();
     }
 
@@ -95,8 +87,7 @@ public final class FakeStripe implements AutoCloseable {
 
     @Override
     public void close() {
-        server.close();
-        loop.close();
+        gateway.close();
     }
 
     private Optional<HttpResponse> receive(HttpRequest request) {

@@ -15,6 +15,7 @@ import larkspur.adapter.FakeAccount.Money;
 import larkspur.adapter.FakeStripe.Fault;
 import larkspur.adapter.TestAdapter.Reply;
 import larkspur.adapter.stripe.StripeBackend;
+import larkspur.testkit.KnownFailure;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -23,6 +24,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Each test judges by the money at the fake, which check-provider can't see. */
 class StripeAdapterTest {
@@ -255,13 +257,59 @@ class StripeAdapterTest {
         refundInDoubt(Fault.SAVED_ERROR);
         assertThat(adapter.closeKey("try1")).isEqualTo("409");
 
-        adapter.database.query("UPDATE keys SET created_at = created_at - interval '24 hours'", _ -> true);
         stripe.forgetKeys();
         assertThat(adapter.closeKey("try1")).isEqualTo("409");
         assertThat(refund("try2", "r1", 300).status()).isEqualTo(409);
 
         assertThat(money()).isEqualTo(PARTLY_REFUNDED);
         assertThat(adapter.closeKey("try1")).isEqualTo("refunded");
+    }
+
+    @Test
+    void aCallThatFreezesForADayAfterItsLastCheckDoesNotRepeatTheRefundThatAnotherProcessPaid() {
+        authorize();
+        capture();
+        CompletableFuture<String> other = freezeForADayWhileAnotherProcessPays(2);
+        refund("try1", "r1", 300);
+        assertThat(other).isCompletedWithValue("refunded");
+        assertThat(money()).isEqualTo(PARTLY_REFUNDED);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void aLookUpThatFreezesForADayDoesNotRepeatTheRefundThatAnotherProcessPaid(int listsRead) {
+        refundInDoubt(Fault.CONFLICT);
+        CompletableFuture<String> other = freezeForADayWhileAnotherProcessPays(listsRead);
+        adapter.closeKey("try1");
+        assertThat(other).isCompletedWithValue("refunded");
+        assertThat(money()).isEqualTo(PARTLY_REFUNDED);
+    }
+
+    @Test
+    void aLookUpThatFreezesForADayDoesNotRepeatARefundBehindASavedError() {
+        refundInDoubt(Fault.SAVED_ERROR);
+        stripe.beforeNextAnswer("refunds", stripe::forgetKeys);
+        String outcome = adapter.closeKey("try1");
+        assertThat(money()).isEqualTo(PARTLY_REFUNDED);
+        assertThat(outcome).isEqualTo("409");
+    }
+
+    @Test
+    void aRefundThatNeverArrivedIsStillPaidAfterAnOutageOf22Hours() {
+        refundInDoubt(Fault.CONFLICT);
+        stripe.pass(Duration.ofHours(22));
+        assertThat(adapter.closeKey("try1")).isEqualTo("refunded");
+        assertThat(money()).isEqualTo(PARTLY_REFUNDED);
+    }
+
+    @Test
+    @ExpectedToFail(value = "a request to Stripe can carry no deadline", withExceptions = KnownFailure.class)
+    void aRefundIsPaidOnceIfStripeExecutesItsFirstRequestADayLate() {
+        refundInDoubt(Fault.LATE_REQUEST);
+        assertThat(adapter.closeKey("try1")).isEqualTo("refunded");
+        stripe.forgetKeys();
+        Money money = money();
+        KnownFailure.of(() -> assertThat(money).isEqualTo(PARTLY_REFUNDED));
     }
 
     @Test
@@ -370,6 +418,22 @@ class StripeAdapterTest {
 
     private Reply refund(String key, String id, long amount) {
         return adapter.post("refund", key, "'refund':'%s','amount':%d,'currency':'USD'".formatted(id, amount));
+    }
+
+    /** The frozen process wakes with a list of refunds that is a day old, and with clocks that have not moved. */
+    private CompletableFuture<String> freezeForADayWhileAnotherProcessPays(int listsRead) {
+        CompletableFuture<Void> frozen = new CompletableFuture<>();
+        stripe.beforeNextAnswer("refunds", () -> frozen.complete(null));
+        if (listsRead > 1) {
+            return frozen.thenCompose(_ -> freezeForADayWhileAnotherProcessPays(listsRead - 1));
+        }
+        return frozen.thenApply(_ -> {
+            try (var second = adapterWith(FakeStripe.KEY)) {
+                String outcome = second.closeKey("try1");
+                stripe.forgetKeys();
+                return outcome;
+            }
+        });
     }
 
     private void refundInDoubt(Fault fault) {

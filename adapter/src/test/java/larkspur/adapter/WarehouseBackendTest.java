@@ -3,7 +3,6 @@ package larkspur.adapter;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
-import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -56,7 +55,7 @@ class WarehouseBackendTest {
             }
 
             @Override
-            public Optional<Verdict> settle(Plan plan, Duration age) {
+            public Optional<Verdict> settle(Plan plan) {
                 return Optional.of(done).filter(_ -> jobs.get(plan.get("job")).equals("started"));
             }
 
@@ -89,7 +88,7 @@ class WarehouseBackendTest {
             }
 
             @Override
-            public Optional<Verdict> settle(Plan plan, Duration age) {
+            public Optional<Verdict> settle(Plan plan) {
                 return Optional.of(execute(plan));
             }
         }

@@ -94,7 +94,7 @@ record AuthorizeAction(Intents intents) implements Action {
     }
 
     @Override
-    public Optional<Verdict> settle(Plan plan, Duration age) throws ProviderFailure {
+    public Optional<Verdict> settle(Plan plan) throws ProviderFailure {
         return verdictOf(intents.read(plan));
     }
 

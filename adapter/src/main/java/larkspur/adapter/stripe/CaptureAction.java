@@ -2,7 +2,6 @@ package larkspur.adapter.stripe;
 
 import com.stripe.model.PaymentIntent;
 import com.stripe.param.PaymentIntentCaptureParams;
-import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -48,7 +47,7 @@ record CaptureAction(Intents intents) implements Action {
     }
 
     @Override
-    public Optional<Verdict> settle(Plan plan, Duration age) throws ProviderFailure {
+    public Optional<Verdict> settle(Plan plan) throws ProviderFailure {
         return Optional.of(execute(plan));
     }
 }

@@ -5,15 +5,19 @@ import com.stripe.exception.InvalidRequestException;
 import com.stripe.exception.StripeException;
 import com.stripe.model.Refund;
 import com.stripe.model.StripeCollection;
+import com.stripe.net.LiveStripeResponseGetter;
 import com.stripe.net.RequestOptions;
 import com.stripe.param.RefundCreateParams;
 import com.stripe.param.RefundListParams;
 import com.stripe.service.RefundService;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.format.DateTimeFormatter;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.Function;
 import larkspur.adapter.Action;
 import larkspur.adapter.Attempt;
 import larkspur.adapter.Call;
@@ -24,15 +28,23 @@ import larkspur.adapter.Verdict;
 /**
  * Refunds part or all of an order's capture. Refunds add up and none can be called off, so each has one idempotency key at Stripe through
  * all its calls, and its id in its metadata.
+ *
+ * @param options gives all the settings of a request with that idempotency key
  */
-record RefundAction(RefundService refunds) implements Action {
+record RefundAction(RefundService refunds, Function<String, RequestOptions> options) implements Action {
     /** The field of both the plan and the metadata. */
     private static final String REFUND = "larkspur_refund";
+
+    /** The plan's deadline. It is on Stripe's clock, since the clocks of a suspended machine may stand still. */
+    private static final String SEND_BEFORE = "send_before";
 
     /** Stripe may forget a key after 24 hours, and would then pay a repeat. */
     private static final Duration SAFE_TO_REPEAT = Duration.ofHours(23);
 
     private static final Verdict NOT_REFUNDED = Verdict.of("not_refunded");
+
+    /** Whether Stripe listed a refund, and when by its own clock. */
+    private record Listing(Optional<Refund> refund, Instant at) {}
 
     @Override
     public Prepared prepare(Call call, List<Attempt> earlier) throws ProviderFailure {
@@ -44,20 +56,25 @@ record RefundAction(RefundService refunds) implements Action {
         if (capture.isEmpty() || amount.isEmpty()) {
             return NOT_REFUNDED;
         }
+        String intent = capture.get().get(Intents.INTENT);
+        String id = call.text("refund");
+        Listing listing = list(intent, id);
         Plan plan = new Plan(Map.of(
                 Intents.INTENT,
-                capture.get().get(Intents.INTENT),
+                intent,
                 Intents.AMOUNT,
                 Long.toString(amount.getAsLong()),
                 REFUND,
-                call.text("refund")));
-        Optional<Refund> made = find(plan);
-        if (made.isPresent()) {
-            return verdictOf(plan, made.get());
+                id,
+                SEND_BEFORE,
+                listing.at.plus(SAFE_TO_REPEAT).toString()));
+        if (listing.refund.isPresent()) {
+            return verdictOf(plan, listing.refund.get());
         }
         if (earlier.stream()
-                .anyMatch(
-                        attempt -> attempt.verdict().isEmpty() && attempt.plan().equals(Optional.of(plan)))) {
+                .filter(attempt -> attempt.verdict().isEmpty())
+                .flatMap(attempt -> attempt.plan().stream())
+                .anyMatch(inDoubt -> id.equals(inDoubt.fields().get(REFUND)))) {
             throw undecided(plan, "an earlier call for it is in doubt");
         }
         return plan;
@@ -71,12 +88,10 @@ record RefundAction(RefundService refunds) implements Action {
                 .putMetadata(REFUND, plan.get(REFUND))
                 .build();
         String key = plan.get(Intents.INTENT) + "/" + plan.get(REFUND);
+        RefundService checked = new RefundService(
+                new LiveStripeResponseGetter(new ConnectFirstClient(() -> requireSafeToSend(plan, list(plan)))));
         try {
-            return verdictOf(
-                    plan,
-                    refunds.create(
-                            refund,
-                            RequestOptions.builder().setIdempotencyKey(key).build()));
+            return verdictOf(plan, checked.create(refund, options.apply(key)));
         } catch (InvalidRequestException | CardException e) {
             // A 404 shows a key of another account, which knows nothing of this refund.
             if (Failures.statusOf(e) == 404) {
@@ -84,40 +99,63 @@ record RefundAction(RefundService refunds) implements Action {
             }
             return NOT_REFUNDED;
         } catch (StripeException e) {
+            if (e.getCause() instanceof ProviderFailure failedCheck) {
+                throw failedCheck;
+            }
             // Stripe repeats a 500 for as long as it keeps the key, and may yet finish the work behind it.
             throw Failures.statusOf(e) == 500 ? undecided(plan, Failures.describe(e)) : Failures.of(e);
         }
     }
 
     @Override
-    public Optional<Verdict> settle(Plan plan, Duration age) throws ProviderFailure {
-        Optional<Refund> made = find(plan);
-        if (made.isEmpty() && age.compareTo(SAFE_TO_REPEAT) > 0) {
-            throw undecided(plan, "Stripe doesn't list it, and it is too old to be sent again");
+    public Optional<Verdict> settle(Plan plan) throws ProviderFailure {
+        Listing listing = list(plan);
+        if (listing.refund.isPresent()) {
+            return Optional.of(verdictOf(plan, listing.refund.get()));
         }
-        return Optional.of(made.isPresent() ? verdictOf(plan, made.get()) : execute(plan));
+        requireSafeToSend(plan, listing);
+        return Optional.of(execute(plan));
+    }
+
+    /** Until the deadline, Stripe answers a repeat from its record of the key. Later an unlisted refund may yet come out of a 500. */
+    private static void requireSafeToSend(Plan plan, Listing now) throws ProviderFailure {
+        if (now.at.isAfter(Instant.parse(plan.get(SEND_BEFORE)))) {
+            throw undecided(plan, "it is too old to be sent, since Stripe may have forgotten its key");
+        }
+    }
+
+    private Listing list(Plan plan) throws ProviderFailure {
+        return list(plan.get(Intents.INTENT), plan.get(REFUND));
     }
 
     /** Lists, since Stripe's search lags. The library's own paging would turn a failure into an unchecked exception. */
-    private Optional<Refund> find(Plan plan) throws ProviderFailure {
-        RefundListParams.Builder query = RefundListParams.builder()
-                .setPaymentIntent(plan.get(Intents.INTENT))
-                .setLimit(100L);
+    private Listing list(String intent, String id) throws ProviderFailure {
+        RefundListParams.Builder query =
+                RefundListParams.builder().setPaymentIntent(intent).setLimit(100L);
         try {
             while (true) {
                 StripeCollection<Refund> page = refunds.list(query.build());
                 Optional<Refund> found = page.getData().stream()
                         .filter(refund -> refund.getMetadata() != null
-                                && plan.get(REFUND).equals(refund.getMetadata().get(REFUND)))
+                                && id.equals(refund.getMetadata().get(REFUND)))
                         .findFirst();
                 if (found.isPresent() || !page.getHasMore()) {
-                    return found;
+                    return new Listing(found, dateOf(page));
                 }
                 query.setStartingAfter(page.getData().getLast().getId());
             }
         } catch (StripeException e) {
             throw Failures.of(e);
         }
+    }
+
+    private static Instant dateOf(StripeCollection<Refund> page) throws ProviderFailure {
+        String date = page.getLastResponse()
+                .headers()
+                .firstValue("Date")
+                .orElseThrow(() ->
+                        new ProviderFailure(ProviderFailure.Kind.UNAVAILABLE, "Stripe's answer has no Date header"));
+        return DateTimeFormatter.RFC_1123_DATE_TIME.parse(date, Instant::from);
     }
 
     private static Verdict verdictOf(Plan plan, Refund refund) throws ProviderFailure {

@@ -2,6 +2,7 @@ package larkspur.adapter.stripe;
 
 import com.stripe.StripeClient;
 import com.stripe.exception.StripeException;
+import com.stripe.net.RequestOptions;
 import com.stripe.param.PaymentIntentListParams;
 import java.net.URI;
 import java.util.Map;
@@ -17,12 +18,16 @@ public final class StripeBackend implements Backend {
 
     private static final int READ_TIMEOUT_MILLIS = 7_000;
 
+    private final String apiBase;
+    private final String secretKey;
     private final StripeClient stripe;
 
     /** Needs a JVM with -Dsun.net.http.retryPost=false. The JDK would otherwise resend a POST in silence, and a 429 could hide an earlier try. */
     public StripeBackend(URI api, String secretKey) {
+        apiBase = api.toString().replaceFirst("/+$", "");
+        this.secretKey = secretKey;
         stripe = StripeClient.builder()
-                .setApiBase(api.toString().replaceFirst("/+$", ""))
+                .setApiBase(apiBase)
                 .setApiKey(secretKey)
                 .setMaxNetworkRetries(0)
                 .setConnectTimeout(CONNECT_TIMEOUT_MILLIS)
@@ -37,7 +42,19 @@ public final class StripeBackend implements Backend {
                 Operation.AUTHORIZE, new AuthorizeAction(intents),
                 Operation.CAPTURE, new CaptureAction(intents),
                 Operation.VOID, new VoidAction(intents),
-                Operation.REFUND, new RefundAction(stripe.v1().refunds()));
+                Operation.REFUND, new RefundAction(stripe.v1().refunds(), this::optionsWith));
+    }
+
+    /** The client's settings, for a request over another HTTP client. This version of StripeClient can't be given one. */
+    private RequestOptions optionsWith(String idempotencyKey) {
+        return RequestOptions.builder()
+                .setBaseUrl(apiBase)
+                .setApiKey(secretKey)
+                .setMaxNetworkRetries(0)
+                .setConnectTimeout(CONNECT_TIMEOUT_MILLIS)
+                .setReadTimeout(READ_TIMEOUT_MILLIS)
+                .setIdempotencyKey(idempotencyKey)
+                .build();
     }
 
     @Override

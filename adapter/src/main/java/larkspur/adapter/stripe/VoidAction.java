@@ -1,7 +1,6 @@
 package larkspur.adapter.stripe;
 
 import com.stripe.model.PaymentIntent;
-import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import larkspur.adapter.Action;
@@ -30,7 +29,7 @@ record VoidAction(Intents intents) implements Action {
     }
 
     @Override
-    public Optional<Verdict> settle(Plan plan, Duration age) throws ProviderFailure {
+    public Optional<Verdict> settle(Plan plan) throws ProviderFailure {
         return Optional.of(execute(plan));
     }
 }
