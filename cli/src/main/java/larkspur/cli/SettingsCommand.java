@@ -26,7 +26,7 @@ final class SettingsCommand implements Callable<Integer> {
     @Parameters(
             paramLabel = "NAME=VALUE",
             description =
-                    "As in backlog-limit=9000000. The value - is read from a line of standard input, which keeps a key off the command line. feed-properties names a file.")
+                    "As in backlog-limit=9000000. An empty value, as in allowed-origins=, clears a list. The value - is read from a line of standard input, which keeps a key off the command line. feed-properties names a file.")
     private Map<String, String> changes = new LinkedHashMap<>();
 
     @Override

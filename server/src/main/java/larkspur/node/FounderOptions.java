@@ -54,7 +54,7 @@ final class FounderOptions {
             defaultValue = "" + ClusterSettings.DEFAULT_SHARDS,
             paramLabel = "N",
             description =
-                    "For the life of the data, and at least the most nodes that it will have (default: ${DEFAULT-VALUE}).")
+                    "How many the cluster begins with. Keep it the same on every founder, also after splits (default: ${DEFAULT-VALUE}).")
     int shards;
 
     @Option(
@@ -88,7 +88,7 @@ final class FounderOptions {
             split = COMMA,
             splitSynopsisLabel = ",",
             paramLabel = "KEY",
-            description = "Places and reads orders. While a key is being replaced, give both.")
+            description = "Places, reads, cancels and refunds orders. While a key is being replaced, give both.")
     @Nullable
     List<String> storefrontKeys;
 
@@ -97,7 +97,7 @@ final class FounderOptions {
             split = COMMA,
             splitSynopsisLabel = ",",
             paramLabel = "KEY",
-            description = "Reads, replays and cancels.")
+            description = "Does everything but place orders, and can change the other keys.")
     @Nullable
     List<String> operatorKeys;
 

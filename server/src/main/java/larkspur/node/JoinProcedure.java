@@ -32,7 +32,10 @@ import org.slf4j.LoggerFactory;
  */
 record JoinProcedure(List<URI> members, Profile profile, Path dataDir, String secret, History history) {
     private static final Logger LOG = LoggerFactory.getLogger(JoinProcedure.class);
+
+    /** The last answer, for a start at which no member is up: a nonce, and the {@code JoinResponse} encrypted with AES-GCM. */
     private static final String FILE = "welcome";
+
     private static final Duration PAUSE = Duration.ofSeconds(1);
     private static final int ROUNDS = 60;
 

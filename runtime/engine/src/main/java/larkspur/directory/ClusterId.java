@@ -11,7 +11,10 @@ import larkspur.storage.Checksum;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** A cluster's id, and the file that holds it. The map holds it too, so that a folder keeps its id if either is damaged. */
+/**
+ * A cluster's id, and the file that holds it: the id, a space and the id's CRC-32C in hexadecimal. The map holds the id too, so that a
+ * folder keeps it if either is damaged.
+ */
 public final class ClusterId {
     public static final String FILE = "cluster-id";
     /** Of a folder that belongs to no cluster yet. */

@@ -6,7 +6,10 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The bytes of a log entry: a version, and then each effect's kind, key and value. */
+/**
+ * The bytes of a log entry: a version, and then each effect's kind, key and value. The kind is a byte: 1 inserts, 2 puts, 3 deletes and
+ * 4 deletes a range. The key and the value each follow their length, as a varint.
+ */
 public final class Effects {
     private Effects() {}
 

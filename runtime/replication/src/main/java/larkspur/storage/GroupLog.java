@@ -13,7 +13,22 @@ import java.util.stream.LongStream;
 import larkspur.platform.StorageFailure;
 import org.jspecify.annotations.Nullable;
 
-/** One group's part of the shared log: its term, its vote, and the entries after its base. Changes are durable at the next sync. */
+/**
+ * One group's part of the shared log: its term, its vote, and the entries after its base. Changes are durable at the next sync.
+ *
+ * <p>A record is the length of the group's name (1 byte), the name, a kind (1) and that kind's fields:
+ *
+ * <ol>
+ *   <li>A vote: term (4), and the node voted for or -1 (4). {@link Epochs} and {@link LogId} store their numbers as votes, under the
+ *       names {@code STORE@NODE} and {@code @id}.
+ *   <li>An entry: term (4), index (8), the previous entry's term (4), commit index (8), length (4) and bytes. It replaces any entries
+ *       from its index on.
+ *   <li>A reset: term (4) and index (8) of the snapshot that replaces the log. Earlier releases also wrote these under the name
+ *       {@code STORE@commit}, which nothing reads.
+ *   <li>A head: term (4) and index (8) of the last entry, and the commit index (8). It drops any later entries. Each segment starts
+ *       with a vote and a head for every group.
+ * </ol>
+ */
 public final class GroupLog {
     public static final int NO_VOTE = -1;
 

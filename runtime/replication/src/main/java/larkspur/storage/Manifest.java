@@ -14,6 +14,9 @@ import larkspur.platform.Disk;
 /**
  * Which files make up a database. A new manifest takes effect when it gets its name, and the one with the highest number counts.
  *
+ * <p>Its file is a version (1 byte), the number (8), the checkpoint's term (4) and index (8), a line for each file, and a CRC-32C. A
+ * line is the file's name and its fingerprint in hexadecimal.
+ *
  * @param number rises with each manifest, and is above the number in any file's name, so that no name is used twice
  * @param files newest first
  */

@@ -13,6 +13,8 @@ import larkspur.platform.StorageFailure;
 /**
  * One file of the shared log: a run of frames, each starting on a sector. A frame's header holds a checksum, its length, and
  * the segment's number, which tells it from what a recycled file held before.
+ *
+ * <p>The header is a CRC-32C of the rest (4 bytes), the length (4) and the number (8), all big-endian. {@link SharedLog} fills the frame.
  */
 final class Segment {
     static final String FOLDER = "log";

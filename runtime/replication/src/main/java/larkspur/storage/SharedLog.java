@@ -20,6 +20,10 @@ import org.jspecify.annotations.Nullable;
  * The Raft logs of all a node's groups, in one run of segment files. Records gather in memory, and are written
  * as one frame with one fsync. Another thread may do that while the next frame gathers. The oldest segment is recycled once there are
  * enough and checkpoints cover all that it holds.
+ *
+ * <p>After its {@link Segment} header a frame has a version (1 byte), and then {@link GroupLog}'s records. Ahead of its records, a
+ * segment's first frame has the end of the segment before (4), a CRC-32C of that one's frames' checksums (4) and its own file's
+ * size (4). A full segment ends with a name of length 0 and the next segment's size (4).
  */
 public final class SharedLog implements AutoCloseable {
     static final byte VERSION = 2;
