@@ -34,6 +34,14 @@
         <!-- The manual and the journal link to these. -->
         <include>tests/models/*.*</include>
         <include>experiments/**/*.md</include>
+        <include>orders/src/main/java/larkspur/intake/orders/Progress.java</include>
+        <include>orders/src/main/java/larkspur/intake/orders/Storefront.java</include>
+        <include>orders/src/main/java/larkspur/payment/Payment.java</include>
+        <include>runtime/engine/src/main/java/larkspur/engine/calls/CallAttempt.java</include>
+        <include>runtime/engine/src/main/java/larkspur/engine/calls/RetryPolicy.java</include>
+        <include>runtime/engine/src/main/java/larkspur/engine/messaging/Inbox.java</include>
+        <include>runtime/engine/src/main/java/larkspur/engine/messaging/Outbox.java</include>
+        <include>server/src/main/java/larkspur/api/OrderEndpoints.java</include>
       </includes>
       <excludes>
         <exclude>**/node_modules/**</exclude>

@@ -60,7 +60,10 @@ final class UpCommand implements Callable<Integer> {
             description = "The first of 200 ports on loopback. Default: " + DEFAULT_PORT + ".")
     private @Nullable Integer port;
 
-    @Option(names = "--shards", paramLabel = "N", description = "A higher number splits shards. Default: " + ClusterSettings.DEFAULT_SHARDS + ".")
+    @Option(
+            names = "--shards",
+            paramLabel = "N",
+            description = "A higher number splits shards. Default: " + ClusterSettings.DEFAULT_SHARDS + ".")
     private @Nullable Integer shards;
 
     @Option(

@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.PropertyNamingStrategies;
 import tools.jackson.databind.json.JsonMapper;
 
-/** What a run came to. docs/testing.md describes each field. A latency is null if nothing of its kind was measured. */
+/** What a run came to. tests/README.md describes each field. A latency is null if nothing of its kind was measured. */
 public record Summary(
         long accepted,
         long settled,

@@ -6,7 +6,7 @@ import java.util.Locale;
 import tools.jackson.databind.JsonNode;
 
 /**
- * A checked workload file. docs/testing.md describes each field.
+ * A checked workload file. tests/README.md describes each field.
  *
  * @param json the file, with what it inherits
  * @param lineWeights how often a basket has one line, two lines and so on

@@ -1,6 +1,6 @@
 package larkspur.simulators;
 
-/** A way for a call to go wrong. docs/testing.md says what each does. */
+/** A way for a call to go wrong. tests/README.md says what each does. */
 enum Fault {
     REFUSE,
     HANG,

@@ -6,7 +6,7 @@ import java.time.Instant;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** One call, as it is stored and served. docs/testing.md defines the fields. */
+/** One call, as it is stored and served. tests/README.md defines the fields. */
 record LedgerLine(
         int v,
         long seq,
