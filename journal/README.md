@@ -30,6 +30,7 @@ Each bug that was fixed has its story in [bugs](bugs/).
 - [The gate](gate.md)
 - [Connections to providers](provider-connections.md)
 - [The reference adapter](reference-adapter.md)
+- [A refund after a freeze](refund-after-a-freeze.md)
 - [Checking an adapter from outside](check-provider.md)
 - [Settling orders under overload](overload.md)
 - [One measure of a node's load](load-monitor.md)

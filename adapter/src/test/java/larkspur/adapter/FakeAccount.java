@@ -54,6 +54,11 @@ public final class FakeAccount {
                 .forEach(refund -> refund.put("status", status));
     }
 
+    /** A card's bank may send a refund back for up to 30 days after it succeeded. */
+    synchronized void failRefunds() {
+        refunds.forEach(refund -> refund.put("status", "failed"));
+    }
+
     synchronized HttpResponse execute(String step, String id, Map<String, String> given) {
         if (step.equals("create")) {
             return create(given);

@@ -98,18 +98,21 @@ final class FakeGateway implements AutoCloseable {
                     target.rawQuery(),
                     headers,
                     ByteBufUtil.getBytes(message.content()));
+            // Dated on arrival, so that an answer which a test holds back is as stale as one that a frozen client reads
+            // late.
+            Instant date = Instant.now().plus(ahead);
             Thread.startVirtualThread(() -> api.apply(request)
-                    .ifPresentOrElse(answer -> loop.execute(() -> respond(channel, answer)), channel::close));
+                    .ifPresentOrElse(answer -> loop.execute(() -> respond(channel, answer, date)), channel::close));
         }
 
-        private void respond(Channel channel, HttpResponse answer) {
+        private void respond(Channel channel, HttpResponse answer, Instant date) {
             FullHttpResponse message = new DefaultFullHttpResponse(
                     HttpVersion.HTTP_1_1,
                     HttpResponseStatus.valueOf(answer.status()),
                     Unpooled.wrappedBuffer(answer.body()));
             message.headers()
                     .set("content-length", answer.body().length)
-                    .set("date", DateFormatter.format(Date.from(Instant.now().plus(ahead))));
+                    .set("date", DateFormatter.format(Date.from(date)));
             awaited.add(channel);
             channel.writeAndFlush(message);
         }

@@ -350,6 +350,20 @@ class StripeAdapterTest {
     }
 
     @Test
+    @ExpectedToFail(
+            value = "a verdict is final, and nothing asks Stripe about it again",
+            withExceptions = KnownFailure.class)
+    void aRefundThatTheBankSendsBackNoLongerReadsAsRefunded() {
+        authorize();
+        capture();
+        assertThat(refund("try1", "r1", 300).summary()).isEqualTo("refunded");
+        stripe.account.failRefunds();
+        assertThat(money()).isEqualTo(CHARGED);
+        String outcome = adapter.closeKey("try1");
+        KnownFailure.of(() -> assertThat(outcome).isEqualTo("not_refunded"));
+    }
+
+    @Test
     void aHoldThatWasMadeWhilePostgresCrashedIsAdopted() throws IOException {
         stripe.beforeNextAnswer("confirm", () -> {
             try {
