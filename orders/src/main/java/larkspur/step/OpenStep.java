@@ -100,7 +100,7 @@ final class OpenStep {
         return call.asking(request, deadlineOf(Operation.of(call), request));
     }
 
-    /** A call that can't say all that it must is past its deadline, and so is never sent. */
+    /** A call whose request lacks a required field gets a deadline in the past, and so is never sent. */
     private long deadlineOf(Operation operation, CallRequest request) {
         long expiresAt = request.holdExpiresAt();
         if (!request.isWhole(operation, subject)) {

@@ -192,7 +192,7 @@ public final class StepService implements Caller {
         parkForOperator(tx, subject, call.withDoubt(true), error);
     }
 
-    /** A wish is never withdrawn, so its note is never given up. */
+    /** A cancellation or dismissal can't be taken back, so the call that notes it at the provider is never given up. */
     @Override
     public boolean insistsOn(Call call) {
         return isNote(call);

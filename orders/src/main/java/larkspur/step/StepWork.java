@@ -33,7 +33,7 @@ import org.jspecify.annotations.Nullable;
  * has no state of the order by then will never be started, and need remember nothing.
  */
 public final class StepWork {
-    /** Long after intake has stopped waiting for it, whatever the providers' clocks say. */
+    /** A stock check's deadline. It is long after intake has stopped waiting, whatever the providers' clocks say. */
     private static final long CHECK_LIFE_MILLIS = 60_000;
 
     private final OpenStep step;

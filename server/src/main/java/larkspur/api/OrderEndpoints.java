@@ -23,7 +23,7 @@ import larkspur.transport.HttpResponse;
 import larkspur.transport.Urls;
 import org.jspecify.annotations.Nullable;
 
-/** The requests about one customer's orders, each of which is one question to that customer's shard. */
+/** The requests about one customer's orders, each of which becomes one request to the leader of that customer's shard. */
 final class OrderEndpoints {
     private static final JsonInput.Shape REPLAY = JsonInput.Shape.requiring().allowing("payment_token");
     /** An amount of null, as from a caller's unset variable, must not refund the whole order. */
@@ -50,7 +50,7 @@ final class OrderEndpoints {
     }
 
     Runnable place(Call call) {
-        // Reading the order would double the cost of turning it away.
+        // Overload is checked before the body is parsed, since parsing would double the cost of a refusal.
         Optional<Duration> spell = shards.overloadedFor(call);
         if (spell.isPresent()) {
             return () -> call.shed(spell.get());
@@ -96,7 +96,7 @@ final class OrderEndpoints {
         return act(call, request);
     }
 
-    /** The storefront's cancellation asks only its own shard, since it needs no place among the operators' actions. */
+    /** An operator's action first asks every shard, to be numbered after earlier actions. A storefront's cancellation needs no number. */
     Runnable cancel(Call call) {
         Request.Builder request = Request.newBuilder().setCancel(name(call));
         return call.isOperators()
@@ -174,7 +174,7 @@ final class OrderEndpoints {
         return reply.getRepeated() ? headers.with("idempotent-replayed", "true") : headers;
     }
 
-    /** One request on its way to a shard and back. It is a single object, since each one misses the cache when the answer comes. */
+    /** One request on its way to a shard and back. Its state is one object, since each further object would cost a CPU cache miss when the answer comes. */
     private final class Question implements Runnable, Cluster.Listener {
         private final Call call;
         private final String customer;

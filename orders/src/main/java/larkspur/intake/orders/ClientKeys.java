@@ -25,12 +25,12 @@ public final class ClientKeys {
     private static final int DIGEST_BYTES = 14;
     /** Enough to find a key among those of its bucket, and too little to tell what it was. */
     private static final int HINT_BYTES = 3;
-    /** Finding one costs more than using it. */
+    /** Reused, since getting an instance costs more than computing a digest. */
     private static final ThreadLocal<MessageDigest> SHA_256 = ThreadLocal.withInitial(ClientKeys::sha256);
 
     private ClientKeys() {}
 
-    /** Its row is named by the bucket, then a digest of the customer and the key. */
+    /** A key's row is named by the bucket, then a digest of the customer and the key. */
     record Key(ByteString row, long tokenDigest) {}
 
     static Key keyOf(PlaceOrder request) {

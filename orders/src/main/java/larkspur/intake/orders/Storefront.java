@@ -32,7 +32,7 @@ import larkspur.spi.Transaction;
 
 /** What a storefront asks: to place an order, read one, or list a customer's. */
 public final class Storefront {
-    /** More than an order's fields, name, providers' texts and longest history take together. */
+    /** An upper bound on an order's size without its basket: its fields, its name, the providers' texts and the longest history. */
     private static final int MOST_BYTES_BESIDE_BASKET = 2560;
 
     private final Backlogs backlogs;
@@ -57,7 +57,7 @@ public final class Storefront {
 
     public Reply.Builder place(Transaction tx, PlaceOrder request) {
         ClientKeys.Key key = ClientKeys.keyOf(request);
-        // The key comes before the limit: an order that exists must never be told that it was refused.
+        // The key is looked up before any limit is checked, so that the retry of an accepted order is never refused.
         KeyRow used = ClientKeys.find(tx, key);
         if (used != null) {
             if (UndecidedOrders.mayChangeHands(tx, key.row())) {
@@ -145,7 +145,7 @@ public final class Storefront {
         return reply;
     }
 
-    /** Measuring an ordinary order exactly would cost a third of what finding it does. */
+    /** Gives an upper bound for an ordinary order, since its exact size would cost a third as much as finding the order. */
     public static int sizeOf(Reply reply) {
         int mostBytes = reply.getOrder().getBasket().size() + MOST_BYTES_BESIDE_BASKET;
         return reply.hasOrder()
@@ -192,7 +192,7 @@ public final class Storefront {
                 .setLookup(ArchiveLookups.lookup(tx, from.isEmpty() ? prefix : from, Bytes.after(prefix), wanted));
     }
 
-    /** An order beyond the page shows that there is another page. */
+    /** The page gets a cursor only if the list has an order that doesn't fit into it. */
     public static Reply.Builder page(ListOrders request, List<Order> newestFirst) {
         PageRoom room = new PageRoom(request.getLimit());
         OrderPage.Builder page = OrderPage.newBuilder();

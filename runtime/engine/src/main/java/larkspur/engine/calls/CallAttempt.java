@@ -32,7 +32,7 @@ final class CallAttempt implements Runnable, Consumer<Answer> {
 
     private enum Stage {
         COMMITTING,
-        /** For an earlier leader's verdict. */
+        /** It waits for an earlier leader to pass on the call's verdict. */
         WAITING,
         /** The provider's answer will settle the key. */
         SENT,
@@ -50,10 +50,10 @@ final class CallAttempt implements Runnable, Consumer<Answer> {
     private long preparedMillis;
     private Stage stage = Stage.COMMITTING;
 
-    /** That of the last request. */
+    /** The fence and log position that the last request carried. */
     private @Nullable Origin origin;
 
-    /** It must be run once the task's slot has committed. */
+    /** The caller runs the attempt once the task's slot has committed. */
     CallAttempt(CallContext context, Task task, Gate.Permit permit, Listener listener) {
         this.context = context;
         this.store = context.store();
@@ -113,7 +113,7 @@ final class CallAttempt implements Runnable, Consumer<Answer> {
         }
     }
 
-    /** Reads a word of each object that a verdict will need. The sum means nothing. */
+    /** Brings the objects that a verdict will need into the CPU's cache. The result only keeps the compiler from dropping the reads. */
     long prefetch() {
         return task.number + task.call.request().prefetch() + task.subject.bodyBytes();
     }
@@ -162,12 +162,12 @@ final class CallAttempt implements Runnable, Consumer<Answer> {
         }
     }
 
-    /** A rate limiter that spaces requests would pass the look-up and refuse a call right behind it, every time, and not always with 429. */
+    /** If so, the next key waits. A limiter that spaces requests would pass each look-up and refuse the call right behind it, not always with 429. */
     private boolean mayMeetALimiter() {
         return task.trouble.throttles() > 0 || task.trouble.retryLane() != null;
     }
 
-    /** If the key had no verdict, the task takes its next key before it goes on. */
+    /** Closes the task's key at the provider. If it had no verdict, the task takes its next key before it goes on. */
     private void close(Runnable ifNotExecuted) {
         Origin sender = depart();
         if (sender == null) {
@@ -253,7 +253,7 @@ final class CallAttempt implements Runnable, Consumer<Answer> {
         };
     }
 
-    /** A provider may block each key at once, as by a clock of its own, so that must back off and spend the budget. */
+    /** A block that no look-up asked for is a failure, which backs off and spends the budget. A provider with a wrong clock may block every key. */
     private Outcome afterBlock(boolean lookedUp) {
         task.call = task.call.withNextKey();
         if (lookedUp) {

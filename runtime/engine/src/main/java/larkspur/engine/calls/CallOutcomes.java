@@ -33,7 +33,7 @@ final class CallOutcomes {
         this.scouting = scouting;
     }
 
-    /** About what the forward calls that were parked in this term still take. */
+    /** An estimate of the disk space taken by the forward calls that were parked in this term. */
     long parkedBytes() {
         return parkedBytes;
     }
@@ -58,24 +58,24 @@ final class CallOutcomes {
         };
     }
 
-    /** Whether a forward call's budget was spent so long ago. */
+    /** Whether a forward call's retry budget had already run out the given time ago. */
     boolean wasSpent(Task task, long millisAgo) {
         return failingMillis(task) - millisAgo >= budgetMillis(task);
     }
 
-    /** Returns whether the service has taken the call back. */
+    /** Ends a call that is withdrawn or past its deadline. Returns false if the service's rule threw. */
     boolean expire(Task task) {
         return park(task, tx -> caller.onExpired(tx, subjectOf(task), task.call)) == null;
     }
 
-    /** The same for a call that has spent its budget. */
+    /** Ends a call that has spent its budget. Returns false if the service's rule threw. */
     boolean abandon(Task task, String error, boolean elsewhere) {
         return park(task, tx -> caller.onAbandoned(tx, subjectOf(task), task.call, error, elsewhere)) == null;
     }
 
     private @Nullable Decision decide(Task task, Verdict verdict, boolean lookedUp, long tookMillis) {
         if (isForward(task)) {
-            // Nothing says when a parked call is gone, so each verdict makes up for one.
+            // Nothing reports that a parked call has been removed, so each verdict is taken to free one.
             parkedBytes = Math.max(0, parkedBytes - task.bytes());
             scouting.decided();
         }
@@ -151,7 +151,7 @@ final class CallOutcomes {
                         wait.lane(), Math.min(wait.millis(), wanted.getFirst().toMillis()));
     }
 
-    /** Has the service park the task's call, which keeps its room. Returns what the rule threw, or null. */
+    /** Has the service park the task's call, which goes on taking disk space. Returns what the rule threw, or null. */
     private @Nullable RuntimeException park(Task task, Consumer<OpenTransaction> rule) {
         RuntimeException failure = store.attempt(rule);
         if (failure == null && isForward(task)) {

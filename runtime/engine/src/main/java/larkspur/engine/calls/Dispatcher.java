@@ -43,7 +43,7 @@ public final class Dispatcher {
     private final Departures departures;
     private long forwardBytesInFlight;
 
-    /** The providers are all those that the group calls. */
+    /** @param providers every provider that any service of the group calls */
     public Dispatcher(
             ServiceStore store,
             ProviderBinding outlet,
@@ -78,7 +78,7 @@ public final class Dispatcher {
         return Task.read(store.number(), outlet, subject, record);
     }
 
-    /** Sends the recovered calls back to their places, to pass this node's gate. */
+    /** Queues the calls that an earlier leader had in flight, so that they pass this node's gate. */
     public void start() {
         for (Slot.Pin pin : store.slots().pinsOf(store.number())) {
             store.backpressure().whenRoom(() -> putBack((Task) pin));
@@ -138,7 +138,8 @@ public final class Dispatcher {
     /** Returns whether it has more to do at once. */
     public boolean upkeep() {
         outage.tick();
-        // Calls that are held back can't be the probes either. Those that are paced may all be bad ones.
+        // A health check must detect the end of an outage when no call can: none waits, or they are
+        // held back, or the few that are let through may all be bad orders.
         if (!waiting.mayHaveAny() || forward.isEmpty() || laterSteps.mayHoldBack() || outage.isPacing()) {
             outage.ping();
         }
@@ -266,7 +267,7 @@ public final class Dispatcher {
         return store.fence().isWorking() && task.isWithdrawn(store) && outcomes.expire(task);
     }
 
-    /** Takes a task out of its slot, for good unless it is queued again. */
+    /** Takes a task out of its slot. That ends the task, unless the caller queues it again. */
     private void land(Task task) {
         task.attempt = null;
         store.slots().unpin(task.subject, task);
@@ -296,8 +297,8 @@ public final class Dispatcher {
     }
 
     /**
-     * A task whose budget is spent still gets its turn, unless a call that left after the budget's end has shown that turn to be
-     * hopeless. The provider may have come back at the last moment.
+     * Gives up waiting tasks that have expired or spent their retry budgets. A spent budget is not enough by itself, since the provider
+     * may have come back at the last moment: some call that left after the budget's end must have failed too.
      */
     private boolean giveUpWaiting(TaskQueue queue) {
         Task oldest = queue.peek();

@@ -18,7 +18,7 @@ import larkspur.spi.v1.Verdict;
  */
 public final class InheritedVerdicts {
     private static final Duration PATIENCE = VerdictHandover.PERIOD.multipliedBy(10);
-    /** The heir's own queue may hold a call back for a while. */
+    /** How long a verdict is kept, since its call may first wait in the new leader's queue. */
     private static final Duration MEMORY = Duration.ofSeconds(10);
 
     private final Loop loop;

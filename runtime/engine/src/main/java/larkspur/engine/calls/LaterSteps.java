@@ -16,7 +16,7 @@ final class LaterSteps {
     private final ServiceStore store;
     private List<Dispatcher> steps = List.of();
 
-    /** Those that have a call due, while the disk is short. */
+    /** The later steps that have a call due, while the disk is short. */
     private List<Dispatcher> waiting = List.of();
 
     private boolean limiting;
@@ -40,7 +40,7 @@ final class LaterSteps {
         steps = later;
     }
 
-    /** Call it before each round of calls. */
+    /** Updates the allowance. Call it before each round of calls. */
     void look() {
         boolean limited = limiting;
         limiting = store.isShortOfDisk() && !steps.isEmpty();

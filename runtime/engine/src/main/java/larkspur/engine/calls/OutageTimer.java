@@ -23,7 +23,7 @@ final class OutageTimer {
 
     private OutageClock clock;
     private long tickedMillis;
-    /** An earlier leader found it down. This node's gate knows nothing of that, so its silence is not good news. */
+    /** An earlier leader found the provider down. This node's gate has seen no failure yet, which doesn't show that the provider is back. */
     private boolean inherited;
 
     private long nextCallMillis;
@@ -55,7 +55,7 @@ final class OutageTimer {
         return spentMillis() + (clock.getDown() ? store.elapsedMillis() - tickedMillis : heldMillis());
     }
 
-    /** Only since the last outage, and within this term: an earlier leader's tasks may be younger than this node's trouble. */
+    /** How long the gate has held calls back since the last outage and within this term. An earlier leader's tasks may be younger than the gate's trouble. */
     private long heldMillis() {
         return Math.min(circuit.heldFor().toMillis(), store.elapsedMillis() - uncountedSince);
     }
@@ -118,7 +118,7 @@ final class OutageTimer {
         store.attempt(tx -> outlet.caller().onOutage(tx, clock));
     }
 
-    /** With every call parked there is none left to probe with, and the shop would stay shut for ever. */
+    /** Checks the provider's health. Once every call is parked, nothing else would show that the outage has ended. */
     void ping() {
         if (!isDown() || pinging || store.elapsedMillis() - pingedMillis < PING_MILLIS) {
             return;

@@ -10,7 +10,7 @@ final class RetryPolicy {
     /** The budget of a follow-up, which is tried until its provider answers. */
     static final long NO_BUDGET = Long.MAX_VALUE;
 
-    /** Between a look-up and its call. A limiter of one request a second is passed in the end, and a budget is overrun by little. */
+    /** These bound the pause between a look-up and its call. The longest passes a limiter of one request a second, and overruns a budget by little. */
     private static final long LEAST_PAUSE_MILLIS = 100;
 
     private static final long LONGEST_PAUSE_MILLIS = 1700;
@@ -22,7 +22,7 @@ final class RetryPolicy {
     /**
      * What a call has been through.
      *
-     * @param lane that of the queue in which it last waited, or null before its first retry
+     * @param lane the lane in which it last waited, or null before its first retry
      * @param throttles how many of its last tries were throttled, in a row
      * @param failingMillis how much of its budget it has spent
      */
@@ -40,14 +40,14 @@ final class RetryPolicy {
 
     private RetryPolicy() {}
 
-    /** A call that keeps being throttled stands aside, so that it does not take every turn of its queue. */
+    /** A call that keeps being throttled waits a while, so that it does not take every turn of its queue. */
     static Decision afterThrottle(History call) {
-        // A call in doubt spends the other half between its look-up and its next key.
+        // A call in doubt waits half now, and the other half between its look-up and its next key.
         long wait = Gate.waitMillisAfter(call.throttles) / (call.inDoubt ? 2 : 1);
         return wait == 0 ? new Requeue() : new Wait(call.lane == null ? Lane.SECOND : call.lane, jittered(call, wait));
     }
 
-    /** The next key follows a closed one after a pause, which grows for as long as the call has no luck. */
+    /** The next key follows a closed one after a pause, which grows for as long as the call keeps failing. */
     static Wait afterClosing(History call) {
         long pause = Math.max(call.failingMillis / FAILING_PER_PAUSE, Gate.waitMillisAfter(call.throttles) / 2);
         return new Wait(Lane.SECOND, jittered(call, Math.clamp(pause, LEAST_PAUSE_MILLIS, LONGEST_PAUSE_MILLIS)));

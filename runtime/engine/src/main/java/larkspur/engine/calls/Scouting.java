@@ -2,15 +2,15 @@ package larkspur.engine.calls;
 
 import larkspur.engine.transactions.ServiceStore;
 
-/** Says when a step wants one more order, to find out whether its forward operation works, once {@link LaterSteps} has no room left. */
+/** Says when a step wants a scout: one order let through, though {@link LaterSteps} has no room left, to find out whether the step's provider works. */
 final class Scouting {
-    /** After a call was parked. The next may be parked too, and a short retry budget would soon fill a short disk with them. */
+    /** The pause after a call was parked. The next may be parked too, and with a short retry budget they would soon fill the disk. */
     private static final long PARKED_PAUSE_MILLIS = 30_000;
 
-    /** It doubles with each extra scout that gets no verdict, since a health check may pass while many calls fail. */
+    /** The pause between scouts while health checks pass. It doubles with each scout that gets no verdict, since a health check may pass while many calls fail. */
     private static final long FIRST_EXTRA_PAUSE_MILLIS = 1000;
 
-    /** The same where no health check passes. The provider is then most likely down, and each scout one more stuck order. */
+    /** The pause between scouts while no health check passes. The provider is then most likely down, and each scout one more stuck order. */
     private static final long FIRST_UNVOUCHED_PAUSE_MILLIS = 30_000;
 
     private static final long CHECK_GAP_MILLIS = 1000;
@@ -59,7 +59,7 @@ final class Scouting {
         }
     }
 
-    /** The order may be a bad one, which shows nothing of the others however long it is tried. */
+    /** Checks the provider's health, since a call may fail for its own order's sake and say nothing about other orders. */
     void failed() {
         if (store.isShortOfDisk() && store.elapsedMillis() >= checkAtMillis) {
             checkAtMillis = store.elapsedMillis() + CHECK_GAP_MILLIS;

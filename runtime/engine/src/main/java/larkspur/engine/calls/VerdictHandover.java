@@ -51,7 +51,7 @@ final class VerdictHandover {
         }
     }
 
-    /** Also with no news, since silence makes the heir stop waiting. */
+    /** Sends a message even with no new verdict, since the next leader stops waiting when the messages stop. */
     private void tell(int periodsLeft) {
         router.sendToReplicas(store, SagaMessage.newBuilder().setBequest(news));
         news.clear();

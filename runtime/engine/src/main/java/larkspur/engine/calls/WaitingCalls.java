@@ -18,7 +18,7 @@ final class WaitingCalls {
     private static final Duration GATE_POLL_WHILE_DOWN = Duration.ofMillis(50);
     private static final int SET_ASIDE_AT_A_TIME = 50;
 
-    /** The way out of a queue. */
+    /** Takes a permit for a queued task, and starts it. */
     interface Starter {
         Gate.@Nullable Permit tryAcquire(Lanes lanes, Task task);
 
@@ -58,7 +58,7 @@ final class WaitingCalls {
     /** Starts a new task, unless others wait before it or the gate is shut. */
     boolean pass(Lanes lanes, Task task) {
         boolean overtakes = mayBeDue() && lanes.hasOthersBefore(task);
-        // One that queued would cost more CPU, so it passes a queue that only the lack of CPU holds back.
+        // Queueing costs CPU, so a new task overtakes a queue that only a lack of CPU holds back.
         Gate.Permit permit = overtakes && catchUp.allows() ? null : starter.tryAcquire(lanes, task);
         if (permit == null) {
             return false;

@@ -76,13 +76,13 @@ public final class Admission {
         peaceAt = countedAt + COLD_NANOS;
     }
 
-    /** A no counts as a refusal. */
+    /** Whether new work may be taken. False is recorded as a refusal. */
     public boolean hasRoom() {
         accrue(loop.recentNanos());
         return admitsIf(credit > 0);
     }
 
-    /** May follow a no. Work that has been turned away before may overdraw the credit, so it goes ahead of newcomers. */
+    /** Ask this after {@link #hasRoom} has said no. Work that has been turned away before may overdraw the credit, so it goes ahead of newcomers. */
     public boolean makesRoomFor(int keyHash) {
         if (refusedKeys.length == 0) {
             refusedKeys = new int[REFUSALS_REMEMBERED];
@@ -94,7 +94,7 @@ public final class Admission {
         return room;
     }
 
-    /** Follows a yes at once. */
+    /** Counts work as taken. Call it as soon as room has been found for it. */
     public void take() {
         credit--;
         reserve--;

@@ -33,7 +33,7 @@ import org.jspecify.annotations.Nullable;
  * in the same entry as the work. An event that fails is set aside in that entry too, so it holds up no other.
  */
 public final class Inbox {
-    /** By when each is due. */
+    /** Events that wait for another try, keyed by when it is due. */
     private static final Table<FailedEvent> FAILED = new Table<>('F', FailedEvent.getDefaultInstance());
 
     private static final int TRIES = 3;
@@ -82,7 +82,7 @@ public final class Inbox {
                 () -> store.world().backupWait().then(store.id(), () -> router.send(fromNode, origin, receipt)));
     }
 
-    /** Handles a batch, unless it is a repeat, and returns the sender's mark. All before it must have been offered. */
+    /** Handles a batch, unless it is a repeat, and returns the sender's mark. Every earlier batch must have been offered first. */
     long take(int sender, long sequence, List<Message> events) {
         long mark = markOf(sender);
         if (sequence <= mark) {
@@ -130,7 +130,7 @@ public final class Inbox {
         }
     }
 
-    /** One that fails is never parked, since a replay would act on the state that it is to replace. */
+    /** Applies a recovery's outcome. If that fails it is retried and never parked, since a replay would act on the state that the outcome is to replace. */
     private void takeOutcome(Recoverable rules, Message outcome) {
         if (store.attempt(tx -> rules.onOutcome(tx, outcome)) == null) {
             failedOutcomes.remove(outcome.subject().key());
@@ -196,7 +196,7 @@ public final class Inbox {
                 (_, row) -> row.getEvent().getSubject());
     }
 
-    /** False if the service can't report it either. Parked in silence, no operator would ever know to replay it. */
+    /** Returns false, and parks nothing, if the service can't report the event. No operator would then know to replay it. */
     private boolean park(Message event, RuntimeException failure) {
         return store.attempt(tx -> {
                     tx.park(event);
@@ -248,7 +248,7 @@ public final class Inbox {
         return due.size() == RETRIES_AT_A_TIME || bytes[0] >= RETRY_BYTES_AT_A_TIME;
     }
 
-    /** It goes back the way that the delivery came. */
+    /** A receipt goes back through the node that passed the delivery on, if one did. */
     private static Receipt.Builder receiptOf(StoreId subscriber, Delivery delivery) {
         Receipt.Builder receipt = Receipt.newBuilder().setSubscriber(subscriber.service());
         return delivery.hasPassedFrom() ? receipt.setPassTo(delivery.getPassedFrom()) : receipt;

@@ -9,7 +9,7 @@ import larkspur.spi.Message;
  * seal, but by then they would have left the CPU's cache, and the commit would wait for their handlers.
  */
 public final class LocalDelivery {
-    /** Events that make events go no deeper in one entry. The rest are stored and relayed later. */
+    /** How long a chain of events, each made by the last one's handler, may grow in one entry. The rest is stored and relayed later. */
     public static final int MOST_ROUNDS = 8;
 
     @SuppressWarnings("ArrayRecordComponent") // It is only carried, and never compared.

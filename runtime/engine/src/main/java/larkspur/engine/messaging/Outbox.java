@@ -56,7 +56,7 @@ public final class Outbox {
         this.committed = last();
     }
 
-    /** Starts a relay to each subscriber. The neighbours are the inboxes of those that share this store's log, by name. */
+    /** Starts a relay to each subscriber. A neighbour is a subscriber in this store's Raft group, and its inbox is given by its name. */
     public void connect(Map<String, Inbox> neighbours) {
         for (Service subscriber : subscribers) {
             relays.add(new Relay(store, this, router, subscriber, neighbours.get(subscriber.name())));
@@ -72,7 +72,7 @@ public final class Outbox {
         }
     }
 
-    /** An event that every subscriber takes in this very entry commits with their work or not at all. So it needs no batch, no encoding and no marks. */
+    /** Publishes an event. If every subscriber can take it in this Raft entry, it commits with their work, and so is never stored. Otherwise it joins the next batch. */
     public void add(Message event) {
         if (event.type() < localRoutes.size()
                 && local.isOpen()
@@ -213,7 +213,7 @@ public final class Outbox {
         }
     }
 
-    /** A service that this node lacks may subscribe to any event. It gets them from the next leader that runs it. */
+    /** Whether the shard has a service that this node lacks. It may subscribe to any event, so all are kept for the next leader that runs it. */
     private boolean keepsForAnother() {
         return !roster.runsAll(header.services());
     }

@@ -53,7 +53,7 @@ public final class Relay {
     private int firstHop;
 
     private long progressMillis;
-    /** After a silence it is one batch, and grows by what is acknowledged. The link may only be slow, and repeats would fill it. */
+    /** How much may be unacknowledged. After a time-out it starts again at one batch, since repeats would fill a link that is only slow. */
     private int creditBytes = CREDIT_BYTES;
 
     private boolean turnedDown;
@@ -134,7 +134,7 @@ public final class Relay {
         catchUp();
     }
 
-    /** A mark that the subscriber has committed. Any is a true predecessor of a batch with nothing owed before it. */
+    /** A mark that the subscriber has committed. While nothing is unacknowledged, even an old one can be the next delivery's predecessor. */
     private long mark() {
         return store.header().acknowledgedBy(subscriberNumber);
     }

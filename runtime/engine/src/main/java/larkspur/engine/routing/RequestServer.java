@@ -49,10 +49,10 @@ public final class RequestServer<Q extends MessageLite, R extends MessageLite> {
     /** An allowance for the question, the watch and the timer of a request that waits for a change. */
     private static final int WAIT_BYTES = 768;
 
-    /** A page of orders lies in a block or two of each of a dozen files. After this many, the request reads on the loop. */
+    /** How many blocks a request may fetch in the background before it reads on the loop. A page of orders needs one or two from each of a dozen files. */
     private static final int MOST_FETCHES = 32;
 
-    /** For a reply that has a follow-up, or whose writes found no room. It ends before the asker's patience. */
+    /** How long a request may wait for its follow-up, or for room to write. It is shorter than {@link Requests#PATIENCE}. */
     private static final Duration GRACE = Duration.ofSeconds(2);
 
     private static final Duration LEAST_PAUSE = Duration.ofMillis(10);
@@ -62,14 +62,14 @@ public final class RequestServer<Q extends MessageLite, R extends MessageLite> {
     private final Loop loop;
     private final MemoryBudget budget;
     private final ReadRate rate;
-    /** Those with a large reply that is not confirmed, oldest first. A deposed store never calls back, so they are looked at. */
+    /** Requests that hold memory for a large, unconfirmed reply, oldest first. A deposed store never calls back, so {@link #serve} releases theirs. */
     private final Queue<Visit> holding = new ArrayDeque<>();
 
     private final RequestHandler<Q, R> service;
     private final Function<StoreId, @Nullable ServiceStore> stores;
     private final Admission admission;
     private final Map<ServiceStore, ForwardedWrites> forwarded = new HashMap<>();
-    /** So that a request which is sent again, in case it was lost, doesn't wait twice. */
+    /** The requests that wait for a change. One that is sent again, in case it was lost, must not wait twice. */
     private final Map<Long, Visit> waitingById = new HashMap<>();
 
     private int waitingCount;
@@ -115,7 +115,7 @@ public final class RequestServer<Q extends MessageLite, R extends MessageLite> {
         }
     }
 
-    /** Whether this term has had the question before. From now on it has. */
+    /** Records a forwarded write, and returns whether this term has had it before. */
     boolean isRepeat(StoreId id, Question question) {
         ServiceStore store = stores.apply(id);
         if (store != null && !forwarded.containsKey(store)) {
@@ -187,7 +187,7 @@ public final class RequestServer<Q extends MessageLite, R extends MessageLite> {
             }
         }
 
-        /** An operator's request is rare, and may read far more than it would pay to fetch block by block. */
+        /** Storefronts' requests fetch rows in the background. An operator's reads on the loop, since it is rare and may need very many blocks. */
         private @Nullable RuntimeException attempt() {
             return fetches < MOST_FETCHES && (!reader.isEmpty() || service.isSheddable(request))
                     ? store.attemptWithoutWaiting(this::answer, this::retry)

@@ -34,7 +34,7 @@ import org.jspecify.annotations.Nullable;
  * By the time that term replies, no earlier one can commit.
  */
 public final class Requests<Q extends MessageLite, R extends MessageLite> {
-    /** Longer than a failover. */
+    /** How long a request waits for its reply. It is longer than a failover. */
     static final Duration PATIENCE = Duration.ofSeconds(3);
 
     private static final Duration SWEEP_PERIOD = Duration.ofMillis(20);
@@ -49,7 +49,7 @@ public final class Requests<Q extends MessageLite, R extends MessageLite> {
 
     private static final int MOST_HURRIED = 200_000;
 
-    /** For those that a node has asked, and again for those that it serves. The bound is their own, so they crowd out no order. */
+    /** Bounds a node's requests that wait for a change, both sent and served. They have a bound of their own, so that they crowd out no order. */
     public static final int MOST_WAITING = 100_000;
 
     /** Why a request has no reply. It may have had its effect all the same. */
@@ -68,7 +68,7 @@ public final class Requests<Q extends MessageLite, R extends MessageLite> {
     private final Admission admission;
     private final LoadMonitor load;
     private final Map<Integer, Route> routes = new HashMap<>();
-    /** Tells this life of the node from others. Ids count on from it, so a reply to an earlier life matches nothing. */
+    /** Differs for each process of the node. Request ids count on from it, so a reply to an earlier process matches nothing. */
     private final long life;
 
     private long lastId;

@@ -98,7 +98,7 @@ public final class OpenTransaction implements Transaction {
         lastOutput = null;
     }
 
-    /** Drops it if it would write a subject again while the disks have no room for that. Returns whether it did. */
+    /** Drops the transaction if it would write a subject again while the disks have no room for that. Returns whether it did. */
     public boolean dropIfStalled() {
         boolean stalled = states != null && store.backpressure().isStalled();
         if (stalled) {

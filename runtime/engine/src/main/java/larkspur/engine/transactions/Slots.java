@@ -132,7 +132,7 @@ public final class Slots {
         return pins;
     }
 
-    /** No less than the seal will write. */
+    /** An upper bound on what sealing the entry will write. */
     long unsealedBytes() {
         return unsealedBytes;
     }
