@@ -271,13 +271,13 @@ A cold start now [waits three heartbeats](bugs/bug-two-clusters-after-a-restore.
 | Test | Change |
 |---|---|
 | `IdentityTest.aRestoreFromBeforeAMove…` | The later nodes are paused for 6 s and not 3, so that the restored ones are still confirmed first |
-| `IdentityTest.andTheRestoredNodesServeNothingMeanwhile`, which is expected to fail | It looks after 60 s and not 3, so that no wait can hide the bug |
+| `IdentityTest.restoredNodesServeNothingWhileTheLaterNodesAreOutOfReach`, which is expected to fail | It looks after 60 s and not 3, so that no wait can hide the bug |
 | `BacklogLimitTest.bothBoundsHoldOnceTheLimitIsLowered…` | The sale begins 3 s after the restart, and so still just before the shards have leaders. Otherwise 360 orders lie waiting and come at once, which is more than one shard's share, and no order waits for a loan |
 
 ## A stuck order's charge
 
 `UncertainPaymentTest` and the outside check's `test_restores.py` each had a stuck order with `charge: unknown` as a legal record. Both now expect a broken promise, and the latter's legal record has an order that is replaying.
-`HoldExpiryTest.norDoesItAtAWarehouseThatIgnoresItsDeadline` is now the case that is fixed. Its old script, with 20 orders for one, is `norIfThatAlsoRefusesLookUps`, which is still expected to fail.
+`HoldExpiryTest.aSlowBookingDoesNotExecuteLateAtAWarehouseThatIgnoresItsDeadline` is now the case that is fixed. Its old script, with 20 orders for one, is `aSlowBookingDoesNotExecuteLateAtAWarehouseThatIgnoresItsDeadlineAndRefusesLookUps`, which is still expected to fail.
 
 `ArchiveTest.aNodeThatSawACopyHoldsNothingUpOnceItIsDown` asked for [a bug](bugs/bug-archive-copy-is-written-to.md): that a node's report of a missing file be forgotten. Its successor has the node agree again before it is killed.
 

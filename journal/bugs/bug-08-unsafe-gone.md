@@ -18,7 +18,7 @@ first try put that into the recorded membership's position. Every leader then st
 Such a peer has the same bytes as one that only restarted and lagged, and refusing both seemed to refuse every `gone` that is needed. But none is needed: a node on an
 empty folder ends the wait too, on any machine. So the message that opened the directory's gates ahead of the command is gone as well.
 
-**Tests.** `MembersTest.theOnlyHolderOfSomeOrders…` (two), `norIfTheThirdNodeHasStayedUp` and `aLostNodeThatAPeerWaitsFor…`, and `IdentityTest.aTrioThatBootsWithoutItsDisksDoesNotBeginItsGroupsAgain`.
+**Tests.** `MembersTest.theOnlyHolderOfSomeOrders…` (two), `theOnlyHolderOfSomeOrdersIsNotDeclaredGoneThoughTheThirdNodeHasStayedUp` and `aLostNodeThatAPeerWaitsFor…`, and `IdentityTest.aTrioThatBootsWithoutItsDisksDoesNotBeginItsGroupsAgain`.
 On real processes the old backup lost 10 of 10 orders before and none after, and a stand-in at another address ended the wait with no other node restarted.
 
 **Cost.** `gone` no longer ends a wait, and with two nodes of a group down neither can be declared gone. A refusal takes 9 s while the directory is silent. Each group adds one change to the map in its life.

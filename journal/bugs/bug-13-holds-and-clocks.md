@@ -25,12 +25,12 @@ It could still execute a call that was later than the margin, since a key was cl
 
 **Fix.** `LateCalls` closes the key of a call that is open or in doubt 1.5 s after its deadline, which is at least 1.5 s before the hold's end. It doesn't ask the gate, and ignores the answer.
 
-**Test.** `HoldExpiryTest.norDoesItAtAWarehouseThatIgnoresItsDeadline`. On real processes, with holds of 9 s and a proxy that dropped the header and held each booking for 9.7 s, 12 of 12 were booked before and none after.
+**Test.** `HoldExpiryTest.aSlowBookingDoesNotExecuteLateAtAWarehouseThatIgnoresItsDeadline`. On real processes, with holds of 9 s and a proxy that dropped the header and held each booking for 9.7 s, 12 of 12 were booked before and none after.
 
 **Cost.** At most one look-up for each call that leaves within five minutes of its deadline and gets no clear answer. A slow call is closed although its margin may have had room for it.
 
 **What can't be had.** If that look-up doesn't get through either, the warehouse has the call and nothing else, exactly as when the call is in time, so it must book. Only sending no booking would prevent that, or a capture before it, which
-would charge stuck orders. `norIfThatAlsoRefusesLookUps` is expected to fail. The look-up is also sent only once, by the process that sent the call, and for at most 16 MiB of orders at a time. Other keys are closed by their next attempt.
+would charge stuck orders. `aSlowBookingDoesNotExecuteLateAtAWarehouseThatIgnoresItsDeadlineAndRefusesLookUps` is expected to fail. The look-up is also sent only once, by the process that sent the call, and for at most 16 MiB of orders at a time. Other keys are closed by their next attempt.
 
 ## Regions, and a node that has not heard payment
 

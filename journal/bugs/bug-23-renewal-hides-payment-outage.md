@@ -11,6 +11,6 @@
 **Wrong guess.** Giving the void's task a budget looked simplest. But a replay can come when that task is already queued, as after an authorization in doubt, and a task behind a shut gate
 never fails. So the budget is the waiting step's. It runs on the void's own failures, and `ReversalWaits` looks at each waiting order once a round for as long as voids are down for everyone.
 
-**Tests.** `RenewalTest.itShowsWhyItWaitsAndGetsStuck` and `soDoManyAtOnce`. `ChoreographyTest` now fails follow-ups too.
+**Tests.** `RenewalTest.aRenewalShowsWhyItWaitsAndGetsStuck` and `manyRenewalsAtOnceGetStuckWhileVoidsAreDown`. `ChoreographyTest` now fails follow-ups too.
 
 **Cost.** One small row for each renewal, and a write for each round of back-off while voids are down.

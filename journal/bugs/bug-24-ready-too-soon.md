@@ -16,4 +16,4 @@ stopped three shards. Tried as a loss of data in the simulated directory, with a
 
 **Second fix.** A new model tester killed all but one node of each of two trios. The two heard each other, and said 200 to both probes while every read got 503. A node with no led replica of intake
 now asks for a shard's leader once a second (`ShardProbe`), and is healthy only if one answers. A replica without a leader makes its node unready, so `/readyz` is 503 during an election too.
-Tests: `MembersTest.norAreTwoThatHearOnlyEachOther` and `aNodeThatCanServeNothing…`.
+Tests: `MembersTest.twoNodesThatHearOnlyEachOtherAreNeitherHealthyNorReady` and `aNodeThatCanServeNothing…`.

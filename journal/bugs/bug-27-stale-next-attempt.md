@@ -11,4 +11,4 @@
 ## After a restart of all nodes
 
 An independent model tester of the core saw times over 20 s old, for under a second after such a restart in an outage. The time was derived from the outage's clock, which had stood still and
-was not yet set anew. A read now clears that too, once it is 2 s old (`IntakeTest.norIsOneFromAnOutagesClockThatHasStoodStill`).
+was not yet set anew. A read now clears that too, once it is 2 s old (`IntakeTest.aNextAttemptFromAnOutageClockThatHasStoodStillIsNotShown`).

@@ -67,7 +67,7 @@ A second model looked for a way round that, and found none.
 **Fix.** Nodes tell their shards' peers which services they run (`Roster`), and each store commits that. A leader that lacks one of them keeps every batch, and the next leader that runs it delivers them.
 A service is forgotten only when every node of the shard is heard to be without it.
 
-**Tests.** In `LoyaltyTest`, `itHearsOfAnOrderThatAnOldLeaderConfirmsInItsRollOut` and the two after it.
+**Tests.** In `LoyaltyTest`, `theServiceHearsOfAnOrderThatAnOldLeaderConfirmsInItsRollOut` and the two after it.
 
 **Cost.** Four small messages a second to each such peer, always. During a roll-out an old leader writes every event to disk. A service's new version still handles only what it leads: the old one has had the rest.
 
@@ -79,7 +79,7 @@ A service is forgotten only when every node of the shard is heard to be without 
 
 **Fix.** While a shard's nodes differ, each store also commits which of them run every service. It forgets a service only if one of those is still among its nodes.
 
-**Tests.** `LoyaltyTest.itHearsOfOneThoughTheOnlyNodeThatRunsItLeavesTheShard`, and `norOnceTheOnlyNodeThatRanItHasGoneBack`.
+**Tests.** `LoyaltyTest.theServiceHearsOfAnOrderThoughTheOnlyNodeThatRunsItLeavesTheShard`, and `noEventIsKeptForTheServiceOnceItsOnlyNodeIsRolledBack`.
 
 **Cost.** A shard can't know whether such a roll-out will go on. If it is given up, the shard keeps every event, and in the end refuses orders for want of disk, until one of its nodes has run the service. Its leader logs that.
 

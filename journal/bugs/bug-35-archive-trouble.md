@@ -8,7 +8,7 @@
 | With the archive away, `up` killed a cluster that was taking orders | It asked each shard for a list, which needs the archive | It asks `/v1/cluster` which shards don't answer | `ArchiveIT.whileItIsAwayTheClusterStartsAndANewOrderIsListed` |
 | With the archive away, a new customer's list got 503 | A page was all or nothing, and only the archive knows where a list ends | A page ends, with a cursor, where it stops being certain | The same, and `ArchiveTest.whileItIsDownAListShows…` |
 | A long list from a healthy bucket always got 503, and held up other customers | One deadline covered a hundred reads in turn, and an abandoned look-up read on | After 2 s a look-up ends with the orders that it has | `ArchiveTest.aLongListFromASlowArchiveComesInShorterPages` |
-| A `noexec` or once full /tmp disabled the archive | Zstandard unpacked itself there, and a class that fails once is never tried again | Its library ships in `lib/native` | `ArchiveIT.itNeedsNoTemporaryFolder` |
+| A `noexec` or once full /tmp disabled the archive | Zstandard unpacked itself there, and a class that fails once is never tried again | Its library ships in `lib/native` | `ArchiveIT.archivingNeedsNoTemporaryFolder` |
 | A lost file went unnoticed | Nothing read a file but a customer | Each leader reads one file a second, and reads a failed one again until it is mended | `ArchiveTest.aLostOrDamagedFileIsNoticed…` |
 
 SIGTERM also dropped a read that waited on an archived order, which is part of bug 26. Such waits sat on plain timers. They are now kept in a set that a leaving

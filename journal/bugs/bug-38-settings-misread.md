@@ -11,9 +11,9 @@
 | `up` and `chaos` failed on a shared file's `nodes=` | A count to them, and URLs to a node | Each skips the other kind | `NodeOptionsTest.aCountOfNodesAndAListOfThemEachReachOnlyTheirCommands` |
 | `data-dir=data\node0`, `~/x` or `$HOME/x` made a folder of an odd name, and `data\` swallowed the next line | Java's properties format, and no shell | A single backslash is refused with its line. So is such a path, unless it exists | `NodeOptionsTest.aMistakeIsRefusedByName`, `aBackslashAtTheEndOfAPathSwallowsNoOption` |
 | An empty or misspelt log level meant DEBUG | Logback's default for a name that it doesn't know | Empty is absent, and an unknown one is refused | `NodeEnvironmentIT.anEmptyLogLevelIsTheDefaultOne`, `anUnknownLogLevelIsRefused` |
-| A node's `command` took another cluster's key from the shell | A variable beats `--config` | The command has `--ignore-variables` | `NodeEnvironmentIT.itsCommandTakesNoOptionFromAVariable` |
+| A node's `command` took another cluster's key from the shell | A variable beats `--config` | The command has `--ignore-variables` | `NodeEnvironmentIT.aNodesCommandTakesNoOptionFromAVariable` |
 | New TLS with a new secret locked joiners out | A joiner knew its number only from a file that the old secret sealed | It also reads the number from `layout` | `UpSettingsIT.aNodeThatJoinedKeepsItsNumberUnderANewSecretAndUrl` |
-| A wrong `--shards` or secret restarted for ever | Exit code 1 | Exit code 2 | `NodeEnvironmentIT.aWrongOptionForItsFolderKeepsItStopped` |
+| A wrong `--shards` or secret restarted for ever | Exit code 1 | Exit code 2 | `NodeEnvironmentIT.aNodeWithAWrongOptionForItsFolderStaysStopped` |
 
 **Choices.** `~` is not expanded. A node that has been running in a folder named `~` would have started on an empty one. For the same reason an
 odd name that exists is taken. Where the variable and the file give two URLs, neither wins: a container may well set the variable on purpose.

@@ -12,7 +12,7 @@ up, and the other two waited for it at the start gate long after the clock was r
 **Fix.** A certificate that is only outside its dates exits with 1, so the node is started again. That covers a clock that is ahead too. The unit
 also starts after `time-sync.target`.
 
-**Test.** `NodeEnvironmentIT.aCertificateOutsideItsDatesLetsItBeStartedAgain` moves the certificate and not the clock. It got 2 before the fix.
+**Test.** `NodeEnvironmentIT.aNodeWhoseCertificateIsOutsideItsDatesMayBeStartedAgain` moves the certificate and not the clock. It got 2 before the fix.
 
 **Cost.** A node whose certificate has really expired starts again every 2 s, and says why each time.
 
@@ -28,7 +28,7 @@ Every way out of the process first waits up to a second for the queue.
 **Why not `AsyncAppender`.** It was the first idea. But a command's last error goes to standard error directly, and would still hang the exit.
 It also drops lines in silence, and the JSON encoder would print a line's arguments on another thread than the one that owns them.
 
-**Tests.** `NodeEnvironmentIT.itServesAndStopsWhileNothingReadsItsLog`, where the node never became ready before the fix, and `NonBlockingOutputTest`.
+**Tests.** `NodeEnvironmentIT.aNodeServesAndStopsWhileNothingReadsItsLog`, where the node never became ready before the fix, and `NonBlockingOutputTest`.
 
 **Cost.** A SIGKILL can lose the lines that are still queued. Behind a stalled reader an exit takes up to a second longer. The JVM's own words, as when it runs
 out of memory, are still written directly.

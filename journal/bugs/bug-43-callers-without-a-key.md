@@ -30,10 +30,10 @@ handled at once, and a false key gets one request ahead and no more. Beside 1,00
 An independent model tester of that change found that an order of 24 KB still rested at its 16th KiB. The body of a request that offers a key no longer counts, up to the limit on one body (`norDoesOneWithALargeBody`).
 
 **Handshakes** waited in one queue, so a flood could delay a new caller by 4,096 of them, or shut it out. Addresses now take turns (`HandshakesTest`). This was reasoned, and not run on real processes. Within one address nothing tells a flood from a storefront until the
-handshake is done, so `norACallerAtItsOwnAddress` is expected to fail.
+handshake is done, so `aFloodDoesNotShutOutACallerAtTheSameAddress` is expected to fail.
 
 **A connection that was idle and deaf.** An independent model tester of the edge found that a false key's 401 left at once, and the connection then rested. nginx put other customers' orders on it, which waited up to 10 s. That answer now waits for the rest's end, as a keyless one does
-(`StrangersTest.andItsAnswerWaitsUntilTheConnectionIsReadAgain`). Orders behind two expired tokens took 5.7 to 10.1 s before, and 0.2 s at worst after. Behind nginx, 113 of 500 took over 1 s before, and 15 after, 1.5 s at worst, with the machine at a load of 90. The cost is that a 401 can take 10 s in a flood.
+(`StrangersTest.theAnswerToAFalseKeyWaitsUntilTheConnectionIsReadAgain`). Orders behind two expired tokens took 5.7 to 10.1 s before, and 0.2 s at worst after. Behind nginx, 113 of 500 took over 1 s before, and 15 after, 1.5 s at worst, with the machine at a load of 90. The cost is that a 401 can take 10 s in a flood.
 
 **A node that stopped** left such waiting requests unanswered, waited its full 8 s for them, and so exited after 8.2 s. It now answers them at once, and waits 7 s at most (`aServerThatStopsAnswersWhatWaitsForARest`). Beside 1,000 pollers it exited in 1.1 s.
 An order that is pipelined behind one of them, and not yet read, still gets only that answer's `Connection: close`, and is not made.

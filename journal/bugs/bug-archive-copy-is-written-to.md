@@ -11,7 +11,7 @@ and so did 15 of 48 older ones, whose merged index had gone the same way.
 
 **Two nodes that shared one copy** were each other's witness, as a model tester of this fix saw by reading. On real processes 86 of 135 orders then read 503. A node that has the label and lacks the index now says so, and the batch then does not count. One that says nothing for 5 s is passed over. At first that
 went for one that had just reported a file missing too, and a tester lost orders by taking its archive away for 12 s. Such a report now stands until that node finds a file or leaves the shard, or the writer restarts.
-`norOneThatTwoNodesShare` shows both cases.
+`aCopyOfTheArchiveThatTwoNodesShareGetsNoOrder` shows both cases.
 
 **All nodes that shared one copy** still took it for the archive in 0.3.0, and we had written that nothing tells a copy from an archive that has been moved. That was the wrong question. A move is something that an operator
 knows of and can announce, so it is enough to tell one place from another. Shard 0 now keeps the archive's *home* beside its id, and a node writes only there. The options for a folder's identity were these:
@@ -27,6 +27,6 @@ The announcement is an empty file in the new place, and not a command. Whoever m
 so it announces neither a copy of that place nor a later return to it. A clone of the whole disk keeps its inodes, and nothing inside it can differ from the original, so only the witnesses catch that.
 `aCopyOfTheArchiveThatAllNodesShareIsNotWrittenTo` was expected to fail until then. Its set-up now gives the copied files other identities, and the older tests stand for clones.
 
-**Test.** `ArchiveTest.norDoesACopyOfTheArchiveThatHasItsLabel`.
+**Test.** `ArchiveTest.aCopyOfTheArchiveThatHasItsLabelGetsNoOrder`.
 
 **Cost.** Two reads of one byte and a round trip for each batch, and a new kind of message. Nothing is archived while neither peer can read the archive, or while any of the shard's nodes sees a copy or has been down since it saw one. A batch that nobody finds within a minute leaves its two files behind.

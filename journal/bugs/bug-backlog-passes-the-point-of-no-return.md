@@ -17,6 +17,6 @@ needs that. Work that can wait gets an allowance for each pulse, which follows t
 
 The same case now keeps over 80 MiB free at each look, and settles its 2,600 orders within 40 s. Four of the reads got 503.
 
-**Test.** `FullDiskTest.alsoIfEachOrderIsReadAfterARestartWhichWritesItAgain` failed before, and again with only the first cause, and with the first three, mended.
+**Test.** `FullDiskTest.theBacklogFinishesOnAShortDiskIfEachOrderIsReadAfterARestartWhichWritesItAgain` failed before, and again with only the first cause, and with the first three, mended.
 
 **Cost.** At `storage_full` an outage of the warehouse also holds up authorizations. While disks have no room at all, an order that is overdue reads 503. Steps on separate `--service-nodes` don't wait for each other.

@@ -8,6 +8,6 @@
 
 **Fix.** A node checks the endpoint in the same way. `init` does not, as it only lists names.
 
-**Test.** `PlainProvidersTest.soIsABucketInPlainText`.
+**Test.** `PlainProvidersTest.aBucketInPlainTextBeyondLoopbackMustBeAskedFor`.
 
 **Cost.** Such a bucket needs `--allow-plaintext` after the upgrade.

@@ -20,7 +20,7 @@ A refusal ends all waiting in that shard for 5 s. A waiting order can be overtak
 | Spare a new leader's orders the wait if its shard is already full | After a cold start the first leader hands over within a moment, with the shard full and the loans on their way |
 | Count the wait by the clock alone | The tests' small log stalls for over a second after a burst, and no loan commits meanwhile. Each try now waits for a commit too |
 
-**Tests.** In `BacklogLimitTest`, `alsoIfAnEvenSaleBeginsWithTheRestart`, `orOneInASingleShard`, `norIfTheSaleBeginsWithARestartOfAllNodes` and `norIfANodeFreezesAndThaws` failed before. `onlyAShardsFirstRefusalsWaitForALoan` guards the cost.
+**Tests.** In `BacklogLimitTest`, `aLoweredLimitHoldsIfAnEvenSaleBeginsAtOnce`, `aLoweredLimitHoldsIfASaleInASingleShardBeginsAtOnce`, `noOrderIsRefusedEarlyIfTheSaleBeginsWithARestartOfAllNodes` and `noOrderIsRefusedEarlyIfANodeFreezesAndThaws` failed before. `onlyAShardsFirstRefusalsWaitForALoan` guards the cost.
 
 **Cost.** A full shard's first refusals come 0.4 s later, and so do those after each change of its leader. On top of the slowest failover that the outside check has seen on a quiet machine, that is 1.9 s of the promised 2 s.
 After a cold start they come up to 2 s later, and orders that have already waited get `unavailable` instead.

@@ -11,6 +11,6 @@ Their manifest and the log stay, so the replica still knows how far the group ha
 
 On real processes, with 67 MiB of rows and 70 MiB free, the node was not ready after 70 s before, and is now ready in 6 s.
 
-**Tests.** `DamagedCopiesTest.rowsThatAreDamagedOrFarBehindMakeRoomForTheirPeersCopy` failed before in both cases. `butNotWhileOnlyOnePeerHasSoundOnes` guards the last copy.
+**Tests.** `DamagedCopiesTest.rowsThatAreDamagedOrFarBehindMakeRoomForTheirPeersCopy` failed before in both cases. `damagedRowsAreKeptWhileOnlyOnePeerHasSoundOnes` guards the last copy.
 
 **Cost.** A second peer reads the store through. A replica that has dropped old but sound rows shows as `damaged` until it has the snapshot.

@@ -9,6 +9,6 @@
 
 **Fix.** A draining node that has been silent for `--repair-after` counts as dead when moves are chosen.
 
-**Test.** `MishapsTest.andThoughOneDiesInMidMove`. It cost nothing.
+**Test.** `MishapsTest.twoDrainsEndThoughOneOfTheNodesDiesInMidMove`. It cost nothing.
 
 **Not covered.** The map doesn't say that a draining node is silent, so until a group has removed it, that group reads `moving` and not `repairing`.

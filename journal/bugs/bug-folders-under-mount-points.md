@@ -11,4 +11,4 @@ The nodes can't refuse the one and serve the other.
 **What was considered for folders of different moments.** A node whose peers know a later epoch of it could go on hold, as an empty one does. But a peer says so only if its epoch is later than the *new* one, and after one lost start
 the two have the same count, so that chance decides. The gate's answer would have to name the epoch that the peer knew before. That changes the protocol which Spin has checked, and was not built.
 
-**Test.** `IdentityTest.norDoesItServeFromFoldersThatLieUnderItsMountPoints` is expected to fail.
+**Test.** `IdentityTest.aTrioDoesNotServeFromFoldersThatLieUnderItsMountPoints` is expected to fail.

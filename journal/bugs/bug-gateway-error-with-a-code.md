@@ -8,4 +8,4 @@
 
 **Fix.** It must be `application/problem+json` and have one of the API's codes. Anything else decides nothing. So does a code of a later release, which is the safe side.
 
-**Test.** `OrderClientTest.norDoesOneThatHasACode`.
+**Test.** `OrderClientTest.aProxysOwnAnswerDecidesNothingEvenWithAnErrorCode`.

@@ -20,7 +20,7 @@ Taking no caller to be there would refuse every order without a token there for 
 **Still open behind a proxy.** A new model tester cut the link between the caller and a stock proxy instead: 12 of 12 refused keys had an order behind nginx, and 4 of 12 behind HAProxy in TCP mode. The proxy answers before
 the hang-up reaches it, and a node can't ask past it. So this is the case of bug 10 that can't be had, and the manual had made it sound rarer than it is.
 
-**Tests.** `LateRequestTest.norDoesOneWhoseHangUpIsFarBehindIt`, and `CallerPresenceTest`. The tester's script then made 0 of 12 orders at 1, 80 and 400 ms, and twice with nginx on the caller's side of the link. Callers that were there
+**Tests.** `LateRequestTest.aTryWhoseHangUpIsFarBehindItMakesNoOrderAfterARefusal`, and `CallerPresenceTest`. The tester's script then made 0 of 12 orders at 1, 80 and 400 ms, and twice with nginx on the caller's side of the link. Callers that were there
 were accepted through curl, Python, nginx and HAProxy, with and without TLS.
 
 **Cost.** For five minutes after a refusal in their shard, callers without a token wait for a round trip and their own delayed acknowledgement, where they waited 25 ms. On a crowded machine the median

@@ -11,6 +11,6 @@ its segments and not their bytes, so it went on to its full number, and reused t
 
 **Not covered.** A burst can still leave a node short until its next checkpoint. A store with fewer than 2,048 entries comes from the leader's log, and is taken without a look at its size.
 
-**Tests.** `FullDiskTest.norOneThatLeavesItShortOfTheRoomToMerge` and `SharedLogTest.aSegmentThatHasOutgrownItsSizeCountsForThatAndIsNotReused`.
+**Tests.** `FullDiskTest.aJoinerTakesNoStoreThatLeavesItShortOfTheRoomToMerge` and `SharedLogTest.aSegmentThatHasOutgrownItsSizeCountsForThatAndIsNotReused`.
 
 **Cost.** After a burst the log reaches back only as far as its stated size, so a peer that is behind needs a snapshot sooner.

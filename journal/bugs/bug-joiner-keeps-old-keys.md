@@ -29,6 +29,6 @@ A restart is still asked for if the founders have changed to a provider with oth
 passed for their own, so they took its keys and refused their storefront. Settings now count only from a node with the same id. Test: `ApplicantTest.itTakesNoSettingsFromAFounderThatIsNotOfItsCluster`.
 
 **Fifth fix.** The next model tester found that a node which had taken settings up late still handed its first ones on, so a rolling restart with no founder up brought a revoked key back. It now hands on
-what it goes by (`MembershipIT.andHandsThoseOnToANodeThatRestarts`). Another cluster's nodes that asked at a reused address were also taken for this cluster's nodes of the same numbers, and dialled. An application now names its cluster. Tests: `ReceptionTest` and `ApplicantTest.itNamesItsClusterWheneverItAsksForSettings`.
+what it goes by (`MembershipIT.andHandsThoseOnToANodeThatRestarts`). Another cluster's nodes that asked at a reused address were also taken for this cluster's nodes of the same numbers, and dialled. An application now names its cluster. Tests: `ReceptionTest` and `ApplicantTest.aJoinedNodeNamesItsClusterWheneverItAsksForSettings`.
 
 **A cost of the fourth fix.** A drained founder on an empty folder looks like another cluster's, so it gets no id from nodes that joined. It needs one start with `--join`, as the runbook says.

@@ -18,7 +18,7 @@ Refusing whenever rows are ahead would have been simpler, but a crash after a sn
 **A third tester** started on the moved log's original before the next checkpoint, when the rows were not yet ahead of it. A log whose epoch is earlier than every noted one is now refused whatever the rows say.
 A copy of a running node is then refused too, if the node began a new epoch between the copying of its log and that of its stores.
 
-**Tests.** `DamagedCopiesTest.nodesWhoseLogsAreNotMountedDoNotServeFromTheirCheckpoints`, `norFromAnotherLogThatLayUnderTheMount` and `aLoneReplicaThatHasHeldDataDoesNotBeginAgainOnEmptyMounts`.
+**Tests.** `DamagedCopiesTest.nodesWhoseLogsAreNotMountedDoNotServeFromTheirCheckpoints`, `nodesDoNotServeFromAnotherLogThatLayUnderTheMount` and `aLoneReplicaThatHasHeldDataDoesNotBeginAgainOnEmptyMounts`.
 
 **Cost.** A node that has really lost only its log no longer mends itself. The operator empties its folder, as for any lost disk.
 

@@ -16,7 +16,7 @@ can't tell a node that was once rolled back from one that is ahead.
 
 **Second fix: the directory's own log.** At first it had no such list, so a folder that differed only by the directory's elections was admitted. Each era now names the
 first entry of its term. The directory's log may begin anew, after an operator's word, and an entry of the new log would then refuse the true folders when they come back. So
-an era that finds its rows behind the map names none, and the comparison stops there. Test: `IdentityTest.soIsOneThatDiffersOnlyByElectionsOfTheDirectory`.
+an era that finds its rows behind the map names none, and the comparison stops there. Test: `IdentityTest.aLaterBackupThatDiffersOnlyByElectionsOfTheDirectoryIsRefused`.
 
 **Third fix: started together.** A new model tester cut the power, and started one node on a later backup together with the others. Only a confirmed node could send another away, and
 nobody is confirmed until that node answers at the gates. All three waited, and none said which was wrong. Now a replica of the directory that is not confirmed exits with 78 after 10 s

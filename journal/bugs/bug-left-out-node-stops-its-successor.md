@@ -10,6 +10,6 @@ Both exited with 78, and the second one's shards stayed shut.
 **Fix.** A seat records the era in which its node joined, and the node shows that in the handshake. A process with another than the peer's map has yields to one with the same, whichever started first.
 The map's whole history would not fit into a handshake, and its last era alone does not always show a parting.
 
-**Tests.** `PeerNetworkTest.butALaterOneWhoseNumberHasGoneToAnotherNode`, and `IdentityTest.aLeftoverIsStillKnownAfterTheRestoredClusterHasRestartedAndGrown` for the seats.
+**Tests.** `PeerNetworkTest.tellsTheLaterOfTwoProcessesToStopIfItsNumberHasGoneToAnotherNode`, and `IdentityTest.aLeftoverIsStillKnownAfterTheRestoredClusterHasRestartedAndGrown` for the seats.
 
 **Cost.** Nine bytes in a seat and in a handshake.

@@ -13,7 +13,7 @@ A second copy of the number a page further on would have covered only one bad pa
 
 **Not covered.** A log that has lost all since before its last start is still refused. Segments of that last run which are copied over the log, without its other files, pass as damage.
 
-**Tests.** `DamagedCopiesTest.soIsOneWhoseLastPageReadsAsZeros` failed before. `butALoneReplicaRefusesItEveryTime` and `aLogFromTheOtherSideOfAStopDoesNotPassForOneThatLostItsEnd` guard the refusals. On real processes a node is ready
+**Tests.** `DamagedCopiesTest.aLogWhoseLastPageReadsAsZerosIsMadeGoodByThePeers` failed before. `aLoneReplicaRefusesALogThatIsCutShortAtEveryStart` and `aLogFromTheOtherSideOfAStopDoesNotPassForOneThatLostItsEnd` guard the refusals. On real processes a node is ready
 again after 1, 2 or 16 pages of zeros, and after 2 of noise.
 
 **Cost.** Two more syncs at a start and at a stop.

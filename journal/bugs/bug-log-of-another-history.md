@@ -14,13 +14,13 @@ The same tester passed the check with an old log that lacked a segment, and with
 number is refused beside a folder that names none. A start without both mounts is refused too, so nothing is rebuilt under them. `log/` has a lock of its own.
 
 **A second tester** did the same with `stores/`, which the first fix had left out: one node took an earlier cluster's rows for its own, since its log held their term and index. `stores/` now names the log too. An empty one is
-refused as well, or a start before its mount would change the number and shut the real rows out. `DamagedCopiesTest.norOnStoresOfAnotherHistory` shows both.
+refused as well, or a start before its mount would change the number and shut the real rows out. `DamagedCopiesTest.oneNodeDoesNotStartOnStoresOfAnotherHistory` shows both.
 
 **What the fix broke.** That tester also showed that a log which loses its end after an orderly stop loses its last number, and is refused where it used to be mended. A segment that was cut short now counts as damage at the end
 (`aLogThatIsCutShortAfterAnOrderlyStopIsMadeGoodByThePeers`). Last pages that read as zeros or noise [took a further fix](bug-log-loses-its-end-after-a-stop.md).
 
 **Not covered.** A log that is damaged after its last number, or lacks its last segment, may have lost its number, so beside a folder that names one it passes. So does a copy that was taken while the node ran, if the node then crashed. Either counts as an old disk.
 
-**Tests.** `DamagedCopiesTest.oneNodeDoesNotStartOnALogOfAnotherHistory`, `norFromAnOldLogAndOldStoresThatLayUnderTwoMounts`, `norOnAnOldLogThatLacksASegmentOrWasCopiedWhileItRan` and `aNodeIsNotRebuiltUnderItsBareMountPoints`, and `RealDiskTest.norCanALogThatTwoFoldersLeadTo`.
+**Tests.** `DamagedCopiesTest.oneNodeDoesNotStartOnALogOfAnotherHistory`, `nodesDoNotServeFromAnOldLogAndOldStoresThatLayUnderTwoMounts`, `oneNodeDoesNotStartOnAnOldLogThatLacksASegmentOrWasCopiedWhileItRan` and `aNodeIsNotRebuiltUnderItsBareMountPoints`, and `RealDiskTest.aLogThatTwoFoldersLeadToCannotBeUsedTwice`.
 
 **Cost.** A node that has lost `stores/` or its folder, but not all three parts, no longer mends itself: the operator empties the rest. A start and a stop each take about eight more syncs.

@@ -8,6 +8,6 @@ that room is being made, and for that its groups wait even if their other nodes 
 **Fix.** A merge that fails remembers by how much it had outgrown the estimate. That is added until one succeeds, so it counts as fitting again only once there is more room, or more has died.
 
 A tester of this fix suspected that the correction could go stale. It did, if a checkpoint came just as the merge that succeeded began: that merge was then not of all files, and a later one that fitted was not tried. Any merge
-that reaches the oldest file now ends the correction (`andCountsAsFittingAgainOnceThoseFilesHaveBeenMerged`).
+that reaches the oldest file now ends the correction (`aMergeCountsAsFittingAgainOnceTheFilesThatOutgrewAnEstimateAreMerged`).
 
 **Test.** `MergesTest.aMergeThatOutgrewItsEstimateNoLongerCountsAsFitting`. **Cost.** None. A restart forgets the correction, which costs one more try.

@@ -8,4 +8,4 @@
 
 **Fix.** A log gets the benefit of the doubt only if damage follows its last number. Both nodes now refuse to start, and have every order on their true logs.
 
-**Test.** `DamagedCopiesTest.norOnAnOldLogThatWasDamagedBeforeItWasCopied`. It cost nothing.
+**Test.** `DamagedCopiesTest.oneNodeDoesNotStartOnAnOldLogThatWasDamagedBeforeItWasCopied`. It cost nothing.

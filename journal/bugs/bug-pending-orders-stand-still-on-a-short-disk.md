@@ -10,7 +10,7 @@
 
 **A wrong turn.** The pause first applied only once the gate had found the outage. That takes 16 failures on each node, so with a budget of 2 s 55 orders got stuck in 70 s, and after an unrelated change they filled the test's disk for good. Now 32 do in 120 s.
 
-**Test.** `FullDiskTest.andHasNoHealthCheckToShowThatItIsBack`, in which 299 orders stood still before. In the tester's script all pending orders settled within 30 s of the return.
+**Test.** `FullDiskTest.theBacklogFinishesOnAShortDiskIfNoHealthCheckShowsThatTheWarehouseIsBack`, in which 299 orders stood still before. In the tester's script all pending orders settled within 30 s of the return.
 
 **Cost.** In a long outage on a short disk, each shard sends one more order to get stuck at the warehouse for each retry budget and 30 s. Once the allowance is used up, each order that gets stuck there holds the shard's others up for 30 s more.
 

@@ -12,7 +12,7 @@ margin for work under way. That test's engine was [changed too](../changed-tests
 
 At first a refusal lasted until the node had room for the size that it had refused, even if an archive had since emptied the stores, as a tester of this fix suspected. It now also ends after two minutes, and `aNodeThatHasRefusedAStoreIsOfferedOneAgain` shows that.
 
-**Test.** `FullDiskTest.norDoesARepairWhichGoesOnOnceThereIsRoom`, with a node that joins, the lost node's return, and disks that grow.
+**Test.** `FullDiskTest.aRepairLeavesNoDiskShortAndGoesOnOnceThereIsRoom`, with a node that joins, the lost node's return, and disks that grow.
 
 On real processes, with four nodes of 256 MiB that held 150 each, 50 of 50 orders got 503 before. Now all 50 are accepted, and 7 of 24 shards wait with two copies where 2 did.
 

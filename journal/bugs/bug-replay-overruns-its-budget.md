@@ -8,6 +8,6 @@
 
 **Fix.** While a replay waits, the void is tried on the replay's schedule, and at the budget's end.
 
-**Test.** `RenewalTest.soDoesALaterReplayWithinItsBudget`.
+**Test.** `RenewalTest.aLaterReplayOfARenewalGetsStuckWithinItsBudget`.
 
 **What stays.** The replay waits up to a minute for the void's first attempt. It reads `delayed`, and like any wait for a turn that spends no budget.

@@ -11,7 +11,7 @@ its gate one term later, which deposes that peer. A node that is gone vouches fo
 
 **Wrong guess.** Let the replica that stayed up withdraw once both peers have begun new lives. It may hear from only one of them, and after a freeze it reads a dead leader's heartbeats out of order. The starter hears from both.
 
-**Tests.** `ColdStartTest.norDoesOneThatWasCutOffBeforeItsPeersWereRestored` and `aLeaderThatSleptThroughItsPeersRestoreStartsCold` failed before. `aRollingRestartIsNoColdStart` guards the cost.
+**Tests.** `ColdStartTest.aReplicaThatWasCutOffBeforeItsPeersWereRestoredVouchesForNothing` and `aLeaderThatSleptThroughItsPeersRestoreStartsCold` failed before. `aRollingRestartIsNoColdStart` guards the cost.
 
 On real processes, with the leader or a follower frozen through the restore, a charged order stayed `stuck` and `uncharged` before. It now ends `confirmed`.
 

@@ -13,6 +13,6 @@ this row does not name. A replica forgets only as it starts, so a cold start tha
 **Wrong guess.** End a doubt at any write of a term that is later than the peers' terms when they first heard of the start. A frozen peer can read such a term's entries from its socket after that, though their leader has since been restored.
 Terms are reused across a restore, and epochs are not.
 
-**Tests.** `ColdStartTest.aGateThatOpensAfterTheColdStartCausesNoSecondOne` and `norDoesAReplicaThatMissedTheColdStartAndVotesAtALaterFailover` failed before. `aColdStartSettlesNoRestoreThatFollowsIt` guards the other side. The seed is in `SeedsTest`.
+**Tests.** `ColdStartTest.aGateThatOpensAfterTheColdStartCausesNoSecondOne` and `aReplicaThatMissedTheColdStartCausesNoSecondOneAtALaterFailover` failed before. `aColdStartSettlesNoRestoreThatFollowsIt` guards the other side. The seed is in `SeedsTest`.
 
 **Cost.** A row of about 40 bytes in each group, and another field in votes.

@@ -19,7 +19,7 @@ A step that is held also asks its provider's health check, or it would go on bla
 
 **A wrong guess.** The queue for the step's own suspects could not serve. After an outage all orders that share a card are in it, and the sound ones stood behind the bad.
 
-**Tests.** `BadOrdersOnShortDiskTest`, where 0 of 30 settled before, and `HttpProviderTest.theRegionIsATraitOnlyWhereAGateHasSeveral`. `FullDiskTest.alsoIfTheWarehouseFirstRefusesThoseOrders` is the trial above, with orders that are alike and with
+**Tests.** `BadOrdersOnShortDiskTest`, where 0 of 30 settled before, and `HttpProviderTest.theRegionIsATraitOnlyWhereAGateHasSeveral`. `FullDiskTest.theBacklogFinishesOnAShortDiskIfTheWarehouseFirstRefusesIt` is the trial above, with orders that are alike and with
 orders that are not. Both cases fail without the limit. On one real node, all 30 were confirmed within 10 s in both of the tester's cases. One run each.
 
 **Cost.** Up to about a fifth of the spare room for each term of leadership, and one more write of each order that is held back. One more prefix of queued calls. Bad orders with nothing in common can use the allowance up, and then hold up the rest until they are stuck.

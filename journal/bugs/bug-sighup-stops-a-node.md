@@ -10,6 +10,6 @@
 **Fix.** The launcher ignores SIGHUP for a node, and the JVM keeps that. `supervise` ignores it too, or the node would be left with no supervisor.
 Exiting with another code would have turned one rotation of all nodes' logs into a restart of all nodes.
 
-**Test.** `NodeEnvironmentIT.aHangUpDoesNotStopIt`.
+**Test.** `NodeEnvironmentIT.aHangUpDoesNotStopANode`.
 
 **Cost.** A node that was started in a terminal outlives that terminal. Ctrl-C still stops it.

@@ -6,4 +6,4 @@
 
 **Cause.** `FolderWatch` knew only the lock and `log/`.
 
-**Fix.** It watches `stores/` too, from when that exists. **Test.** `DataFolderTest.andThatTheStoresAreGoneEvenIfTheyCameAfterTheStart`. It cost nothing.
+**Fix.** It watches `stores/` too, from when that exists. **Test.** `DataFolderTest.aWatchNoticesThatTheStoresAreGoneEvenIfTheyCameAfterTheStart`. It cost nothing.

@@ -12,6 +12,6 @@ That rule [has changed since](bug-pending-orders-stand-still-on-a-short-disk.md)
 
 **A wrong turn.** That one order first went in an outage too. With 24 shards and that budget, free room still fell to 20 MiB.
 
-**Test.** `FullDiskTest.alsoIfTheWarehouseIsDownForManyRetryBudgets`, which never came to rest before. The tester's script now authorized 276 of 3,484 in the outage, and all had settled 50 s after it. One run.
+**Test.** `FullDiskTest.theBacklogFinishesOnAShortDiskIfTheWarehouseIsDownForManyRetryBudgets`, which never came to rest before. The tester's script now authorized 276 of 3,484 in the outage, and all had settled 50 s after it. One run.
 
 **Cost.** On a short disk a step's calls in flight are limited with healthy providers too. A warehouse that fails every order and passes its health check still takes one order a shard in each retry budget. A new leader begins with a new allowance.

@@ -20,17 +20,17 @@ in the handshake, which a restored folder has. And a confirmed node is never sto
 
 | Who starts | What happens | Test in `IdentityTest` |
 |---|---|---|
-| The restored nodes, while the later ones run | A node's replicas take no part until it is confirmed, or for three heartbeats (`ColdStartWait`). The leader calls every silent node, lost ones too, once a heartbeat. So they follow it as old disks, and serve nothing | `theRestoredNodesServeNothingBesideLaterOnesThatReachThem`, `norIfTheyWereDeclaredGone` |
+| The restored nodes, while the later ones run | A node's replicas take no part until it is confirmed, or for three heartbeats (`ColdStartWait`). The leader calls every silent node, lost ones too, once a heartbeat. So they follow it as old disks, and serve nothing | `theRestoredNodesServeNothingBesideLaterOnesThatReachThem`, `restoredNodesThatWereDeclaredGoneServeNothing` |
 | The later nodes, while the restored ones run | They wait in the same way, and meanwhile call on the nodes that have left. They exit with 78 before they serve | `laterNodesThatStartWithThemOrAfterThemServeNothing` |
 | Both together | A later node that hears from one that has left and doesn't know it waits nine heartbeats, so the restored nodes go first | The same |
 | Nobody, but a cut between the two heals | The older history asks its own directory, and dismisses the other as soon as that answers. Only an answer to a new question counts, which a node that has just thawed can't have | `restoredNodesThatWereOutOfReachStopAtTheFirstCall` |
 
-Restored founders that were confirmed also made a later node exit with 78 if it restarted just then (`andStopNoLaterNodeThatRestartsMeanwhile`). The rule for the handshake is unchanged, and holds for the new calls too.
+Restored founders that were confirmed also made a later node exit with 78 if it restarted just then (`restoredNodesStopNoLaterNodeThatRestartsMeanwhile`). The rule for the handshake is unchanged, and holds for the new calls too.
 
 **What is left, and why no fix can work.** Take two runs. In one, three nodes lose power just after a backup, and start again. In the other the cluster moves on, the backup is restored, and no message of the later nodes arrives for
 some time: they are paused or cut off, have never had these addresses, or are refused for an old secret, other providers or a folder from before ids. Until a message arrives the three have the same disks and hear the same things in both runs, so they act alike.
 In the first they must serve again by themselves, or a power cut would close the shop until an operator came. So they serve in the second too, whatever the length of their wait. Only a witness outside the backup could tell the runs apart, and Larkspur has none:
-the archive and Kafka are optional, and orders are accepted while they and the providers are down. `IdentityTest.andTheRestoredNodesServeNothingMeanwhile` pauses the later nodes, and is expected to fail.
+the archive and Kafka are optional, and orders are accepted while they and the providers are down. `IdentityTest.restoredNodesServeNothingWhileTheLaterNodesAreOutOfReach` pauses the later nodes, and is expected to fail.
 
 The same holds for a call that is more than three heartbeats late, and for two sides that start piecemeal and get their last nodes within a second or two of each other. They then serve side by side for up to 5 s.
 

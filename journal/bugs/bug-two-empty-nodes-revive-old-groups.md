@@ -16,6 +16,6 @@ restarts too, until a working directory has given them the map or no peer is on 
 
 **Wrong guess.** Calling on drained founders would only narrow it: the real nodes may start 8 s later.
 
-**Tests.** In `IdentityTest`: `norDoTwoOfThemWithOneThatMissedTheMove`, `drainedFoundersThatCanNotReadTheirMaps…`, `theOthersGoOnWithTheDirectorysTrio…` and `twoEmptyDisksOfThree…`.
+**Tests.** In `IdentityTest`: `twoDrainedFoundersAndOneThatMissedTheMoveServeNoSecondCluster`, `drainedFoundersThatCanNotReadTheirMaps…`, `theOthersGoOnWithTheDirectorysTrio…` and `twoEmptyDisksOfThree…`.
 
 **Cost.** Three nodes that really have lost two disks see just what those founders saw, so they now wait for an operator's word. So do two whose maps are both damaged.

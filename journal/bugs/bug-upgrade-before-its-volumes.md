@@ -12,6 +12,6 @@ became ready: each "belongs to no cluster", while `init` said that it belonged t
 **A model tester of later fixes** got past that with a first start that had a mount and then failed, on a port in use or for want of the other mount. It had saved the id, which ended this check, and had not yet tied the folder to its log. A start before both mounts then served
 nothing as everything: 81 of 81 orders read 404, and a key charged twice. The first start that sees a store or a written log now leaves a mark, and a folder with that mark is refused whenever it has neither.
 
-**Tests.** `DataFolderTest.anUpgradeWaitsForItsVolumes` and `alsoAfterAFirstStartThatFailed`.
+**Tests.** `DataFolderTest.anUpgradeWaitsForItsVolumes` and `anUpgradeWaitsForItsVolumesAfterAFirstStartThatFailed`.
 
 **Cost.** A folder of an earlier release that has lost both must be emptied by hand.

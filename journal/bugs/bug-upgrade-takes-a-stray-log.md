@@ -12,6 +12,6 @@ deleted. The message names a file by which an operator can vouch for the folder,
 **Still open.** A log passes if no store has had a checkpoint since it was copied, which is for a minute at most. The folder is then byte for byte that of a node which stopped at the copy, so no rule at the start can tell. So do an old log and old stores together, of any age: a model tester of this fix lost 41 of 85 orders that way. The true disks are then refused, since the folder names the other log. In one run on three nodes, deleting `log-id/` brought all their orders back. A log of another cluster passes if it happens to hold
 every checkpoint's term and index. The stores of 0.1.0 are not checked, since their checkpoints show only once they have been imported.
 
-**Tests.** `UpgradedLogTest`, of which `soIsAnOldLogThatIsLaterThanEveryCheckpoint` and `andAnOldLogBesideStoresThatAreAsOld` are expected to fail.
+**Tests.** `UpgradedLogTest`, of which `anOldLogThatIsLaterThanEveryCheckpointIsRefused` and `anOldLogBesideStoresThatAreAsOldIsRefused` are expected to fail.
 
 **Cost.** Such a crash or backup needs an operator, once.

@@ -19,7 +19,7 @@ class ArchiveIT {
     Path dir;
 
     @Test
-    void itNeedsNoTemporaryFolder() throws Exception {
+    void archivingNeedsNoTemporaryFolder() throws Exception {
         String options = "-XX:TieredStopAtLevel=1 -Djava.io.tmpdir=" + Files.createFile(dir.resolve("no-folder"));
         try (var cluster = up(Map.of("LARKSPUR_JAVA_OPTS", options))) {
             JsonNode order = archiveAnOrder(cluster);

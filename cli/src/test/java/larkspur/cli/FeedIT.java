@@ -201,7 +201,8 @@ class FeedIT {
     }
 
     @Test
-    void itIsTurnedOnWithOAuthWhileNodesRunAndGoesOnAfterARestoreFromTheBackup(@TempDir Path backup) throws Exception {
+    void theFeedIsTurnedOnWithOAuthWhileNodesRunAndGoesOnAfterARestoreFromTheBackup(@TempDir Path backup)
+            throws Exception {
         try (Broker broker = new Broker(dir.resolve("kafka"));
                 TestCluster started =
                         TestCluster.up(dir.resolve("shop"), "--shards=2", "--backup=" + backup, "--backup-wait")) {

@@ -43,7 +43,7 @@ class LauncherIT {
     }
 
     @Test
-    void itBuildsOnceForTwoCallersAndAgainOnlyWhenContentChanges() throws Exception {
+    void theLauncherBuildsOnceForTwoCallersAndAgainOnlyWhenContentChanges() throws Exception {
         Callable<Run> caller = () -> version(link);
         try (var threads = Executors.newVirtualThreadPerTaskExecutor()) {
             for (var run : threads.invokeAll(List.of(caller, caller))) {

@@ -46,7 +46,7 @@ class NodeEnvironmentIT {
     }
 
     @Test
-    void aHangUpDoesNotStopIt() throws Exception {
+    void aHangUpDoesNotStopANode() throws Exception {
         Process node = cluster.startByHand(0);
         cluster.awaitReady(0);
 
@@ -57,7 +57,7 @@ class NodeEnvironmentIT {
     }
 
     @Test
-    void itServesAndStopsWhileNothingReadsItsLog() throws Exception {
+    void aNodeServesAndStopsWhileNothingReadsItsLog() throws Exception {
         Stream<String> filler = Stream.of("sh", "-c", "head -c 2000000 /dev/zero >&2 & exec \"$@\"", "sh");
         Process node = new ProcessBuilder(
                         Stream.concat(filler, cluster.command(0).stream()).toList())
@@ -73,7 +73,7 @@ class NodeEnvironmentIT {
     }
 
     @Test
-    void itsCommandTakesNoOptionFromAVariable() throws Exception {
+    void aNodesCommandTakesNoOptionFromAVariable() throws Exception {
         cluster.startByHand(0, Map.of("LARKSPUR_OPERATOR_KEY", "of-another-cluster"));
         cluster.awaitReady(0);
 
@@ -104,7 +104,7 @@ class NodeEnvironmentIT {
     /** To the node that is the same as a clock that is years behind, or ahead. Exit code 2 would keep it stopped. */
     @ParameterizedTest
     @ValueSource(ints = {1000, -1000})
-    void aCertificateOutsideItsDatesLetsItBeStartedAgain(int days, @TempDir Path certs) throws Exception {
+    void aNodeWhoseCertificateIsOutsideItsDatesMayBeStartedAgain(int days, @TempDir Path certs) throws Exception {
         Instant from = Instant.now().plus(Duration.ofDays(days));
         Path tls = new Authority(certs).issue(List.of(ClusterPlan.HOST), from, from.plus(Duration.ofDays(10)));
         URI url = cluster.url(0);
@@ -121,7 +121,7 @@ class NodeEnvironmentIT {
     }
 
     @Test
-    void aWrongOptionForItsFolderKeepsItStopped() throws Exception {
+    void aNodeWithAWrongOptionForItsFolderStaysStopped() throws Exception {
         List<String> command = cluster.command(0).stream()
                 .map(word -> word.replace("--shards=1", "--shards=2"))
                 .toList();

@@ -127,7 +127,7 @@ class OrderClientTest {
 
     @ParameterizedTest
     @CsvSource({"application/json, internal_error", "application/problem+json, upstream_reset"})
-    void norDoesOneThatHasACode(String type, String code) {
+    void aProxysOwnAnswerDecidesNothingEvenWithAnErrorCode(String type, String code) {
         byte[] body = "{\"code\": \"%s\"}".formatted(code).getBytes(UTF_8);
         answer(HttpResponse.of(500, type, body), problem(503, "backlog_full"));
 

@@ -85,7 +85,7 @@ class ClientKeysTest {
     }
 
     @Test
-    void itOutlastsTheArchivingByAWindowWhateverTheTimeOfDay() {
+    void aKeyOutlastsItsOrdersArchivingByAWindowWhateverTheTimeOfDay() {
         Order order = finish("key");
         passWindows(3);
         bench.elapsedMillis += RulesBench.KEY_WINDOW.toMillis() - 1;
@@ -277,7 +277,7 @@ class ClientKeysTest {
     }
 
     @Test
-    void suchAKeyAlsoLeavesWithAnOrderThatWasInASlotDuringTheCheck() {
+    void aKeyThatAnEarlierReleaseFiledLeavesWithAnOrderThatWasInASlotDuringTheCheck() {
         passWindows(1);
         Order order = bench.place("key");
         bench.payment.answer("authorized");

@@ -192,7 +192,7 @@ class IntakeTest {
     }
 
     @Test
-    void norIsOneFromAnOutagesClockThatHasStoodStill() {
+    void aNextAttemptFromAnOutageClockThatHasStoodStillIsNotShown() {
         Order order = bench.place("key");
         outage(true, 1000, 1);
         Order before = bench.read(order);

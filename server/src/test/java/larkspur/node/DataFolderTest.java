@@ -84,7 +84,7 @@ class DataFolderTest {
 
     /** A start that is refused for want of its log leaves a blank segment under the mount point. */
     @Test
-    void alsoAfterAFirstStartThatFailed() throws IOException {
+    void anUpgradeWaitsForItsVolumesAfterAFirstStartThatFailed() throws IOException {
         Files.writeString(folder.resolve("layout"), "a release after 0.1.0, node 0\n");
         writeLog();
         DataFolder.identify(folder);
@@ -98,7 +98,7 @@ class DataFolderTest {
     }
 
     @Test
-    void butNotANodeThatHasNeverHeldAReplica() throws IOException {
+    void aNodeThatHasNeverHeldAReplicaUpgradesWithoutWaitingForVolumes() throws IOException {
         Files.writeString(folder.resolve("layout"), "a release after 0.1.0, node 0\n");
         writeBlankLog();
         for (int start = 0; start < 2; start++) {
@@ -122,7 +122,7 @@ class DataFolderTest {
     }
 
     @Test
-    void andThatTheStoresAreGoneEvenIfTheyCameAfterTheStart() throws IOException {
+    void aWatchNoticesThatTheStoresAreGoneEvenIfTheyCameAfterTheStart() throws IOException {
         FolderWatch watch = new FolderWatch(folder);
         Files.createDirectory(folder.resolve("stores"));
         assertThat(watch.isIntact()).isTrue();

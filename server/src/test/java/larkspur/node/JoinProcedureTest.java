@@ -55,7 +55,7 @@ class JoinProcedureTest {
     }
 
     @Test
-    void itStartsWithoutAFounderAndGoesOnAskingForOne() throws Exception {
+    void aJoinedNodeStartsWithoutAFounderAndGoesOnAskingForOne() throws Exception {
         HttpServer founder = server();
         answer(founder, 4, welcome(founder, NEW_PROVIDER).setFirstHand(true));
         JoinProcedure applicant = applicant(founder);
@@ -69,7 +69,7 @@ class JoinProcedureTest {
     }
 
     @Test
-    void aMemberLeadsItToFoundersThatHaveMoved() throws Exception {
+    void aMemberLeadsAJoinedNodeToFoundersThatHaveMoved() throws Exception {
         HttpServer oldAddress = server();
         HttpServer founder = server();
         HttpServer member = server();
@@ -86,7 +86,7 @@ class JoinProcedureTest {
     /** A founder that was drained has left its machine to another cluster with the same secret. */
     @ParameterizedTest
     @ValueSource(strings = {ClusterId.NONE, "other"})
-    void itTakesNoAddressesFromAFounderThatIsNotOfItsCluster(String foundersCluster) throws Exception {
+    void aJoinedNodeTakesNoAddressesFromAFounderThatIsNotOfItsCluster(String foundersCluster) throws Exception {
         HttpServer founder = server();
         answer(
                 founder,
@@ -107,7 +107,7 @@ class JoinProcedureTest {
 
     /** Otherwise another cluster at a founder's old address would take it for its own node of that number. */
     @Test
-    void itNamesItsClusterWheneverItAsksForSettings() throws Exception {
+    void aJoinedNodeNamesItsClusterWheneverItAsksForSettings() throws Exception {
         HttpServer founder = server();
         JoinResponse.Builder welcome =
                 welcome(founder, OLD_PROVIDER).setMap(News.newBuilder().setCluster("shop"));
@@ -123,7 +123,7 @@ class JoinProcedureTest {
     /** No founder runs, and the member that answers is on an old disk. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void itKeepsItsProvidersIfAMembersSettingsAreOlder(boolean memberIsConfirmed) throws Exception {
+    void aJoinedNodeKeepsItsProvidersIfAMembersSettingsAreOlder(boolean memberIsConfirmed) throws Exception {
         HttpServer founder = server();
         HttpServer member = server();
         answer(
@@ -142,7 +142,7 @@ class JoinProcedureTest {
     }
 
     @Test
-    void onAnOldDiskItTakesTheProvidersOfAMemberWithLaterSettings() throws Exception {
+    void aJoinedNodeOnAnOldDiskTakesTheProvidersOfAMemberWithLaterSettings() throws Exception {
         HttpServer founder = server();
         HttpServer member = server();
         answer(member, 0, welcome(founder, NEW_PROVIDER).setMap(map(2, NEW_PROVIDER)));
@@ -154,7 +154,7 @@ class JoinProcedureTest {
     }
 
     @Test
-    void butNotThoseOfAnotherClustersNode() throws Exception {
+    void aJoinedNodeDoesNotTakeTheProvidersOfAnotherClustersNode() throws Exception {
         HttpServer other = server();
         answer(
                 other,

@@ -24,7 +24,7 @@ class PlainProvidersTest {
     }
 
     @Test
-    void soIsABucketInPlainText() {
+    void aBucketInPlainTextBeyondLoopbackMustBeAskedFor() {
         assertThatThrownBy(() -> openBucket("--archive-endpoint=http://192.0.2.1"))
                 .hasMessageContainingAll("--archive-endpoint", "https://", "--allow-plaintext");
         assertThatCode(() -> {

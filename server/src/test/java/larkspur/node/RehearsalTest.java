@@ -16,7 +16,7 @@ class RehearsalTest {
     Path dataDir;
 
     @Test
-    void itTakesOrdersAllTheWayAndLeavesNothingBehind() throws Exception {
+    void theRehearsalTakesOrdersAllTheWayAndLeavesNothingBehind() throws Exception {
         Files.createDirectories(dataDir.resolve("rehearsal/node-0/left-by-a-crash"));
         Files.writeString(dataDir.resolve("layout"), "the real node's");
 

@@ -219,7 +219,7 @@ class StoredFormatsTest {
     }
 
     @Test
-    void soIsOneOfThisRelease() throws IOException {
+    void aShardOfThisReleaseIsReadAndSettled() throws IOException {
         List<String> rows = stopInTrouble();
         Files.write(Path.of("target/shard.rows"), rows);
         Files.write(

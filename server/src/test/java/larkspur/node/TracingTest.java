@@ -48,7 +48,7 @@ class TracingTest {
     private final LoneNode node = new LoneNode(List.of(), Optional.empty(), this::provider);
 
     @Test
-    void itReachesEveryCallAndIsNotKeptAfterwards() {
+    void aTraceReachesEveryCallAndIsNotKeptAfterwards() {
         place(TRACE);
         node.run(Duration.ofSeconds(10));
 
@@ -57,7 +57,7 @@ class TracingTest {
     }
 
     @Test
-    void itOutlastsRetriesAndAReplay() {
+    void aTraceOutlastsRetriesAndAReplay() {
         results.remove("reserve");
         Order order = place(TRACE).getOrder();
         node.run(UNTIL_STUCK);
@@ -69,7 +69,7 @@ class TracingTest {
     }
 
     @Test
-    void itReachesTheUndosOfACancelledOrder() {
+    void aTraceReachesTheUndosOfACancelledOrder() {
         results.remove("book");
         Order order = place(TRACE).getOrder();
         node.run(UNTIL_STUCK);
@@ -94,7 +94,7 @@ class TracingTest {
     }
 
     @Test
-    void anOrderWithoutOneSendsNoHeader() {
+    void anOrderWithoutATraceSendsNoHeader() {
         place("");
         node.run(Duration.ofSeconds(10));
 

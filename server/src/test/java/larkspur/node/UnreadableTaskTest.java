@@ -60,7 +60,7 @@ class UnreadableTaskTest {
     }
 
     @Test
-    void norDoesItLeaveItsOwnOrderPending() {
+    void aRowThatNamesNoOrderDoesNotLeaveItsOwnOrderPending() {
         restartWith(_ -> NONSENSE);
 
         assertThat(statuses()).containsExactlyInAnyOrder(Status.STUCK, Status.REJECTED);

@@ -45,7 +45,7 @@ class LimiterWatchTest {
 
     @ParameterizedTest
     @ValueSource(doubles = {0.01, 0.3, 0.5, 0.9, 0.99})
-    void randomFailuresNeverDo(double part) {
+    void randomFailuresNeverCountAsThrottling(double part) {
         passes = () -> true;
         statuses(1, 200);
         passes = () -> random.nextDouble() >= part;
@@ -54,14 +54,14 @@ class LimiterWatchTest {
     }
 
     @Test
-    void norDoesAProviderThatFlaps() {
+    void aProviderThatFlapsDoesNotCountAsThrottling() {
         passes = () -> now / (500 * MILLI) % 2 == 0;
 
         assertThat(statuses(60, 200)).containsOnly(200, 503);
     }
 
     @Test
-    void norOneBurstThatFails() {
+    void oneBurstThatFailsDoesNotCountAsThrottling() {
         passes = () -> true;
         statuses(9, 10);
         send();
@@ -71,7 +71,7 @@ class LimiterWatchTest {
     }
 
     @Test
-    void norARefusalThatNamesItsKey() {
+    void aRefusalThatNamesItsKeyDoesNotCountAsThrottling() {
         refusal = "{\"not_executed\":\"k\"}";
 
         assertThat(statuses(10, 200)).containsOnly(200, 503);

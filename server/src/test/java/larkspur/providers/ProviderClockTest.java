@@ -35,7 +35,7 @@ class ProviderClockTest {
 
     @ParameterizedTest
     @ValueSource(ints = {-3600, -2, 3, 3600})
-    void anyOtherGivesWayToTheDateAndTheTimeSince(int errorSeconds) {
+    void aClockThatDisagreesGivesWayToTheProvidersDateAndTheTimeSince(int errorSeconds) {
         answer(DATE);
         simulation.runFor(Duration.ofMinutes(5));
         own = own.plusSeconds(300 + errorSeconds);
@@ -44,7 +44,7 @@ class ProviderClockTest {
     }
 
     @Test
-    void itFollowsAProviderWhoseClockIsSet() {
+    void theTimeFollowsAProviderWhoseClockIsSet() {
         answer(DATE);
         answer(DATE.replace("09:", "08:"));
 
@@ -60,7 +60,7 @@ class ProviderClockTest {
 
     @ParameterizedTest
     @ValueSource(strings = {"08:", "10:"})
-    void anErrorOrACachedAnswerDoesNotSetIt(String hour) {
+    void anErrorOrACachedAnswerDoesNotSetTheClock(String hour) {
         answer(DATE);
         answer(503, Headers.of("date", DATE.replace("09:", hour)));
         answer(200, Headers.of("date", DATE.replace("09:", hour)).with("age", "5"));
@@ -69,7 +69,7 @@ class ProviderClockTest {
     }
 
     @Test
-    void untilTheProviderHasAnsweredAnErrorCanOnlyMakeItLater() {
+    void untilTheProviderHasAnsweredAnErrorCanOnlyMoveTheClockForward() {
         answer(503, Headers.of("date", DATE.replace("09:", "08:")));
         assertThat(clock.instant()).isEqualTo(own);
 
@@ -101,14 +101,14 @@ class ProviderClockTest {
 
     /** Some proxies give every answer an age, and calls wait until the clock has been checked. */
     @Test
-    void anAnswerWithAnAgeOfZeroChecksIt() {
+    void anAnswerWithAnAgeOfZeroChecksTheClock() {
         answer(200, Headers.of("age", "0"));
 
         assertThat(clock.isChecked()).isTrue();
     }
 
     @Test
-    void theAnswerToALookUpChecksItWhateverItsHeaders() {
+    void theAnswerToALookUpChecksTheClockWhateverItsHeaders() {
         clock.watch(answering(200, Headers.of("age", "5")))
                 .send(HttpRequest.post("/v1/lookup", Headers.NONE, new byte[0]), Duration.ofSeconds(1), _ -> {});
 

@@ -50,7 +50,7 @@ class FileStoreTest {
     }
 
     @Test
-    void itReadsAsAStoreInMemoryDoesAcrossRestarts() throws IOException {
+    void aFileStoreReadsAsAStoreInMemoryDoesAcrossRestarts() throws IOException {
         Store expected = new MemoryStore();
         int lines = 0;
         for (int start = 0; start < 12; start++) {

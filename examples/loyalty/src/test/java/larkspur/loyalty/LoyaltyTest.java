@@ -84,7 +84,7 @@ class LoyaltyTest {
     }
 
     @Test
-    void itCanBeAddedToAClusterThatHasOrders() {
+    void theServiceCanBeAddedToAClusterThatHasOrders() {
         released = false;
         NODES.forEach(cluster::start);
         place("ada", "before");
@@ -103,7 +103,7 @@ class LoyaltyTest {
     }
 
     @Test
-    void itHearsOfAnOrderThatAnOldLeaderConfirmsInItsRollOut() {
+    void theServiceHearsOfAnOrderThatAnOldLeaderConfirmsInItsRollOut() {
         released = false;
         NODES.forEach(cluster::start);
         simulation.runFor(MINUTE);
@@ -123,7 +123,7 @@ class LoyaltyTest {
     }
 
     @Test
-    void itHearsOfOneThoughTheOnlyNodeThatRunsItIsDown() {
+    void theServiceHearsOfAnOrderThoughTheOnlyNodeThatRunsItIsDown() {
         released = false;
         NODES.forEach(cluster::start);
         simulation.runFor(MINUTE);
@@ -144,7 +144,7 @@ class LoyaltyTest {
     }
 
     @Test
-    void itHearsOfOneThoughTheOnlyNodeThatRunsItLeavesTheShard() {
+    void theServiceHearsOfAnOrderThoughTheOnlyNodeThatRunsItLeavesTheShard() {
         released = false;
         NODES.forEach(cluster::start);
         simulation.runFor(MINUTE);
@@ -165,7 +165,7 @@ class LoyaltyTest {
     }
 
     @Test
-    void nothingIsKeptForItOnceNoNodeRunsIt() {
+    void noEventIsKeptForTheServiceOnceNoNodeRunsIt() {
         NODES.forEach(cluster::start);
         simulation.runFor(MINUTE);
         NODES.forEach(node -> restart(node, false));
@@ -178,7 +178,7 @@ class LoyaltyTest {
     }
 
     @Test
-    void norOnceTheOnlyNodeThatRanItHasGoneBack() {
+    void noEventIsKeptForTheServiceOnceItsOnlyNodeIsRolledBack() {
         released = false;
         NODES.forEach(cluster::start);
         simulation.runFor(MINUTE);

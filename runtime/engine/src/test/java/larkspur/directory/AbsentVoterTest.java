@@ -62,7 +62,7 @@ class AbsentVoterTest {
     }
 
     @Test
-    void theOtherTwoCanLosePowerTogether() {
+    void anAbsentVotersTwoPeersCanLosePowerTogether() {
         killUntilLost(AWAY);
 
         List.of(0, 1).forEach(town.cluster::losePower);
@@ -75,7 +75,7 @@ class AbsentVoterTest {
     }
 
     @Test
-    void itKeepsItsReplicasWhileItIsTakenBack() {
+    void anAbsentVoterKeepsItsReplicasWhileItIsTakenBack() {
         killUntilLost(AWAY);
         town.cluster.start(AWAY);
         int held = replicas(AWAY).size();
@@ -109,7 +109,7 @@ class AbsentVoterTest {
 
     @ParameterizedTest
     @EnumSource
-    void oneOfTheTwoIsRebuiltFromTheOther(Loss loss) {
+    void oneOfTheTwoRemainingVotersIsRebuiltFromTheOther(Loss loss) {
         town.run(3);
         SimulatedDisk old = town.cluster.disk(1).backUp();
         killUntilLost(AWAY);
@@ -122,7 +122,7 @@ class AbsentVoterTest {
 
     @ParameterizedTest
     @EnumSource
-    void itIsTakenBackWithoutItsOwnDisk(Loss loss) {
+    void anAbsentVoterIsTakenBackWithoutItsOwnDisk(Loss loss) {
         SimulatedDisk old = town.cluster.disk(AWAY).backUp();
         town.run(3);
         killUntilLost(AWAY);
@@ -136,7 +136,7 @@ class AbsentVoterTest {
     }
 
     @Test
-    void neitherOfTheTwoMayBeDeclaredGoneEvenBeforeTheMapHasRecordedTheRemoval() {
+    void neitherRemainingVoterMayBeDeclaredGoneEvenBeforeTheMapHasRecordedTheRemoval() {
         town.cluster.kill(AWAY);
         ClusterMap map = town.atlas(0);
         town.simulation.runUntil(() -> map.berth(Directory.GROUP).getAbsentCount() > 0, Duration.ofMinutes(1));

@@ -18,7 +18,7 @@ class ClusterVersionTest {
     private final Town town = new Town(1, 3);
 
     @Test
-    void itRisesOnlyWhenAskedAndOnceEveryNodeSpeaksIt() {
+    void theClusterVersionRisesOnlyWhenAskedAndOnceEveryNodeSpeaksIt() {
         restart(NEXT, List.of(0, 1));
         assertRefused(FIRST + 1, "node 2 runs release " + Releases.CURRENT.getName());
         restart(NEXT, FOUNDERS);

@@ -69,7 +69,7 @@ class IdentityTest {
     /** Node 0 is dead while the cluster moves, and so keeps its replicas and the founding places. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void norDoTwoOfThemWithOneThatMissedTheMove(boolean othersAreDown) {
+    void twoDrainedFoundersAndOneThatMissedTheMoveServeNoSecondCluster(boolean othersAreDown) {
         Town town = new Town(1, 3);
         town.run(5);
         town.cluster.kill(0);
@@ -279,7 +279,7 @@ class IdentityTest {
     /** Each node has once started before its mount, and was rebuilt under the mount point. */
     @Test
     @ExpectedToFail(value = "Those folders pass for a backup that was restored", withExceptions = KnownFailure.class)
-    void norDoesItServeFromFoldersThatLieUnderItsMountPoints() {
+    void aTrioDoesNotServeFromFoldersThatLieUnderItsMountPoints() {
         Town town = new Town(1, 3);
         Map<Integer, SimulatedDisk> hidden = new TreeMap<>();
         for (int node : FOUNDERS) {
@@ -438,7 +438,7 @@ class IdentityTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void soIsOneThatDiffersOnlyByElectionsOfTheDirectory(boolean startsWithTheOthers) {
+    void aLaterBackupThatDiffersOnlyByElectionsOfTheDirectoryIsRefused(boolean startsWithTheOthers) {
         Town town = new Town(1, 3);
         town.idle = true;
         town.run(10);
@@ -465,7 +465,7 @@ class IdentityTest {
     /** Each side has begun an era of its own, and no directory can work without the third node. */
     @ParameterizedTest
     @ValueSource(ints = {0, 2})
-    void andOneThatStartsTogetherWithTheOthersAfterAPowerCut(int cutsSinceTheRestore) {
+    void aLaterBackupThatStartsWithTheRestoredNodesAfterAPowerCutIsRefused(int cutsSinceTheRestore) {
         Town town = new Town(1, 3);
         town.run(10);
         Map<Integer, SimulatedDisk> earlier = town.backUp(0, 1, 2);
@@ -631,7 +631,7 @@ class IdentityTest {
     }
 
     @Test
-    void norIfTheyWereDeclaredGone() {
+    void restoredNodesThatWereDeclaredGoneServeNothing() {
         Town town = restoredFromBeforeAMove(1, NodeRecord.State.GONE);
         town.leaders.clear();
         FOUNDERS.forEach(town.cluster::start);
@@ -640,7 +640,7 @@ class IdentityTest {
     }
 
     @Test
-    void andStopNoLaterNodeThatRestartsMeanwhile() {
+    void restoredNodesStopNoLaterNodeThatRestartsMeanwhile() {
         for (int seed = 1; seed <= 3; seed++) {
             Town town = restoredFromBeforeAMove(seed, NodeRecord.State.DRAINING);
             int follower = town.cluster.stores(3).leadership(Directory.GROUP).node() == 5 ? 4 : 5;
@@ -684,7 +684,7 @@ class IdentityTest {
     @ExpectedToFail(
             value = "Until the later nodes are heard, nothing tells the restored ones from nodes that have lost power",
             withExceptions = KnownFailure.class)
-    void andTheRestoredNodesServeNothingMeanwhile() {
+    void restoredNodesServeNothingWhileTheLaterNodesAreOutOfReach() {
         Town town = new Town(1, 3);
         Map<Integer, SimulatedDisk> backup = town.backUp(0, 1, 2);
         DirectoryTest.movedHouse(town).restore(backup, FOUNDERS);

@@ -157,7 +157,7 @@ class MishapsTest {
     /** For a moment it still counts as present, so moves begin that keep it, and their learners wait for it. */
     @ParameterizedTest
     @ValueSource(ints = {0, 1, 2})
-    void andThoughOneDiesInMidMove(int dead) {
+    void twoDrainsEndThoughOneOfTheNodesDiesInMidMove(int dead) {
         Town town = new Town(1, 3, 24);
         List.of(3, 4, 5).forEach(node -> town.join(0, node));
         List.of(0, 1, 2).forEach(node -> DirectoryTest.drain(town, 0, node));

@@ -94,7 +94,7 @@ class SagaTest {
 
     @ParameterizedTest
     @ValueSource(longs = {1, 2, 3})
-    void soItIsWhenTheServicesShareAGroup(long seed) {
+    void everyEventIsTakenOnceAndInOrderWhenTheServicesShareAGroup(long seed) {
         placement = TOGETHER;
         emitThroughFaults(seed);
     }

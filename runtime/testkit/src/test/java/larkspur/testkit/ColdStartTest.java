@@ -73,7 +73,7 @@ class ColdStartTest {
     }
 
     @Test
-    void norDoesOneThatWasCutOffBeforeItsPeersWereRestored() {
+    void aReplicaThatWasCutOffBeforeItsPeersWereRestoredVouchesForNothing() {
         NODES.forEach(cluster::start);
         cluster.stores(LATE).holdGates(false);
         simulation.runFor(Duration.ofSeconds(3));
@@ -157,7 +157,7 @@ class ColdStartTest {
 
     /** The next leader has stayed up, and knows of the cold start only by its rows. */
     @Test
-    void norDoesAReplicaThatMissedTheColdStartAndVotesAtALaterFailover() {
+    void aReplicaThatMissedTheColdStartCausesNoSecondOneAtALaterFailover() {
         restartTwoUntilColdStart();
         simulation.network().isolate(LATE);
         cluster.stores(LATE).holdGates(false);

@@ -149,7 +149,7 @@ class DamagedCopiesTest {
     }
 
     @Test
-    void butNotWhileOnlyOnePeerHasSoundOnes() {
+    void damagedRowsAreKeptWhileOnlyOnePeerHasSoundOnes() {
         office.run(60);
         office.cluster.kill(1);
         office.cluster.kill(2);
@@ -234,7 +234,7 @@ class DamagedCopiesTest {
     /** The log under the mount point was begun by starts without any mount, or left there when the log was moved. */
     @ParameterizedTest
     @CsvSource({"true, 10", "false, 10", "false, 0.5"})
-    void norFromAnotherLogThatLayUnderTheMount(boolean begunAnew, double secondsSinceTheMove) {
+    void nodesDoNotServeFromAnotherLogThatLayUnderTheMount(boolean begunAnew, double secondsSinceTheMove) {
         List<SimulatedDisk> hidden = backUpAll();
         restartAll();
         office.run(secondsSinceTheMove);
@@ -267,7 +267,7 @@ class DamagedCopiesTest {
 
     /** Both were copied to other disks, and the originals agree with each other. */
     @Test
-    void norFromAnOldLogAndOldStoresThatLayUnderTwoMounts() {
+    void nodesDoNotServeFromAnOldLogAndOldStoresThatLayUnderTwoMounts() {
         List<SimulatedDisk> hidden = backUpAll();
         restartAll();
         office.run(5);
@@ -318,7 +318,7 @@ class DamagedCopiesTest {
     /** The rows are an earlier cluster's, or there are none. The log has later epochs than they name, and the same terms. */
     @ParameterizedTest
     @CsvSource({"false, is not the one", "true, other stores"})
-    void norOnStoresOfAnotherHistory(boolean bare, String refusal) {
+    void oneNodeDoesNotStartOnStoresOfAnotherHistory(boolean bare, String refusal) {
         Office trial = new Office(2, 3, Office.TINY);
         trial.run(10);
         SimulatedDisk hidden = trial.cluster.disk(2).backUp();
@@ -342,7 +342,7 @@ class DamagedCopiesTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
-    void norOnAnOldLogThatLacksASegmentOrWasCopiedWhileItRan(boolean lacksASegment) {
+    void oneNodeDoesNotStartOnAnOldLogThatLacksASegmentOrWasCopiedWhileItRan(boolean lacksASegment) {
         SimulatedDisk disk = office.cluster.disk(2);
         SimulatedDisk stale = disk.backUp();
         List.of("stores", "log-id").forEach(stale::delete);
@@ -361,7 +361,7 @@ class DamagedCopiesTest {
 
     /** Every start finds that damage again, but the log's number was written after it. */
     @Test
-    void norOnAnOldLogThatWasDamagedBeforeItWasCopied() {
+    void oneNodeDoesNotStartOnAnOldLogThatWasDamagedBeforeItWasCopied() {
         Office young = young(3);
         SimulatedDisk disk = stop(young, 2);
         disk.flipBit(oldest(disk, "log"), 100 * 512 + 20);
@@ -388,7 +388,7 @@ class DamagedCopiesTest {
     }
 
     @Test
-    void soIsOneWhoseLastPageReadsAsZeros() {
+    void aLogWhoseLastPageReadsAsZerosIsMadeGoodByThePeers() {
         loseTheLogsEndAfterAnOrderlyStop(false);
     }
 
@@ -404,7 +404,7 @@ class DamagedCopiesTest {
     }
 
     @Test
-    void butALoneReplicaRefusesItEveryTime() {
+    void aLoneReplicaRefusesALogThatIsCutShortAtEveryStart() {
         Office lone = young(1);
         loseTheLogsEnd(stop(lone, 0), false);
         for (int start = 0; start < 2; start++) {

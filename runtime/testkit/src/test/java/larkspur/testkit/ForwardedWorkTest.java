@@ -55,7 +55,7 @@ class ForwardedWorkTest {
     }
 
     @Test
-    void thatAlsoHoldsForWritesThatAreMadeOnlyAtTheSeal() {
+    void oneHurriedRoundIsSentBetweenTwoTicksForWritesThatAreMadeOnlyAtTheSeal() {
         beginLongTick();
         writesAtSeal = true;
         for (String name : List.of("first", "second")) {

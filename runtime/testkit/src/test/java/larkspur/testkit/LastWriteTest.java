@@ -106,7 +106,7 @@ class LastWriteTest {
     }
 
     @Test
-    void itsPositionMovesOnlyOnceItHasCommitted() {
+    void theLastWritesPositionMovesOnlyOnceItHasCommitted() {
         Store store = terms.getLast();
         assertThat(store.lastWrite().getIndex()).isZero();
         store.put(KEY, VALUE);
@@ -121,7 +121,7 @@ class LastWriteTest {
     }
 
     @Test
-    void itsPositionOutlastsTermsThatWriteNothingAndTheirCheckpoints() {
+    void theLastWritesPositionOutlastsTermsThatWriteNothingAndTheirCheckpoints() {
         terms.getLast().put(KEY, VALUE);
         simulation.runFor(Duration.ofSeconds(1));
         LogPosition written = cluster.stores(LEADER).committed(GROUP);

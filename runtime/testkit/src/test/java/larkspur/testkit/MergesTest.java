@@ -129,7 +129,7 @@ class MergesTest {
 
     /** The estimate's error goes with the files, even if a checkpoint comes just as their merge begins. */
     @Test
-    void andCountsAsFittingAgainOnceThoseFilesHaveBeenMerged() {
+    void aMergeCountsAsFittingAgainOnceTheFilesThatOutgrewAnEstimateAreMerged() {
         Queue<Runnable> whileChoosing = new ArrayDeque<>();
         merges = new Merges(heldUp::add, Runnable::run, _ -> {
             Optional.ofNullable(whileChoosing.poll()).ifPresent(Runnable::run);

@@ -76,7 +76,7 @@ class RealDiskTest {
     }
 
     @Test
-    void norCanALogThatTwoFoldersLeadTo() throws IOException {
+    void aLogThatTwoFoldersLeadToCannotBeUsedTwice() throws IOException {
         start(0, "node0");
         Files.createSymbolicLink(
                 Files.createDirectory(root.resolve("node1")).resolve("log"), root.resolve("node0/log"));

@@ -70,7 +70,7 @@ class UpgradedLogTest {
 
     /** What it would rebuild there would shut the true ones out. */
     @Test
-    void soAreStoresThatAreNotThereAtAll() {
+    void aLogWithoutItsStoresIsRefusedUntilTheMountIsThere() {
         SimulatedDisk mounted = stopWithAnOld("stores", 0);
         office.cluster.disk(2).delete("stores");
         assertThatThrownBy(() -> office.cluster.start(2)).hasMessageContaining("does not go on from the rows");
@@ -81,7 +81,7 @@ class UpgradedLogTest {
 
     /** As for the only backup, if that was copied while the nodes ran. */
     @Test
-    void orUntilAnOperatorVouchesForThem() {
+    void aLogAndRowsThatDoNotMeetAreRefusedUntilAnOperatorVouchesForThem() {
         stopWithAnOld("log", 30);
         String file = "log-id/00000000ffffffff";
         assertThatThrownBy(() -> office.cluster.start(2)).hasMessageEndingWith(file);
@@ -92,7 +92,7 @@ class UpgradedLogTest {
 
     @Test
     @ExpectedToFail(value = "the folder is as if the node had stopped then", withExceptions = KnownFailure.class)
-    void soIsAnOldLogThatIsLaterThanEveryCheckpoint() {
+    void anOldLogThatIsLaterThanEveryCheckpointIsRefused() {
         stopWithAnOld("log", 0.1);
         Throwable refusal = catchThrowableOfType(Corruption.class, () -> office.cluster.start(2));
         KnownFailure.of(() -> assertThat(refusal).hasMessageContaining("log"));
@@ -100,7 +100,7 @@ class UpgradedLogTest {
 
     @Test
     @ExpectedToFail(value = "the two meet, and nothing else names them", withExceptions = KnownFailure.class)
-    void andAnOldLogBesideStoresThatAreAsOld() {
+    void anOldLogBesideStoresThatAreAsOldIsRefused() {
         stopWithOld(List.of("log", "stores"), 30);
         Throwable refusal = catchThrowableOfType(Corruption.class, () -> office.cluster.start(2));
         KnownFailure.of(() -> assertThat(refusal).hasMessageContaining("log"));

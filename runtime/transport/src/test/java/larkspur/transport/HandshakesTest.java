@@ -30,7 +30,7 @@ class HandshakesTest {
 
     @Test
     @ExpectedToFail(value = "a key is seen only after the handshake", withExceptions = KnownFailure.class)
-    void norACallerAtItsOwnAddress() {
+    void aFloodDoesNotShutOutACallerAtTheSameAddress() {
         handshakes.from(FLOODER).execute(() -> done.add("storefront"));
         flood(1000);
 

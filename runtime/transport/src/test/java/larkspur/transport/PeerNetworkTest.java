@@ -199,7 +199,7 @@ class PeerNetworkTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void butALaterOneWhoseNumberHasGoneToAnotherNode(boolean leftOutFirst) {
+    void tellsTheLaterOfTwoProcessesToStopIfItsNumberHasGoneToAnotherNode(boolean leftOutFirst) {
         PeerNetwork witness = start(1);
         List<String> told = new CopyOnWriteArrayList<>();
         PeerNetwork sound = startAsZero(loop, NOON, told);

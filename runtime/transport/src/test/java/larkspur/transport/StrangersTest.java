@@ -181,7 +181,7 @@ class StrangersTest {
 
     /** Otherwise a proxy would take the connection for free, and put somebody's order on it while it rests. */
     @Test
-    void andItsAnswerWaitsUntilTheConnectionIsReadAgain() throws IOException {
+    void theAnswerToAFalseKeyWaitsUntilTheConnectionIsReadAgain() throws IOException {
         try (Rig rig = new Rig()) {
             List<String> handled = new CopyOnWriteArrayList<>();
             HttpServer server = serveWithEndlessRests(rig, handled);

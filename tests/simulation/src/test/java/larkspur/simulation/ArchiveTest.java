@@ -426,7 +426,7 @@ class ArchiveTest {
     }
 
     @Test
-    void norDoesACopyOfTheArchiveThatHasItsLabel() {
+    void aCopyOfTheArchiveThatHasItsLabelGetsNoOrder() {
         withArchivedOrder((shop, _) -> {
             shop.world.plan.founders().forEach(shop.world.vaults::showCopy);
             placeOrders(shop, 5);
@@ -440,7 +440,7 @@ class ArchiveTest {
     }
 
     @Test
-    void norOneThatTwoNodesShare() {
+    void aCopyOfTheArchiveThatTwoNodesShareGetsNoOrder() {
         withArchivedOrder((shop, _) -> {
             List<Integer> astray = List.of(0, 1);
             shop.world.vaults.showOneCopy(astray);

@@ -27,7 +27,7 @@ class BacklogLimitTest {
 
     @ParameterizedTest
     @ValueSource(doubles = {0, 0.3, 1})
-    void noneIsRefusedBeforeNineTenthsHoweverBusyOneCustomerIs(double busiestShare) {
+    void noOrderIsRefusedBeforeNineTenthsOfTheLimitHoweverBusyOneCustomerIs(double busiestShare) {
         run(3, world -> {
             List<Exchange> placings = sell(world, SECONDS_TO_FILL + 2, busiestShare);
             assertThat(beforeTheFirstRefusal(placings)).isBetween(LIMIT * 9L / 10, (long) LIMIT);
@@ -37,7 +37,7 @@ class BacklogLimitTest {
     /** The orders that wait for the shard's leader reach it at once, and are more than its share. */
     @ParameterizedTest
     @ValueSource(doubles = {0, 0.3, 1})
-    void norIfTheSaleBeginsWithARestartOfAllNodes(double busiestShare) {
+    void noOrderIsRefusedEarlyIfTheSaleBeginsWithARestartOfAllNodes(double busiestShare) {
         run(3, world -> {
             // Nodes that still have the founding map don't wait as they start, so the first restart is a quick one.
             world.fleet.restartAll();
@@ -55,7 +55,7 @@ class BacklogLimitTest {
     /** Orders pile up while the shard elects a leader, and in the frozen node's sockets. */
     @ParameterizedTest
     @ValueSource(ints = {0, 1, 2})
-    void norIfANodeFreezesAndThaws(int node) {
+    void noOrderIsRefusedEarlyIfANodeFreezesAndThaws(int node) {
         run(3, world -> {
             int first = world.clients.history().size();
             sell(world, 3, 1);
@@ -142,12 +142,12 @@ class BacklogLimitTest {
     }
 
     @Test
-    void alsoIfAnEvenSaleBeginsWithTheRestart() {
+    void aLoweredLimitHoldsIfAnEvenSaleBeginsAtOnce() {
         assertBothBoundsAfterLowering(0, Duration.ZERO);
     }
 
     @Test
-    void orOneInASingleShard() {
+    void aLoweredLimitHoldsIfASaleInASingleShardBeginsAtOnce() {
         assertBothBoundsAfterLowering(1, Duration.ZERO);
     }
 

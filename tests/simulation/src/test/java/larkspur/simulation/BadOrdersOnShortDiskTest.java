@@ -36,7 +36,7 @@ class BadOrdersOnShortDiskTest {
     }
 
     @Test
-    void norDoTheyOnAShortDisk() {
+    void onAShortDiskBadOrdersHoldUpNoOther() {
         assertThat(soonAfterPaymentReturns(true, BAD, 0).settled).isEqualTo(SOUND);
     }
 

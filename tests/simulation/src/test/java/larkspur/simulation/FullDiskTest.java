@@ -138,7 +138,7 @@ class FullDiskTest {
     }
 
     @Test
-    void alsoIfEachOrderIsReadAfterARestartWhichWritesItAgain() {
+    void theBacklogFinishesOnAShortDiskIfEachOrderIsReadAfterARestartWhichWritesItAgain() {
         withBacklog(shop -> {
             List<SeenOrder> orders = shop.world.clients.history().stream()
                     .flatMap(placing -> placing.getOrdersList().stream())
@@ -158,7 +158,7 @@ class FullDiskTest {
     /** Where they share no item, only an allowance of bytes keeps them from piling up there. */
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
-    void alsoIfTheWarehouseFirstRefusesThoseOrders(boolean alike) {
+    void theBacklogFinishesOnAShortDiskIfTheWarehouseFirstRefusesIt(boolean alike) {
         Consumer<Exchange.Builder> spoil = order -> {
             var line = order.getPlaceBuilder().getContentsBuilder().getLinesBuilder(0);
             line.setSku("BAD-" + (alike ? "1" : order.getCustomer()));
@@ -175,12 +175,12 @@ class FullDiskTest {
 
     /** An order that gets stuck at the warehouse keeps its room. The backlog gathers behind 429s, which spend no budget. */
     @Test
-    void alsoIfTheWarehouseIsDownForManyRetryBudgets() {
+    void theBacklogFinishesOnAShortDiskIfTheWarehouseIsDownForManyRetryBudgets() {
         afterALongOutage(shop -> shop.idle(30));
     }
 
     @Test
-    void andHasNoHealthCheckToShowThatItIsBack() {
+    void theBacklogFinishesOnAShortDiskIfNoHealthCheckShowsThatTheWarehouseIsBack() {
         healthChecks = false;
         afterALongOutage(shop -> {
             shop.idle(90);
@@ -282,7 +282,7 @@ class FullDiskTest {
     }
 
     @Test
-    void norOneThatLeavesItShortOfTheRoomToMerge() {
+    void aJoinerTakesNoStoreThatLeavesItShortOfTheRoomToMerge() {
         joinOnASmallDisk(shop -> freeBytes(shop, JOINER));
     }
 
@@ -338,7 +338,7 @@ class FullDiskTest {
 
     @ParameterizedTest
     @ValueSource(strings = {"a node joins", "the lost node returns", "the disks grow"})
-    void norDoesARepairWhichGoesOnOnceThereIsRoom(String remedy) {
+    void aRepairLeavesNoDiskShortAndGoesOnOnceThereIsRoom(String remedy) {
         int lost = 3;
         withBacklog(4, _ -> {}, shop -> {
             Fleet fleet = shop.world.fleet;

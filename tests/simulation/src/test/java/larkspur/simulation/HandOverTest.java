@@ -32,7 +32,7 @@ class HandOverTest {
     }
 
     @Test
-    void itsHeirLooksThemUpIfItDiesMeanwhile() {
+    void theNextLeaderLooksCallsUpIfTheOldOneDiesDuringTheHandOver() {
         Shop.run(shop -> {
             shop.world.providers.put(PAYMENT, "settings", SLOW);
             List<Exchange> placed = shop.sell(2);

@@ -169,7 +169,7 @@ class HoldExpiryTest {
     /** With the services apart, only the nodes of payment have calls for that provider. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void oneWhoseClockIsAheadConfirmsGoodOrders(boolean apart) {
+    void aNodeWhoseClockIsAheadConfirmsGoodOrders(boolean apart) {
         List<Integer> others = List.of(3, 4, 5);
         Shop.run(
                 apart ? 6 : 3,
@@ -204,7 +204,7 @@ class HoldExpiryTest {
 
     /** The call still hangs when the hold is about to end. */
     @Test
-    void norDoesItAtAWarehouseThatIgnoresItsDeadline() {
+    void aSlowBookingDoesNotExecuteLateAtAWarehouseThatIgnoresItsDeadline() {
         assertThat(executedAtAHeedlessWarehouse("late book")).doesNotContain("book");
     }
 
@@ -212,7 +212,7 @@ class HoldExpiryTest {
     @ExpectedToFail(
             value = "nothing that a node sends gets through to such a warehouse",
             withExceptions = KnownFailure.class)
-    void norIfThatAlsoRefusesLookUps() {
+    void aSlowBookingDoesNotExecuteLateAtAWarehouseThatIgnoresItsDeadlineAndRefusesLookUps() {
         List<String> executed = executedAtAHeedlessWarehouse("late book", "refuse lookup");
 
         assertThat(executed).doesNotContain("capture");

@@ -13,7 +13,7 @@ class LargeFleetTest {
     private final List<LargeFleet.Figures> figures = new ArrayList<>();
 
     @Test
-    void itGrowsRepairsAZoneAndSparesAProviderThatIsDown() {
+    void aLargeFleetGrowsRepairsAZoneAndSparesAProviderThatIsDown() {
         SeedsTest.assertPassed(LargeFleet.run(1, NODES, figures::add));
 
         assertThat(find(LargeFleet.Stage.class, "A zone lost").seconds()).isLessThan(2);

@@ -84,7 +84,7 @@ class LateRequestTest {
     }
 
     @Test
-    void norDoesOneWhoseHangUpIsFarBehindIt() {
+    void aTryWhoseHangUpIsFarBehindItMakesNoOrderAfterARefusal() {
         refuse(order);
         // The second finds the node with the newest token.
         for (int late = 0; late < 2; late++) {

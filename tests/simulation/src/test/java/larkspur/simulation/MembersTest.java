@@ -102,7 +102,7 @@ class MembersTest {
 
     /** The node that stayed up can't vouch for the orders that were accepted while it was paused. */
     @Test
-    void norIfTheThirdNodeHasStayedUp() {
+    void theOnlyHolderOfSomeOrdersIsNotDeclaredGoneThoughTheThirdNodeHasStayedUp() {
         Shop.run(shop -> {
             SimulatedCluster cluster = shop.world.fleet.cluster();
             SimulatedDisk old = cluster.disk(1).backUp();
@@ -227,7 +227,7 @@ class MembersTest {
     }
 
     @Test
-    void norAreTwoThatHearOnlyEachOther() {
+    void twoNodesThatHearOnlyEachOtherAreNeitherHealthyNorReady() {
         Plan twoTrios = Plan.scripted(
                 Collections.nCopies(6, ""), 4, 1000, Duration.ofSeconds(5), Duration.ofSeconds(1), Plan.SMALL_LOG, 2);
         int health = BeyondARestoreTest.outcome(twoTrios, Plant.NONE, shop -> {

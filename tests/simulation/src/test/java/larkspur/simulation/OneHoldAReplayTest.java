@@ -42,13 +42,13 @@ class OneHoldAReplayTest {
     }
 
     @Test
-    void soDoesAReplayAtPaymentWhoseHoldARestoreHasForgotten() {
+    void aReplayAtPaymentMakesOneHoldThoughARestoreHasForgottenIt() {
         assertOneHold("refuse authorize", "refuse reserve", (shop, order) -> shop.intervene("replay", order));
     }
 
     /** The copy knows the authorization as a call in flight, so no provider lists a call that it lacks. */
     @Test
-    void soDoesOneThatMadeNoCallAfterThatHold() {
+    void aReplayThatMadeNoCallAfterItsForgottenHoldMakesOneHold() {
         assertOneHold("refuse authorize", "refuse reserve", (shop, order) -> {
             shop.heal();
             shop.idle(70);
@@ -68,7 +68,7 @@ class OneHoldAReplayTest {
 
     /** The first replay makes no hold, since the last one could not be voided. */
     @Test
-    void soDoesARenewalAfterAReplayThatMadeNone() {
+    void aRenewalAfterAReplayThatMadeNoHoldMakesOneHold() {
         assertOneHold("refuse reserve", "refuse reserve", (shop, order) -> {
             shop.fail("refuse void");
             shop.intervene("replay", order);
@@ -80,14 +80,14 @@ class OneHoldAReplayTest {
     /** The job is in the copy. */
     @ParameterizedTest
     @ValueSource(strings = {"authorize", "reserve"})
-    void soDoesABulkReplayThatARestoreRunsAgain(String stuckAt) {
+    void aBulkReplayThatARestoreRunsAgainMakesOneHold(String stuckAt) {
         assertOneHold("refuse " + stuckAt, "refuse reserve", (shop, _) -> {
             shop.post("/v1/replays", "{}");
         });
     }
 
     @Test
-    void andOneThatPaymentHadNotReadInTheCopy() {
+    void aReplayThatPaymentHadNotReadInTheBackupMakesOneHold() {
         assertOneHold("refuse reserve", "refuse reserve", (shop, order) -> {
             shop.world.fleet.poison().failEvents("payment", true);
             shop.intervene("replay", order);
@@ -97,7 +97,7 @@ class OneHoldAReplayTest {
     }
 
     @Test
-    void andTheReplayOfAFailedCapture() {
+    void theReplayOfAFailedCaptureMakesOneHoldAcrossARestore() {
         assertOneHold("refuse capture", "refuse reserve", (shop, order) -> {
             shop.heal();
             shop.idle(70);

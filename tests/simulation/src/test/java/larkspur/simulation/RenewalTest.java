@@ -130,7 +130,7 @@ class RenewalTest {
 
     @ParameterizedTest
     @EnumSource
-    void itShowsWhyItWaitsAndGetsStuck(Stage stage) {
+    void aRenewalShowsWhyItWaitsAndGetsStuck(Stage stage) {
         run(Layout.TOGETHER, shop -> {
             SeenOrder order = reach(shop, Origin.STOCK, stage, false);
             shop.idle(1);
@@ -149,7 +149,7 @@ class RenewalTest {
 
     /** By then the void is tried only once a minute. */
     @Test
-    void soDoesALaterReplayWithinItsBudget() {
+    void aLaterReplayOfARenewalGetsStuckWithinItsBudget() {
         run(Layout.TOGETHER, shop -> {
             SeenOrder order = reach(shop, Origin.STOCK, Stage.VOID, true);
             shop.idle(60);
@@ -166,7 +166,7 @@ class RenewalTest {
 
     /** Voids are then down for everyone, so most are never tried. */
     @Test
-    void soDoManyAtOnce() {
+    void manyRenewalsAtOnceGetStuckWhileVoidsAreDown() {
         Shop.run(shop -> {
             setHoldLifetime(shop, 1800);
             shop.fail("refuse reserve");
@@ -204,7 +204,7 @@ class RenewalTest {
 
     /** The providers are then ahead of all that intake has read, though nobody has replayed anything. */
     @Test
-    void norDoesARestartMoveAnOrderWhoseNewsIntakeHasParked() {
+    void aRestartDoesNotMoveAnOrderWhoseNewsIntakeHasParked() {
         run(Layout.TOGETHER, shop -> {
             shop.world.fleet.poison().failEvents("intake", true);
             SeenOrder order = shop.ask(shop.world.shoppers.newOrder(Fleet.POISONED_CUSTOMER))

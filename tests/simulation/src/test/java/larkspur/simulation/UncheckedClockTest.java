@@ -86,7 +86,7 @@ class UncheckedClockTest {
 
     /** The warehouse is back, ignores deadlines, and gives no date. */
     @Test
-    void oneThatIsBehindBooksNothingOnAHoldThatHasEnded() {
+    void aNodeThatIsBehindAndStartsWhilePaymentIsSilentBooksNothingOnAHoldThatHasEnded() {
         Plant heedless = new Plant() {
             @Override
             public HttpClient providerClient(HttpClient client, Loop loop) {

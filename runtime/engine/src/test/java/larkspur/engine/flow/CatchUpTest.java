@@ -124,7 +124,7 @@ class CatchUpTest {
     }
 
     @Test
-    void butNotOneThatNoOutageLeft() {
+    void aBacklogThatNoOutageLeftIsNotPaced() {
         Node node = new Node(2000, 1800);
         node.catchUp.caughtUp();
         node.run(30);

@@ -28,7 +28,7 @@ class HealthyProviderTest {
         "12, 3000, 0",
         "1000, 300, 1"
     })
-    void isNotHeldBackByAStepToThePeak(int nodes, int before, double slowness) {
+    void aHealthyProviderIsNotHeldBackByAStepToThePeak(int nodes, int before, double slowness) {
         for (Model model : List.of(Model.payment(nodes, before), Model.warehouse(nodes, before))) {
             model.provider.slowness = slowness;
             model.run(5);
@@ -42,7 +42,7 @@ class HealthyProviderTest {
 
     @ParameterizedTest
     @CsvSource({"3, 300, 1", "12, 3000, 1", "12, 3000, 0", "12, 25000, 1"})
-    void thatBecomesSlowIsHeldBrieflyAndIsNotDown(int nodes, int rate, double slownessBefore) {
+    void aHealthyProviderThatBecomesSlowIsHeldBrieflyAndIsNotDown(int nodes, int rate, double slownessBefore) {
         Model model = Model.payment(nodes, rate);
         model.provider.slowness = slownessBefore;
         model.run(3);

@@ -11,7 +11,7 @@ import org.junit.jupiter.api.Test;
 
 class SlotIndexTest {
     @Test
-    void itAgreesWithAMapThoughKeysShareTheirEnds() {
+    void theIndexAgreesWithAMapThoughKeysShareTheirEnds() {
         SlotIndex index = new SlotIndex();
         Map<ByteString, Slot> expected = new HashMap<>();
         Random random = new Random(1);
