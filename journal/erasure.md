@@ -56,14 +56,32 @@ looks again after it has written, and erases in every version what any version h
 An index names only an order's latest copy, and nothing names what a crash has left. So a sweep reads all of a shard's files, at 121 bytes an order. At its pace of 8 MB a second, twelve nodes would sweep a billion orders in
 21 minutes. Erasures wait for up to a quarter of the time, so that one sweep takes up to 4,096 of them.
 
-A leader can copy orders, freeze, and write their file after the sweep. It can't delete that file itself, since a shelving whose answer was lost may name it. So it reports each write with the number of erasures that the shard had when it
-copied, and the shard sweeps again for any later ones. A cluster that is restored from before its archive had a label draws a new id. It sweeps the old id's files too, once it has found one of its own orders there.
+A cluster that is restored from before its archive had a label draws a new id. It sweeps the old id's files too, once it has found one of its own orders there.
+
+## A writer that stands still
+
+A leader can copy orders, freeze, and write their file after the sweep. It can't delete that file itself, since a shelving whose answer was lost may name it. A sweeper can do the same with a replacement that lacks a later erasure.
+
+| Option | Result |
+|---|---|
+| The writer reports each write, and the shard sweeps again | This was built first. A writer that dies before its report leaves the copy for good. It needed the last 100,000 erasures kept, and did not cover sweepers |
+| List the files now and then, and sweep any new one | The copy exists until the next list, which is after the promised time. The lists and the erasures would be needed for ever |
+| A lease that the writer checks before it writes | It can freeze after the check |
+| A conditional write over an empty file, which a sweep deletes | A sweep that has listed the empty file can delete the full one, and that may be the only copy |
+| **Begin an upload, then ask, then send the bytes. A sweep cancels every open upload** | The store itself refuses the late write, so the data is never there |
+
+In a folder the upload is an empty `.partial` file, which the writer later opens without creating it. In a bucket it is a multipart upload of one part. Its id is kept in a small object beside it, so that a sweep needs only the ordinary list.
+A file of orders so takes five requests to write, where it took one.
+
+With its upload begun, the archivist asks its shard whether a sweep has begun for an erasure that its copies lack, or the shard has been split or recovered. If so it gives up. If not, any such sweep begins later, and
+cancels the upload or lists the file. A sweeper asks the store instead, whether the version that it read is still there. Whoever deletes that version cancels the uploads of its replacements, and then looks again.
+
+The price is that a sweep can cancel a sound upload, also one of another shard of its family. That writer logs a failure and tries again.
 
 ## How it is checked
 
 `ErasureIT` finds a customer's texts in the log, the rows and the archive of three real nodes, erases, and reads every file until none has them. `ErasureTest` does the same for logs and the archive through a power cut and
 each of the archive's faults, and restores a backup from before two erasures. Half of the seeds erase, all purge and sweep with a time of one minute, and each ends by searching every row for the erased addresses.
 
-## Limits
-
-A node that was frozen across a whole sweep, writes its file on waking, and dies before its next step leaves a copy that only a repeated erasure removes. No read shows it.
+Two more cases of `ErasureTest` hold a writer up across a sweep, before its upload begins and after it has been cleared, and read the whole archive after every write. The first failed on the design with reports, and the second fails if the
+sweep cancels nothing. `FileEraserTest` does the same to a sweeper, and `ObjectStoreTest` shows that a folder and SeaweedFS refuse a cancelled upload.

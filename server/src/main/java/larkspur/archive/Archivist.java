@@ -25,7 +25,7 @@ import larkspur.platform.Loop;
 import larkspur.spi.Bytes;
 
 /**
- * Sweeps the shards that this node leads, one batch at a time: gather, write and read back, have a peer find it, shelve, release. It is an ordinary
+ * Sweeps the shards that this node leads, one batch at a time: gather, begin the upload, have it cleared, write and read back, have a peer find it, shelve, release. It is an ordinary
  * client of intake and stores nothing itself, so it may stop or lose the lead between any two steps. Before the shelving that
  * leaves files which nothing names, and after it orders that are in both places, and are archived again.
  */
@@ -172,7 +172,7 @@ final class Archivist {
                 } else if (copies.isEmpty()) {
                     loop.schedule(BREATH, Archivist.this::takeTurn);
                 } else {
-                    write();
+                    begin();
                 }
             });
         }
@@ -190,7 +190,11 @@ final class Archivist {
                     .start();
         }
 
-        private void write() {
+        /**
+         * This node may stand still at any moment, and for longer than a sweep for erased data takes. A sweep that begins before the shard's
+         * answer has the shard refuse. One that begins after it finds the upload, and cancels it, or finds the file.
+         */
+        private void begin() {
             Packer packer = new Packer(
                     ShardFiles.orders(vault, archive, intakes.folderOf(sweep.shard)),
                     ShardFiles.indexes(vault, archive, intakes.folderOf(sweep.shard)),
@@ -198,9 +202,28 @@ final class Archivist {
                     Bytes.of(random.nextLong(), random.nextLong()));
             errands.run(
                     () -> {
-                        // On both sides, since the folder may be unmounted or mounted at any moment.
+                        // On both sides of each step, since the folder may be unmounted or mounted at any moment.
                         Labels.requireHome(vault, label);
-                        List<Slice> slices = packer.add(first.getSlice(), copies);
+                        return packer.begin(first.getSlice(), copies);
+                    },
+                    begun -> begun.ifPresentOrElse(upload -> askToWrite(packer, upload), this::giveUp));
+        }
+
+        private void askToWrite(Packer packer, Packer.Begun begun) {
+            intakes.ask(sweep.shard, ArchiveRequest.newBuilder().setMayWrite(first.getErasures()), reply -> {
+                if (reply.filter(answer -> answer.getChore().getDone()).isPresent()) {
+                    write(packer, begun);
+                } else {
+                    errands.attempt(begun.file()::cancel, _ -> giveUp());
+                }
+            });
+        }
+
+        private void write(Packer packer, Packer.Begun begun) {
+            errands.run(
+                    () -> {
+                        Labels.requireHome(vault, label);
+                        List<Slice> slices = packer.finish(begun);
                         Labels.requireHome(vault, label);
                         Shelve.Builder shelve = Shelve.newBuilder()
                                 .setArchive(archive)
@@ -212,19 +235,7 @@ final class Archivist {
                                         .orElseThrow());
                         return new Written(shelve, Packer.newestIndex(slices.getFirst()));
                     },
-                    written -> {
-                        reportWrite();
-                        written.ifPresentOrElse(this::confirm, this::giveUp);
-                    });
-        }
-
-        /** This node may have stood still since it gathered, and even a write that failed may have left a file. */
-        private void reportWrite() {
-            intakes.ask(sweep.shard, ArchiveRequest.newBuilder().setWroteBatch(first.getErasures()), reply -> {
-                if (reply.isEmpty()) {
-                    loop.schedule(REST, this::reportWrite);
-                }
-            });
+                    written -> written.ifPresentOrElse(this::confirm, this::giveUp));
         }
 
         private void confirm(Written written) {

@@ -95,7 +95,8 @@ record ErasureSweeper(
             Labels.requireHome(vault, label);
             List<File> files = new ArrayList<>();
             for (ShardFiles folder : folders) {
-                vault.deleteUnfinished(folder.folder());
+                // Before the list, so that each upload is either stopped or listed.
+                vault.cancelUploads(folder.folder());
                 folder.list().forEach(name -> files.add(new File(folder, name)));
             }
             Labels.requireHome(vault, label);

@@ -65,10 +65,14 @@ final class FileEraser {
                 Optional<Version> written = versions.stream()
                         .filter(other -> other.blocks.equals(after))
                         .findFirst();
-                ByteString replacement =
-                        written.isPresent() ? written.get().name : replacements.store(encode(after, nonce));
-                delete(version, replacements, replacement);
-                return eraseFrom(orders, file, nonce.concat(replacement));
+                Optional<ByteString> replacement = written.isPresent()
+                        ? written.map(Version::name)
+                        : write(version, replacements, encode(after, nonce));
+                if (replacement.isPresent()) {
+                    delete(version, replacements, replacement.get());
+                }
+                replacements.vault().cancelUploads(replacements.folder());
+                return eraseFrom(orders, file, nonce.concat(version.name));
             }
         }
         return new Outcome(versions.stream().mapToLong(Version::bytes).sum(), damaged);
@@ -83,6 +87,21 @@ final class FileEraser {
         } else {
             damaged.add(path);
         }
+    }
+
+    /**
+     * Writes nothing if another sweeper has replaced the old version since it was read, since that one may know of later erasures. One
+     * that replaces it after this check cancels the upload, or finds the file.
+     */
+    private static Optional<ByteString> write(Version old, ShardFiles replacements, byte[] bytes) throws IOException {
+        ShardFiles.Pending replacement = replacements.begin(bytes);
+        try {
+            var _ = replacements.vault().read(old.path, 0, 1);
+        } catch (NoSuchFileException _) {
+            replacement.cancel();
+            return Optional.empty();
+        }
+        return Optional.of(replacement.store());
     }
 
     private void delete(Version old, ShardFiles replacements, ByteString replacement) throws IOException {

@@ -1,7 +1,6 @@
 package larkspur.archive;
 
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
-import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.IOException;
@@ -23,8 +22,35 @@ import larkspur.platform.PrivateFiles;
 public record FolderObjectStore(Path root) implements ObjectStore {
     private static final String PARTIAL = ".partial";
 
+    /** Completing it never creates the partial file, so whoever deletes that file has cancelled the upload. */
+    private record PartialFile(Path partial, Path target) implements Upload {
+        @Override
+        public void complete(byte[] bytes) throws IOException {
+            try {
+                try (FileChannel file = FileChannel.open(partial, WRITE)) {
+                    Channels.newOutputStream(file).write(bytes);
+                    file.force(true);
+                }
+                Files.move(partial, target, ATOMIC_MOVE);
+            } finally {
+                cancel();
+            }
+            sync(Objects.requireNonNull(target.getParent()));
+        }
+
+        @Override
+        public void cancel() throws IOException {
+            Files.deleteIfExists(partial);
+        }
+    }
+
     @Override
     public void put(String name, byte[] bytes) throws IOException {
+        beginUpload(name).complete(bytes);
+    }
+
+    @Override
+    public Upload beginUpload(String name) throws IOException {
         Path folder = root;
         for (Path part : Objects.requireNonNull(Path.of(name).getParent())) {
             if (!Files.isDirectory(folder)) {
@@ -35,17 +61,7 @@ public record FolderObjectStore(Path root) implements ObjectStore {
             sync(folder);
             folder = folder.resolve(part);
         }
-        Path partial = root.resolve(name + PARTIAL);
-        try {
-            try (FileChannel file = FileChannel.open(partial, CREATE_NEW, WRITE)) {
-                Channels.newOutputStream(file).write(bytes);
-                file.force(true);
-            }
-            Files.move(partial, root.resolve(name), ATOMIC_MOVE);
-        } finally {
-            Files.deleteIfExists(partial);
-        }
-        sync(folder);
+        return new PartialFile(Files.createFile(root.resolve(name + PARTIAL)), root.resolve(name));
     }
 
     @Override
@@ -102,7 +118,7 @@ public record FolderObjectStore(Path root) implements ObjectStore {
     }
 
     @Override
-    public void deleteUnfinished(String folder) throws IOException {
+    public void cancelUploads(String folder) throws IOException {
         if (Files.isDirectory(root.resolve(folder))) {
             try (Stream<Path> paths = Files.walk(root.resolve(folder))) {
                 for (Path partial :

@@ -45,6 +45,11 @@ final class MovableStore implements ObjectStore {
     }
 
     @Override
+    public Upload beginUpload(String name) throws IOException {
+        return current().beginUpload(name);
+    }
+
+    @Override
     public byte[] read(String name, int offset, int length) throws IOException {
         return current().read(name, offset, length);
     }
@@ -65,8 +70,8 @@ final class MovableStore implements ObjectStore {
     }
 
     @Override
-    public void deleteUnfinished(String folder) throws IOException {
-        current().deleteUnfinished(folder);
+    public void cancelUploads(String folder) throws IOException {
+        current().cancelUploads(folder);
     }
 
     @Override

@@ -6,8 +6,19 @@ import java.util.List;
 
 /** Where the archive's or a backup's files are. A name is only ever given one content. Calls block, and any thread may make them. */
 public interface ObjectStore {
+    /** A file that the store expects, and has no byte of yet. */
+    interface Upload {
+        /** As {@link #put}. The store itself refuses it if the upload has been cancelled, however long ago. */
+        void complete(byte[] bytes) throws IOException;
+
+        /** Does nothing to a file that is complete. */
+        void cancel() throws IOException;
+    }
+
     /** Once it returns, the file is durable. Nobody ever sees a part of one. Names use slashes. */
     void put(String name, byte[] bytes) throws IOException;
+
+    Upload beginUpload(String name) throws IOException;
 
     /**
      * Returns fewer bytes only if the file ends sooner.
@@ -28,6 +39,6 @@ public interface ObjectStore {
     /** Deletes those of these files that exist. */
     void delete(List<String> names) throws IOException;
 
-    /** Deletes what writes that were cut short have left in and below a folder. A write that is under way may fail for it. */
-    default void deleteUnfinished(String folder) throws IOException {}
+    /** Cancels every upload that has begun in or below a folder, whoever began it, and deletes what it has written. */
+    void cancelUploads(String folder) throws IOException;
 }

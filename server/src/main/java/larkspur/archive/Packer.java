@@ -17,11 +17,26 @@ import larkspur.intake.v1.Slice;
  */
 record Packer(ShardFiles orders, ShardFiles indexes, Sizes sizes, ByteString nonce) {
     /**
-     * Returns the slice or its halves, once all that they name is durable and has been read back.
+     * A batch whose file of orders has been begun.
+     *
+     * @param places each order's block in that file
+     * @param older the indexes that the new one takes in
+     * @param kept the slice's other indexes
+     */
+    record Begun(
+            Slice slice,
+            List<Copy> batch,
+            List<Place> places,
+            ShardFiles.Pending file,
+            List<Walk> older,
+            List<Run> kept) {}
+
+    /**
+     * Writes nothing of any order.
      *
      * @param batch not empty, in the order of its keys, and all in the slice
      */
-    List<Slice> add(Slice slice, List<Copy> batch) throws IOException {
+    Begun begin(Slice slice, List<Copy> batch) throws IOException {
         List<Run> runs = Index.parseFrom(slice.getIndex()).getRunsList();
         List<Walk> older = new ArrayList<>();
         for (long keys = batch.size();
@@ -33,9 +48,17 @@ record Packer(ShardFiles orders, ShardFiles indexes, Sizes sizes, ByteString non
         }
         List<Run> kept = runs.subList(older.size(), runs.size());
 
-        // Only now, so that an index that is lost doesn't leave another file of orders behind at each try.
-        List<Walk> walks = new ArrayList<>(older);
-        walks.addFirst(new Walk(storeOrders(batch), _ -> List.of(), slice.getFrom(), slice.getTo(), _ -> false));
+        List<Place> places = new ArrayList<>();
+        // Only now, so that an index that is lost doesn't leave another upload behind at each try.
+        return new Begun(slice, batch, places, orders.begin(encode(batch, places)), older, kept);
+    }
+
+    /** Returns the slice or its halves, once all that they name is durable and has been read back. */
+    List<Slice> finish(Begun begun) throws IOException {
+        Slice slice = begun.slice;
+        List<Run> kept = begun.kept;
+        List<Walk> walks = new ArrayList<>(begun.older);
+        walks.addFirst(new Walk(storeOrders(begun), _ -> List.of(), slice.getFrom(), slice.getTo(), _ -> false));
         try (Blocks file = new Blocks(nonce)) {
             IndexWriter index = new IndexWriter(file, sizes.fanOut());
             for (Entry entry = Walk.next(walks); entry != null; entry = Walk.next(walks)) {
@@ -54,15 +77,13 @@ record Packer(ShardFiles orders, ShardFiles indexes, Sizes sizes, ByteString non
         }
     }
 
-    /** The index file that {@link #add} wrote for a slice that it returned. */
+    /** The index file that {@link #finish} wrote for a slice that it returned. */
     static ByteString newestIndex(Slice slice) throws IOException {
         return Index.parseFrom(slice.getIndex()).getRuns(0).getRoot().getFile();
     }
 
-    /** Returns each order's entry for the index. */
-    private List<Entry> storeOrders(List<Copy> batch) throws IOException {
-        List<Place> places = new ArrayList<>();
-        ByteString name;
+    /** Returns the file of orders, and adds each order's place in it to the list. */
+    private byte[] encode(List<Copy> batch, List<Place> places) {
         try (Blocks file = new Blocks(nonce)) {
             while (places.size() < batch.size()) {
                 List<Entry> block = new ArrayList<>();
@@ -77,13 +98,18 @@ record Packer(ShardFiles orders, ShardFiles indexes, Sizes sizes, ByteString non
                 Place place = file.add(block);
                 block.forEach(_ -> places.add(place));
             }
-            name = orders.store(file.bytes());
+            return file.bytes();
         }
+    }
+
+    /** Returns each order's entry for the index. */
+    private static List<Entry> storeOrders(Begun begun) throws IOException {
+        ByteString name = begun.file.store();
         List<Entry> entries = new ArrayList<>();
-        for (int index = 0; index < batch.size(); index++) {
+        for (int index = 0; index < begun.batch.size(); index++) {
             entries.add(Entry.newBuilder()
-                    .setKey(batch.get(index).getKey())
-                    .setPlace(places.get(index).toBuilder().setFile(name))
+                    .setKey(begun.batch.get(index).getKey())
+                    .setPlace(begun.places.get(index).toBuilder().setFile(name))
                     .build());
         }
         return entries;

@@ -23,7 +23,9 @@ import software.amazon.awssdk.profiles.ProfileFile;
 import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.CommonPrefix;
+import software.amazon.awssdk.services.s3.model.CompletedPart;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
+import software.amazon.awssdk.services.s3.model.NoSuchUploadException;
 import software.amazon.awssdk.services.s3.model.ObjectIdentifier;
 import software.amazon.awssdk.services.s3.model.S3Exception;
 import software.amazon.awssdk.services.s3.model.S3Object;
@@ -38,6 +40,11 @@ public final class S3ObjectStore implements ObjectStore {
 
     private static final int RANGE_NOT_SATISFIABLE = 416;
     private static final int MOST_DELETED_AT_ONCE = 1000;
+
+    /** Ends the name of an object that holds an open upload's id. Not every store can list the uploads under a prefix. */
+    private static final String UPLOAD = ".upload";
+
+    private static final int LONGEST_UPLOAD_ID = 4096;
 
     private final S3Client client;
     private final String bucket;
@@ -80,6 +87,34 @@ public final class S3ObjectStore implements ObjectStore {
                     RequestBody.fromBytes(bytes));
         } catch (SdkException e) {
             throw failure("writing " + this + name, e);
+        }
+    }
+
+    /** A multipart upload of one part, since a store can be told to refuse no other kind of write. */
+    @Override
+    public Upload beginUpload(String name) throws IOException {
+        try {
+            String id = client.createMultipartUpload(
+                            create -> create.bucket(bucket).key(prefix + name))
+                    .uploadId();
+            put(name + UPLOAD, id.getBytes(UTF_8));
+            return new MultipartUpload(name, id);
+        } catch (SdkException e) {
+            throw failure("writing " + this + name, e);
+        }
+    }
+
+    @Override
+    public void cancelUploads(String folder) throws IOException {
+        for (String name : list(folder)) {
+            if (name.endsWith(UPLOAD)) {
+                try {
+                    String id = new String(read(name, 0, LONGEST_UPLOAD_ID), UTF_8);
+                    new MultipartUpload(name.substring(0, name.length() - UPLOAD.length()), id).cancel();
+                } catch (NoSuchFileException _) {
+                    // The upload has ended since it was listed.
+                }
+            }
         }
     }
 
@@ -177,5 +212,55 @@ public final class S3ObjectStore implements ObjectStore {
     @Override
     public String toString() {
         return "s3://" + bucket + "/" + prefix;
+    }
+
+    private final class MultipartUpload implements Upload {
+        private final String name;
+        private final String id;
+
+        MultipartUpload(String name, String id) {
+            this.name = name;
+            this.id = id;
+        }
+
+        @Override
+        public void complete(byte[] bytes) throws IOException {
+            try {
+                String tag = client.uploadPart(
+                                part -> part.bucket(bucket)
+                                        .key(prefix + name)
+                                        .uploadId(id)
+                                        .partNumber(1)
+                                        .contentMD5(Md5Utils.md5AsBase64(bytes)),
+                                RequestBody.fromBytes(bytes))
+                        .eTag();
+                CompletedPart part =
+                        CompletedPart.builder().partNumber(1).eTag(tag).build();
+                client.completeMultipartUpload(complete -> complete.bucket(bucket)
+                        .key(prefix + name)
+                        .uploadId(id)
+                        .multipartUpload(all -> all.parts(part)));
+            } catch (SdkException e) {
+                throw failure("writing " + S3ObjectStore.this + name, e);
+            }
+            try {
+                delete(List.of(name + UPLOAD));
+            } catch (IOException _) {
+                // The file is stored, and failing now would have it stored once more. The next sweep deletes the id.
+            }
+        }
+
+        @Override
+        public void cancel() throws IOException {
+            try {
+                client.abortMultipartUpload(
+                        abort -> abort.bucket(bucket).key(prefix + name).uploadId(id));
+            } catch (NoSuchUploadException _) {
+                // It has been completed or cancelled already.
+            } catch (SdkException e) {
+                throw failure("cancelling the upload of " + S3ObjectStore.this + name, e);
+            }
+            delete(List.of(name + UPLOAD));
+        }
     }
 }

@@ -32,6 +32,28 @@ record ShardFiles(ObjectStore vault, String folder) {
     ByteString store(byte[] bytes) throws IOException {
         ByteString file = checksum(bytes);
         vault.put(pathOf(file), bytes);
+        return readBack(file, bytes);
+    }
+
+    /** Files of orders are stored in two steps, so that a sweep for erased data can stop a writer that has stood still. */
+    Pending begin(byte[] bytes) throws IOException {
+        ByteString file = checksum(bytes);
+        ObjectStore.Upload upload = vault.beginUpload(pathOf(file));
+        return new Pending() {
+            @Override
+            public ByteString store() throws IOException {
+                upload.complete(bytes);
+                return readBack(file, bytes);
+            }
+
+            @Override
+            public void cancel() throws IOException {
+                upload.cancel();
+            }
+        };
+    }
+
+    private ByteString readBack(ByteString file, byte[] bytes) throws IOException {
         if (!Arrays.equals(bytes, vault.read(pathOf(file), 0, bytes.length))) {
             // Nothing names it, and no erasure could read it.
             vault.delete(List.of(pathOf(file)));
@@ -94,6 +116,14 @@ record ShardFiles(ObjectStore vault, String folder) {
         } catch (NoSuchAlgorithmException e) {
             throw new AssertionError("every JDK has SHA-256", e);
         }
+    }
+
+    /** A file whose upload has begun. */
+    interface Pending {
+        /** As {@link ShardFiles#store}. */
+        ByteString store() throws IOException;
+
+        void cancel() throws IOException;
     }
 
     /** The blocks of one file. */

@@ -72,6 +72,22 @@ class FileEraserTest {
     }
 
     @Test
+    void aSweeperThatStandsStillAcrossALaterSweepAndThenDiesWritesNoErasedData() throws IOException {
+        AtomicInteger checks = new AtomicInteger();
+        StoreWorker.Task standStillAndDie = () -> {
+            if (checks.incrementAndGet() == AFTER_READING) {
+                erase("bob", 0, () -> {});
+            } else if (checks.get() > AFTER_READING) {
+                throw new IOException("dead");
+            }
+        };
+
+        assertThatThrownBy(() -> erase("ada", standStillAndDie)).hasMessage("dead");
+
+        assertThat(wholeOrdersByFile()).containsExactly(List.of("ada", "cy"));
+    }
+
+    @Test
     void triesThatFailBeforeTheDeletionLeaveOneReplacement() throws IOException {
         for (int tries = 0; tries < 3; tries++) {
             assertThatThrownBy(() -> erase("ada", BEFORE_DELETING, () -> {
@@ -88,15 +104,19 @@ class FileEraserTest {
 
     private void erase(String customer, int moment, StoreWorker.Task meanwhile) throws IOException {
         AtomicInteger checks = new AtomicInteger();
+        erase(customer, () -> {
+            if (checks.incrementAndGet() == moment) {
+                meanwhile.run();
+            }
+        });
+    }
+
+    private void erase(String customer, StoreWorker.Task atEachCheck) throws IOException {
         var _ = new FileEraser(
                         List.of(Erasure.newBuilder()
                                 .setNewestOrder(keyOf(customer))
                                 .build()),
-                        () -> {
-                            if (checks.incrementAndGet() == moment) {
-                                meanwhile.run();
-                            }
-                        })
+                        atEachCheck)
                 .eraseFrom(orders, file, Bytes.of(++nonces));
     }
 

@@ -87,5 +87,17 @@ class ObjectStoreTest {
         assertThat(vault.list("a")).containsExactlyInAnyOrder("a/b/file", "a/c");
         vault.delete(List.of("a/b/file", "a/b/other"));
         assertThat(vault.list("a")).containsExactly("a/c");
+
+        ObjectStore.Upload late = vault.beginUpload("a/b/late");
+        ObjectStore.Upload elsewhere = vault.beginUpload("a/d/file");
+        vault.beginUpload("a/d/given-up").cancel();
+        vault.cancelUploads("a/b");
+        assertThatThrownBy(() -> late.complete(bytes))
+                .isInstanceOf(IOException.class)
+                .hasMessageContaining("a/b/late");
+        elsewhere.complete(bytes);
+        elsewhere.cancel();
+        assertThat(vault.list("a")).containsExactlyInAnyOrder("a/c", "a/d/file");
+        assertThat(vault.read("a/d/file", 0, bytes.length)).isEqualTo(bytes);
     }
 }

@@ -156,12 +156,13 @@ class PackerTest {
                     .put(key, copy);
         }
         for (var batch : batches.entrySet()) {
-            new Packer(
-                            ShardFiles.orders(vault, ARCHIVE, 0),
-                            ShardFiles.indexes(vault, ARCHIVE, 0),
-                            SMALL,
-                            Bytes.of(random.nextLong()))
-                    .add(batch.getKey(), new ArrayList<>(batch.getValue().values()))
+            Packer packer = new Packer(
+                    ShardFiles.orders(vault, ARCHIVE, 0),
+                    ShardFiles.indexes(vault, ARCHIVE, 0),
+                    SMALL,
+                    Bytes.of(random.nextLong()));
+            packer.finish(packer.begin(
+                            batch.getKey(), new ArrayList<>(batch.getValue().values())))
                     .forEach(slice -> slices.put(slice.getTo(), slice));
         }
     }
@@ -192,6 +193,26 @@ class PackerTest {
         @Override
         public void put(String name, byte[] bytes) {
             assertThat(files.put(name, bytes)).isNull();
+        }
+
+        @Override
+        public Upload beginUpload(String name) {
+            return new Upload() {
+                @Override
+                public void complete(byte[] bytes) {
+                    put(name, bytes);
+                }
+
+                @Override
+                public void cancel() {
+                    throw new UnsupportedOperationException();
+                }
+            };
+        }
+
+        @Override
+        public void cancelUploads(String folder) {
+            throw new UnsupportedOperationException();
         }
 
         @Override

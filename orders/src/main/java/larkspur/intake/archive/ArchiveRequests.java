@@ -57,10 +57,7 @@ public final class ArchiveRequests {
                         yield result.setDone(true);
                     }
                     case SWEEP -> result.setSweep(ErasureQueue.answer(tx, chore.getSweep()));
-                    case WROTE_BATCH -> {
-                        ErasureQueue.sweepAgainAfter(tx, chore.getWroteBatch());
-                        yield result.setDone(true);
-                    }
+                    case MAY_WRITE -> result.setDone(ErasureQueue.hasNoSweepBegunSince(tx, chore.getMayWrite()));
                     case RESTORE -> result.setDone(ArchivedOrderEvents.restore(tx, chore.getRestore()));
                     case KIND_NOT_SET -> throw new IllegalArgumentException("a chore that this version doesn't know");
                 });
@@ -71,7 +68,7 @@ public final class ArchiveRequests {
                 request.getFrom().isEmpty() ? OrderKeys.startOf(tx.range().first()) : request.getFrom();
         Gathered.Builder gathered = Gathered.newBuilder()
                 .setEdition(ArchiveCatalog.edition(tx))
-                .setErasures(ErasureQueue.count(tx))
+                .setErasures(ErasureQueue.mark(tx))
                 .setSlice(ArchiveCatalog.sliceOf(tx, from));
         long buckets = Math.ceilDiv(MOST_EVER_STORED * tx.range().size(), Backlogs.accepted(tx) + 1);
         ByteString end = OrderKeys.startOf(tx.range().end());

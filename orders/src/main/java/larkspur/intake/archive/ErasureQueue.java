@@ -6,6 +6,7 @@ import larkspur.intake.orders.LostOrders;
 import larkspur.intake.tables.Tables;
 import larkspur.intake.v1.Erasure;
 import larkspur.intake.v1.ErasureBounds;
+import larkspur.intake.v1.ErasureMark;
 import larkspur.intake.v1.Sweep;
 import larkspur.intake.v1.SweepProgress;
 import larkspur.spi.Bytes;
@@ -15,12 +16,8 @@ import larkspur.spi.Transaction;
 public final class ErasureQueue {
     /** A sweep begins when the oldest erasure has waited this part of its time. Two sweeps then fit into the rest. */
     private static final int PARTS_UNTIL_DUE = 4;
-    /** An archivist that had copied an order before its erasure has nearly always written its file after this part. */
-    private static final int PARTS_UNTIL_SETTLED = 8;
     /** With the longest ids they take a megabyte. */
     private static final int MOST_IN_A_SWEEP = 4096;
-    /** Of those that have been swept, for a file that is written late. The log of actions names as many. */
-    private static final int KEPT = 100_000;
 
     private ErasureQueue() {}
 
@@ -37,24 +34,19 @@ public final class ErasureQueue {
         Tables.ERASURE_BOUNDS.put(tx, ByteString.EMPTY, bounds.build());
     }
 
-    static long count(Transaction tx) {
-        return bounds(tx).getLast();
+    static ErasureMark mark(Transaction tx) {
+        return ErasureMark.newBuilder()
+                .setCount(bounds(tx).getLast())
+                .setTimeline(tx.timeline())
+                .setBuckets(tx.range().size())
+                .build();
     }
 
-    /** A file of orders that were copied after so many erasures has appeared. A sweep for any later one may have missed it, and is repeated. */
-    static void sweepAgainAfter(Transaction tx, long erasures) {
-        ErasureBounds bounds = bounds(tx);
-        if (erasures < bounds.getSweeping()) {
-            long swept = Math.min(bounds.getSwept(), Math.max(erasures, bounds.getLast() - KEPT));
-            Tables.ERASURE_BOUNDS.put(
-                    tx,
-                    ByteString.EMPTY,
-                    bounds.toBuilder()
-                            .setSwept(swept)
-                            .setSweeping(swept)
-                            .clearLastFile()
-                            .build());
-        }
+    /** Whether each erasure after the mark has yet to begin its sweep. */
+    static boolean hasNoSweepBegunSince(Transaction tx, ErasureMark mark) {
+        return mark.getTimeline() == tx.timeline()
+                && mark.getBuckets() == tx.range().size()
+                && mark.getCount() >= bounds(tx).getSweeping();
     }
 
     /** A late or repeated report does no harm: it is of another sweep, or has some files read again. */
@@ -92,32 +84,18 @@ public final class ErasureQueue {
         bounds.setLastFile(progress.getLastFile());
         while (progress.getEnd() && bounds.getSwept() < bounds.getSweeping()) {
             bounds.setSwept(bounds.getSwept() + 1);
-            if (bounds.getSwept() > KEPT) {
-                Tables.ERASURES.delete(tx, Bytes.of(bounds.getSwept() - KEPT));
-            }
+            Tables.ERASURES.delete(tx, Bytes.of(bounds.getSwept()));
         }
     }
 
     private static void beginIfDue(Transaction tx, ErasureBounds.Builder bounds, long withinMillis) {
-        ByteString first = Bytes.of(bounds.getSwept() + 1);
-        Erasure oldest = Tables.ERASURES.get(tx, first);
-        if (bounds.getSweeping() > bounds.getSwept()
-                || oldest == null
-                || ageOf(tx, oldest) < withinMillis / PARTS_UNTIL_DUE) {
-            return;
+        Erasure oldest = Tables.ERASURES.get(tx, Bytes.of(bounds.getSwept() + 1));
+        if (bounds.getSweeping() == bounds.getSwept()
+                && oldest != null
+                && tx.elapsedMillis() - oldest.getElapsedMillis() >= withinMillis / PARTS_UNTIL_DUE) {
+            bounds.setRound(bounds.getRound() + 1)
+                    .setSweeping(Math.min(bounds.getLast(), bounds.getSwept() + MOST_IN_A_SWEEP));
         }
-        bounds.setRound(bounds.getRound() + 1);
-        Tables.ERASURES.scan(tx, ByteString.EMPTY, first, (number, erasure) -> {
-            boolean settled = ageOf(tx, erasure) >= withinMillis / PARTS_UNTIL_SETTLED;
-            if (settled) {
-                bounds.setSweeping(Bytes.longAt(number, 0));
-            }
-            return settled && bounds.getSweeping() - bounds.getSwept() < MOST_IN_A_SWEEP;
-        });
-    }
-
-    private static long ageOf(Transaction tx, Erasure erasure) {
-        return tx.elapsedMillis() - erasure.getElapsedMillis();
     }
 
     private static ErasureBounds bounds(Transaction tx) {

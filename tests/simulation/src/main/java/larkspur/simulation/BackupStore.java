@@ -67,6 +67,16 @@ final class BackupStore implements ObjectStore {
     }
 
     @Override
+    public Upload beginUpload(String name) {
+        throw new UnsupportedOperationException("only the archive uploads in two steps");
+    }
+
+    @Override
+    public void cancelUploads(String folder) {
+        throw new UnsupportedOperationException("only the archive uploads in two steps");
+    }
+
+    @Override
     public byte[] read(String name, int offset, int length) throws IOException {
         requireUp();
         byte[] file = files.get(name);

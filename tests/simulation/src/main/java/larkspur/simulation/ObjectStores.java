@@ -6,11 +6,13 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.Executor;
@@ -45,11 +47,14 @@ final class ObjectStores {
     private final SortedMap<String, byte[]> shared = new TreeMap<>();
     private final Map<Integer, Map<String, byte[]>> mountPoints = new HashMap<>();
     private final Map<Integer, Trouble> troubles = new HashMap<>();
+    private final Set<String> uploads = new HashSet<>();
     private Map<String, byte[]> copiedFiles = Map.of();
     private Optional<Duration> age;
     private boolean stalls = true;
     private Duration writersDelay = Duration.ZERO;
     private long reads;
+    private Runnable afterUploadBegins = () -> {};
+    private Runnable afterWrite = () -> {};
 
     /** A plan without faults of the archive has none. */
     ObjectStores(Plan plan, Plant plant, Story story, Dice dice) {
@@ -79,6 +84,14 @@ final class ObjectStores {
     /** For the work that writers are given from now on. */
     void delayWrites(Duration delay) {
         writersDelay = delay;
+    }
+
+    void afterEachUploadBegins(Runnable listener) {
+        afterUploadBegins = listener;
+    }
+
+    void afterEachWrite(Runnable listener) {
+        afterWrite = listener;
     }
 
     boolean isInUse() {
@@ -172,6 +185,35 @@ final class ObjectStores {
                 throw new AssertionError(name + " was written twice");
             }
             story.count("archive files written", 1);
+            afterWrite.run();
+        }
+
+        @Override
+        public Upload beginUpload(String name) throws IOException {
+            var _ = folder();
+            uploads.add(name);
+            afterUploadBegins.run();
+            return new Upload() {
+                @Override
+                public void complete(byte[] bytes) throws IOException {
+                    if (!uploads.remove(name)) {
+                        throw new IOException("the upload of " + name + " has been cancelled");
+                    }
+                    put(name, bytes);
+                }
+
+                @Override
+                public void cancel() {
+                    uploads.remove(name);
+                }
+            };
+        }
+
+        @Override
+        public void cancelUploads(String folder) throws IOException {
+            if (folder().equals(shared)) {
+                uploads.removeIf(name -> name.startsWith(folder + "/"));
+            }
         }
 
         @Override

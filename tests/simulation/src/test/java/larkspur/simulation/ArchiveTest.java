@@ -577,6 +577,28 @@ class ArchiveTest {
         }
 
         @Override
+        public Upload beginUpload(String name) throws IOException {
+            Upload upload = vault.beginUpload(name);
+            return new Upload() {
+                @Override
+                public void complete(byte[] bytes) throws IOException {
+                    upload.complete(bytes);
+                    written = bytes;
+                }
+
+                @Override
+                public void cancel() throws IOException {
+                    upload.cancel();
+                }
+            };
+        }
+
+        @Override
+        public void cancelUploads(String folder) throws IOException {
+            vault.cancelUploads(folder);
+        }
+
+        @Override
         public String identityOf(String name) throws IOException {
             return vault.identityOf(name);
         }

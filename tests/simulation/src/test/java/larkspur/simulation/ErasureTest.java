@@ -217,7 +217,7 @@ class ErasureTest {
     }
 
     @Test
-    void aFileThatIsWrittenOnlyAfterTheSweepIsSweptAsWell() {
+    void aWriterThatStandsStillAcrossTheSweepBeforeItsUploadBeginsWritesNoErasedData() {
         run(shop -> {
             place(shop, KEPT, 1);
             archiveAfter(shop, Duration.ofSeconds(2));
@@ -228,10 +228,26 @@ class ErasureTest {
             shop.world.vaults.delayWrites(Duration.ZERO);
 
             erase(shop, ERASED);
-            shop.world.simulation.runUntil(() -> archiveText(shop).contains(secretOf(ERASED)), Duration.ofSeconds(45));
-            shop.idle(10);
 
-            assertThat(archiveText(shop).contains(secretOf(ERASED))).isFalse();
+            assertNeverInArchive(shop);
+        });
+    }
+
+    @Test
+    void aWriterThatStandsStillAcrossTheSweepJustBeforeItsWriteWritesNoErasedData() {
+        run(shop -> {
+            place(shop, KEPT, 1);
+            archiveAfter(shop, Duration.ofSeconds(2));
+            awaitArchived(shop);
+            place(shop, ERASED, 1);
+            shop.world.vaults.afterEachUploadBegins(() -> shop.world.vaults.delayWrites(Duration.ofSeconds(40)));
+            shop.idle(5);
+            shop.world.vaults.afterEachUploadBegins(() -> {});
+            shop.world.vaults.delayWrites(Duration.ZERO);
+
+            erase(shop, ERASED);
+
+            assertNeverInArchive(shop);
         });
     }
 
@@ -256,6 +272,15 @@ class ErasureTest {
                 shop.world.simulation.runFor(Duration.ofMillis(100));
             }
         });
+    }
+
+    /** Not even for a moment, since the writer may die at any. */
+    private static void assertNeverInArchive(Shop shop) {
+        shop.world.vaults.afterEachWrite(() -> assertThat(archiveText(shop).contains(secretOf(ERASED)))
+                .as("in the archive")
+                .isFalse());
+        shop.idle(WITHIN_SECONDS);
+        awaitArchived(shop);
     }
 
     private static void run(Consumer<Shop> script) {
