@@ -51,7 +51,26 @@ and the row share, answers 503 to others, and reads unready. That time only choo
 A node that had joined has no options to go by, and at first accepted the old key until that vote was committed, for about 240 ms. A test on real processes came upon that by chance. Starting nodes now put the digests of what they propose
 in their stamps. A node that hears of one while it catches up passes it on, and answers 503 to that kind of key until the row has the digest or the 5 s are over.
 
-That test then failed again on a busy machine. In a run that passed, 2.2 of the 5 s went by before the directory had a leader, so they had probably run out. They now count from when the directory works, or from 20 s on if it doesn't.
+That test then failed again on a busy machine. In a run that passed, 2.2 of the 5 s went by before the directory had a leader, so they had probably run out. The next fix counted them from when the directory works, or from 20 s on if it doesn't.
+
+### No timer ends the vote
+
+Both fixes were wrong in the same way: the row's answer to the old key is 200, so the time chose more than I had thought. A simulated test now cuts all links in the middle of such a start.
+Before the second fix a cut of 6 s let the old key in. With it, the key got in after a cut of 90 s before the directory worked, and after one of only 6 s just afterwards. It also got in where three of six founders started 40 s after the others.
+The failed runs kept no node logs, so these tests show that the timer gives that very failure, and not that nothing else did.
+
+| Rule | Why not |
+|---|---|
+| A longer timer | A vote can take any time |
+| Wait until the row has the proposed digest | A mistyped key never gets there |
+| Wait until the proposer's seat has it | Hearsay of a proposer that has died would go round for ever. And between the first vote and the deciding one, a node that has heard of only the first would accept the old key |
+| **Ask the directory's leader, which answers once it awaits no vote** | Chosen (`AwaitedVotes`) |
+
+Each stamp says whether its node is about to vote. The leader awaits those nodes, and founders that it has not heard since it started. It gives one up after a minute of silence while it leads. That clock only says who is down: a founder
+that votes later is one more step of a rolling restart, during which the old key is rightly valid. A node that knows of no proposal asks nobody, so an ordinary start still needs no directory.
+
+The price is that a node which starts beside an edited key answers 503 for as long as the directory is down, and for a minute if a founder stays away. Nodes that keep running, or that catch up among themselves without hearing
+any founder, go by the old row until the new one reaches them.
 
 ## How are keys kept?
 

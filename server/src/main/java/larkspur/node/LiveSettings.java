@@ -40,14 +40,6 @@ import org.slf4j.LoggerFactory;
 public final class LiveSettings {
     private static final Logger LOG = LoggerFactory.getLogger(LiveSettings.class);
 
-    /** Several times as long as it takes founders that start together to have their new options committed. */
-    private static final Duration VOTE = Duration.ofSeconds(5);
-
-    /** A vote can't begin until the directory works, but orders must not wait for the directory without end. */
-    private static final Duration LONGEST_WAIT_FOR_DIRECTORY = Duration.ofSeconds(20);
-
-    private static final Duration LOOK = Duration.ofMillis(250);
-
     /** The limits and times. */
     record Tuning(
             long backlogLimit, Duration retryBudget, Duration keyWindow, Duration callTimeout, Duration repairAfter) {}
@@ -94,7 +86,9 @@ public final class LiveSettings {
         }
         tuning = read();
         directory.onSettings(this::review);
-        directory.announceProposals(() -> stage == Stage.SETTLED ? Map.of() : options.openProposals());
+        directory.announceProposals(
+                () -> stage == Stage.SETTLED ? Map.of() : options.openProposals(),
+                () -> (stage == Stage.CATCHING_UP && isFounder()) || options.awaitsVerdict());
     }
 
     /** Keeps the API's keys and rules current from now on. */
@@ -134,9 +128,13 @@ public final class LiveSettings {
 
     /** Since {@code off} discards events, it counts only once it can't be that of an old disk, or about to be outvoted. */
     FeedSettings feed() {
-        FeedSettings feed = new FeedSettings(
-                text(ClusterOption.FEED), text(ClusterOption.FEED_TOPIC), text(ClusterOption.FEED_PROPERTIES));
+        FeedSettings feed = clustersFeed();
         return feed.mode() == FeedMode.OFF && stage != Stage.SETTLED ? FeedSettings.NONE : feed;
+    }
+
+    private FeedSettings clustersFeed() {
+        return new FeedSettings(
+                text(ClusterOption.FEED), text(ClusterOption.FEED_TOPIC), text(ClusterOption.FEED_PROPERTIES));
     }
 
     private StoreAddress store(ClusterOption.Store options) {
@@ -204,11 +202,10 @@ public final class LiveSettings {
     }
 
     private void review() {
-        if (stage == Stage.CATCHING_UP && directory.hasCaughtUp()) {
-            stage = Stage.VOTING;
-            endVoteLater(LONGEST_WAIT_FOR_DIRECTORY);
-        }
         tuning = read();
+        if (stage == Stage.CATCHING_UP && directory.hasCaughtUp()) {
+            awaitVotes();
+        }
         listeners.forEach(Runnable::run);
         if (stage != Stage.CATCHING_UP) {
             // The directory may be in the middle of a tick.
@@ -217,24 +214,30 @@ public final class LiveSettings {
         }
     }
 
-    private void endVoteLater(Duration patience) {
-        if (!directory.isConfirmed() && !options.openProposals().isEmpty() && patience.isPositive()) {
-            loop.schedule(LOOK, () -> endVoteLater(patience.minus(LOOK)));
-        } else {
-            loop.schedule(VOTE, () -> {
-                stage = Stage.SETTLED;
-                review();
-            });
+    /** No time ends the wait, since a vote may take any time. A node with nothing at stake doesn't wait, and so needs no directory. */
+    private void awaitVotes() {
+        if (options.openProposals().isEmpty() && clustersFeed().mode() != FeedMode.OFF) {
+            stage = Stage.SETTLED;
+            return;
         }
+        stage = Stage.VOTING;
+        // The directory may be in the middle of a tick.
+        loop.execute(() -> directory.afterVotes(() -> {
+            stage = Stage.SETTLED;
+            review();
+        }));
+    }
+
+    private boolean isFounder() {
+        return own.id() < own.cluster().nodes().size();
     }
 
     private Tuning read() {
-        boolean isFounder = own.id() < own.cluster().nodes().size();
         for (ClusterOption option : ClusterOption.values()) {
             Setting setting = row().getByNameMap().get(option.flag);
             Optional<String> text = setting == null
                     // The keys that a node has from its last join may have been replaced since.
-                    ? Optional.of(option.textIn(own.cluster())).filter(_ -> !option.secret || isFounder)
+                    ? Optional.of(option.textIn(own.cluster())).filter(_ -> !option.secret || isFounder())
                     : codec.decode(option, setting);
             texts.compute(option, (_, _) -> text.orElse(null));
         }

@@ -28,6 +28,7 @@ final class OwnOptions {
 
     private final SortedMap<String, Option> options = new TreeMap<>();
     private boolean declared;
+    private boolean judged;
 
     /** Make it before the directory starts. */
     OwnOptions(Loop loop, Directory directory, int node) {
@@ -79,6 +80,11 @@ final class OwnOptions {
                 .toList();
     }
 
+    /** Whether it proposes any, and the directory has yet to judge them. */
+    boolean awaitsVerdict() {
+        return !judged && !proposed().isEmpty();
+    }
+
     /** The digests, by flag, of those and of what the peers that started with this node propose, as far as the cluster lacks them. */
     Map<String, Long> openProposals() {
         Map<String, Long> open = new TreeMap<>(directory.peersProposals());
@@ -117,7 +123,8 @@ final class OwnOptions {
     private void submit() {
         Declaration.Builder declaration = Declaration.newBuilder().setNode(node).addAllOptions(options.values());
         directory.submit(Command.newBuilder().setDeclare(declaration), outcome -> {
-            if (!(outcome instanceof Directory.Done)) {
+            judged = outcome instanceof Directory.Done;
+            if (!judged) {
                 loop.schedule(PAUSE, this::submit);
             }
         });

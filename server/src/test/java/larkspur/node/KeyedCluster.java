@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import larkspur.api.HttpApi;
 import larkspur.api.Keys;
@@ -37,6 +38,7 @@ import larkspur.feed.KafkaSink;
 import larkspur.replication.Stores;
 import larkspur.testkit.SimulatedCluster;
 import larkspur.testkit.SimulatedDisk;
+import larkspur.testkit.SimulatedNetwork;
 import larkspur.testkit.SimulatedProcess;
 import larkspur.testkit.Simulation;
 import larkspur.transport.Headers;
@@ -116,6 +118,15 @@ final class KeyedCluster {
 
     void run(int seconds) {
         simulation.runFor(Duration.ofSeconds(seconds));
+    }
+
+    void runUntilAny(List<Integer> numbers, Predicate<Directory> condition) {
+        simulation.runUntil(
+                () -> numbers.stream().map(number -> node(number).directory()).anyMatch(condition), PATIENCE);
+    }
+
+    SimulatedNetwork network() {
+        return simulation.network();
     }
 
     HttpResponse get(int node, String path, String key) {

@@ -6,9 +6,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import larkspur.directory.Directory;
 import larkspur.testkit.SimulatedDisk;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -37,18 +40,21 @@ class LiveSettingsTest {
         assertThat(differingOptions(cluster, 0)).isEmpty();
     }
 
-    @Test
-    void foundersThatAllStartWithANewKeyNeverAcceptTheOldOneNorRefuseTheNew() {
+    /** Without a pause they hear the old processes' last messages, and vote before a request has waited long enough for a 503. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void foundersThatAllStartWithANewKeyNeverAcceptTheOldOneNorRefuseTheNew(boolean afterAPause) {
         KeyedCluster cluster = new KeyedCluster(3);
-        // So that no message of the old processes is still on its way.
-        FOUNDERS.forEach(cluster::stop);
-        cluster.run(1);
+        if (afterAPause) {
+            FOUNDERS.forEach(cluster::stop);
+            cluster.run(1);
+        }
         FOUNDERS.forEach(founder -> cluster.start(founder, NEW));
 
         Map<String, List<Integer>> seen = cluster.watch(15, FOUNDERS, OLD, NEW);
 
-        assertThat(seen.get(OLD)).containsOnly(503, 401);
-        assertThat(seen.get(NEW)).containsOnly(503, 200);
+        assertThat(Set.copyOf(seen.get(OLD))).isEqualTo(afterAPause ? Set.of(503, 401) : Set.of(401));
+        assertThat(Set.copyOf(seen.get(NEW))).isEqualTo(afterAPause ? Set.of(503, 200) : Set.of(200));
         assertOnlyKey(cluster, FOUNDERS, NEW, OLD);
     }
 
@@ -67,6 +73,58 @@ class LiveSettingsTest {
         assertThat(seen.get(OLD)).isSubsetOf(503, 401);
         assertThat(seen.get(NEW)).isSubsetOf(503, 200);
         assertOnlyKey(cluster, joined, NEW, OLD);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, 6", "false, 90", "true, 6", "true, 90"})
+    void theOldKeyStaysOutHoweverLongTheVoteOnANewOneStalls(boolean afterTheDirectoryWorks, int seconds) {
+        KeyedCluster cluster = new KeyedCluster(3);
+        cluster.join(3);
+        List<Integer> all = List.of(0, 1, 2, 3);
+        long before = cluster.atlas(3).settings().getNumber();
+        all.forEach(cluster::stop);
+        cluster.run(1);
+        cluster.start(3);
+        FOUNDERS.forEach(founder -> cluster.start(founder, NEW));
+        cluster.runUntilAny(all, afterTheDirectoryWorks ? Directory::isConfirmed : Directory::hasCaughtUp);
+        all.forEach(cluster.network()::isolate);
+
+        assertThat(Set.copyOf(cluster.watch(seconds, all, OLD).get(OLD))).containsOnly(503);
+        assertThat(cluster.atlas(3).settings().getNumber()).isEqualTo(before);
+
+        cluster.network().heal();
+        assertThat(Set.copyOf(cluster.watch(15, all, OLD).get(OLD))).isSubsetOf(503, 401);
+        assertOnlyKey(cluster, all, NEW, OLD);
+    }
+
+    /** Nodes 0 to 2 hold the directory, and are one vote short of a majority. */
+    @Test
+    void theVoteOnANewKeyWaitsForFoundersThatStartLater() {
+        KeyedCluster cluster = new KeyedCluster(6);
+        List<Integer> all = List.of(0, 1, 2, 3, 4, 5);
+        List<Integer> early = all.subList(0, 3);
+        all.forEach(cluster::stop);
+        early.forEach(founder -> cluster.start(founder, NEW));
+        assertThat(Set.copyOf(cluster.watch(40, early, OLD).get(OLD))).containsOnly(503);
+
+        all.subList(3, 6).forEach(founder -> cluster.start(founder, NEW));
+        assertThat(Set.copyOf(cluster.watch(15, all, OLD).get(OLD))).isSubsetOf(503, 401);
+        assertOnlyKey(cluster, all, NEW, OLD);
+    }
+
+    @Test
+    void aFounderThatDiesBeforeItVotesForANewKeyLeavesTheOldOneInUse() {
+        KeyedCluster cluster = new KeyedCluster(3);
+        FOUNDERS.forEach(cluster::stop);
+        cluster.run(1);
+        List<Integer> unedited = List.of(0, 1);
+        unedited.forEach(founder -> cluster.start(founder, OLD));
+        cluster.start(2, NEW);
+        cluster.runUntilAny(FOUNDERS, Directory::isConfirmed);
+        cluster.stop(2);
+        cluster.run(75);
+
+        assertOnlyKey(cluster, unedited, OLD, NEW);
     }
 
     @ParameterizedTest

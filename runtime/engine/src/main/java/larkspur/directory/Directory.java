@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiFunction;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -63,6 +64,7 @@ public final class Directory {
     private final ColdStarts coldStarts;
     private final RestoreCount restores;
     private final MapCatchUp catchUp;
+    private final AwaitedVotes votes;
     private final MapSaver saver;
     private final Worker planner;
     /** Nodes of a younger history, which are dismissed once this one's directory has answered. */
@@ -81,6 +83,7 @@ public final class Directory {
     private final Set<GroupId> led = new HashSet<>();
 
     private Supplier<Map<String, Long>> proposals = Map::of;
+    private BooleanSupplier aboutToVote = () -> false;
     private Runnable settingsListener = () -> {};
     private @Nullable DirectoryLeader keeper;
 
@@ -107,6 +110,7 @@ public final class Directory {
         this.saver = new MapSaver(self.disk(), atlas, stores.newWorker("map"));
         this.planner = stores.newWorker("planner");
         this.restores = new RestoreCount(self.disk());
+        this.votes = new AwaitedVotes(self.loop(), atlas);
         this.catchUp = new MapCatchUp(self, atlas, courier, stores, () -> settingsListener.run());
     }
 
@@ -116,6 +120,7 @@ public final class Directory {
                 .setRestores(restores.count())
                 .setCaughtUp(catchUp.isDone())
                 .putAllProposed(proposals.get())
+                .setAboutToVote(aboutToVote.getAsBoolean())
                 .build();
     }
 
@@ -167,9 +172,26 @@ public final class Directory {
         settingsListener = listener;
     }
 
-    /** Sets where the digests come from, by name, of the settings that this node tells its peers may be about to change. */
-    public void announceProposals(Supplier<Map<String, Long>> source) {
-        proposals = source;
+    /**
+     * Sets what this node tells its peers of the settings.
+     *
+     * @param proposals the digests, by name, of those that may be about to change
+     * @param aboutToVote whether this node's own options may yet change any
+     */
+    public void announceProposals(Supplier<Map<String, Long>> proposals, BooleanSupplier aboutToVote) {
+        this.proposals = proposals;
+        this.aboutToVote = aboutToVote;
+    }
+
+    /** Calls back once this node's map shows the votes of all nodes that are starting. That takes a working directory. */
+    public void afterVotes(Runnable callback) {
+        petitions.submit(Command.newBuilder().setRefresh(true).setAfterVotes(true), outcome -> {
+            if (outcome instanceof Done) {
+                callback.run();
+            } else {
+                afterVotes(callback);
+            }
+        });
     }
 
     /** What peers announced in that way while this node was catching up. */
@@ -362,6 +384,7 @@ public final class Directory {
     private Store.Leader lead(Store store) {
         // An era must go on from all that this node has agreed to follow.
         saver.flush();
+        votes.forgetSilence();
         DirectoryLeader.Audience audience = new DirectoryLeader.Audience() {
             @Override
             public void confirm(News map) {
@@ -476,7 +499,7 @@ public final class Directory {
             }
         } else if (takeNews(from, stamp, newsOf(message))) {
             Runnable rest = () -> {
-                confirmBy(stamp);
+                confirmBy(from, stamp);
                 inquiry.hear(from, stamp);
                 act(from, stamp.getVersion(), message);
             };
@@ -488,9 +511,10 @@ public final class Directory {
         }
     }
 
-    private void confirmBy(Stamp stamp) {
+    private void confirmBy(int from, Stamp stamp) {
         restores.raiseTo(stamp.getRestores());
         vetting.confirmBy(stamp);
+        votes.hear(from, stamp);
         catchUp.hear(stamp);
         if (isConfirmed()) {
             wait.end();
@@ -501,7 +525,7 @@ public final class Directory {
         if (refuses(from, stamp)) {
             return false;
         }
-        confirmBy(stamp);
+        confirmBy(from, stamp);
         boolean admitted = vetting.admitsToGates(stamp);
         if (!admitted) {
             courier.ask(from);
@@ -596,7 +620,7 @@ public final class Directory {
                 courier.briefed(from, version, message.getBriefing());
             }
             case COMMAND -> {
-                if (leading == null) {
+                if (leading == null || (message.getCommand().getAfterVotes() && !votes.isEmpty())) {
                     brief(from, version);
                 } else {
                     leading.execute(
