@@ -27,14 +27,28 @@ A split waits while a shard has over 10,000 open orders, which bounds that entry
 An old copy of the parent must never call for orders that the child has handled. [The model](../tests/models/split.pml) charges twice without any one of these rules.
 
 1. The parent installs the child's first fence, and only then replaces its own. A recovery of an old copy then either sees the child's name or loses the race.
-2. It makes no call from there to the fork, and forks only when every region has its new fence.
-3. It may give the split up if a provider falls silent, but not after a cold start, when it may be a copy whose original has forked.
+2. It forks only when every region has its new fence. It makes no call from there on, so that none is in flight.
+3. It may give the split up if a provider falls silent. A cold start always ends the split, but the shard may then be a copy whose original has forked. So it calls a region only once it has also *revoked* the child's first fence there, which fails if the child has run.
 4. Recovery takes every name that was split off from the shard's buckets. A child's name has random digits, since a restored cluster makes the same number again.
-5. A child's recovery also fences an ancestor that has taken its buckets back.
+5. A child's recovery also fences an ancestor that has taken its buckets back, by a recovery or by revoking.
 
 The first design had the child wait for its parent's fence after the fork, which needed messages between the two groups. Rule 5 first recognised such an ancestor by its having the same fence as the child's name. The model found
 that the ancestor may have drawn another since. So fences now keep 24 of their random bits within a timeline.
-The model has one provider, one order, one copy that is started once and two recoveries: 671,287 states.
+The model has one provider, one order, one copy that is started once and two recoveries: 788,420 states.
+
+### A power cut in a split
+
+At first a split had to be finished after a cold start. If a provider was then down, the shard could neither fork nor call, and its backlog grew past what one entry can divide. It shed new orders at 10,000, which broke the promise to take orders through an outage.
+
+| Option | Why, or why not |
+|---|---|
+| Divide any backlog, over many entries | Six kinds of queue would have to resume a division after a failover, and the shard would still make no call to the provider that is up |
+| Fork at once, and let the child wait for its parent's fence | The parent may draw another fence first, and the child would then close for no reason |
+| Give up under a higher timeline, which rule 5 already saw | The backup, the keys of calls and the orders' versions all take a new timeline as proof of a recovery. An old copy would outrank its original in the backup before any provider had answered |
+| **Revoke the child's fence** | Chosen. It is one more request to each region, and removes the state in which a split can't be given up |
+
+We had rejected revoking because rule 5 could not see a parent that got its buckets back without a recovery. The answer is that the revoking fence is computed from the child's first one. A restored child that never ran recognises it under its own name, and then fences its parent and lists its calls.
+The parent's own fence goes in first, so a child that sees the mark also sees whom to fence. Until this change the model also needed the pause in calls of rule 2, but only for a copy that forked after a cold start.
 
 ## The rest
 
@@ -55,7 +69,7 @@ The seeds had passed 500 times before someone who had not written the code tried
 | Find | Fix |
 |---|---|
 | The first design let the child start a base of its own, and restored the parent as before the fork until then. That lost 6.5 s of orders where the backup promises 2 | The child's backup rests on its parent's, which also ended the wait for `--backup-wait` |
-| After a cold start a split can't be given up (rule 3), so it forked with a backlog of 200,000, and two nodes stood still | Such a shard sheds new orders at the bound. Giving up by taking the child's name away would keep it open, but the parent would then have its buckets back without a recovery, which rule 5 can't see |
+| After a cold start a split could not be given up, so it forked with a backlog of 200,000, and two nodes stood still | At first it shed new orders at the bound. [Now it gives the split up](#a-power-cut-in-a-split) |
 | A replica that reached the fork after the map had the child opened that empty, and waited for both peers. One death then closed the child | It waits up to 30 s for its own parent to fork |
 | A restore named a later time than it had reached, since a new leader's first segment is empty | Empty segments don't count |
 | `--to 65536` was accepted on three nodes, and can't be undone | At most 128 replicas on a node |

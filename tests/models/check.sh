@@ -98,7 +98,7 @@ fence() {
 # Each model within bounds that take seconds, and that are still wide enough to show the loss of one part.
 split() {
   model=split
-  for rule in NO_NEW_PARENT_FENCE NO_CHILD_FENCE_FIRST FORKING_EARLY CALLING_WHILE_SPLITTING GIVING_UP_COLD NO_FAMILY NO_USURPER; do
+  for rule in NO_NEW_PARENT_FENCE NO_CHILD_FENCE_FIRST FORKING_EARLY GIVING_UP_COLD NO_FAMILY NO_USURPER NO_REVOKER; do
     check 1 "$@" "-D$rule"
   done
   check 0 "$@"

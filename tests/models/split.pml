@@ -11,12 +11,12 @@
 #ifndef FORKING_EARLY
 #define FORKING_EARLY 0
 #endif
-#ifndef CALLING_WHILE_SPLITTING
-#define CALLING_WHILE_SPLITTING 0
-#endif
 #define FENCES 10
 #define NAMES 3
 #define RECOVERIES 2
+
+/* The fence that a parent puts on the name of a child that it has given up after a cold start. */
+#define REVOKED (FENCES + 1)
 #define BIT(n) (1 << (n))
 
 #define own c[me]
@@ -26,7 +26,7 @@
 
 /* Fence 0 stands for none. A group's fence is installed once it has nothing left to replace. */
 typedef Group { byte fence; short replaces; bool knowsCharge; bool closed }
-typedef Cluster { byte phase; byte childName; byte childFence; bool cold; Group parent; Group child }
+typedef Cluster { byte phase; byte childName; byte childFence; bool revoking; Group parent; Group child }
 
 /* The original, a second cluster, and the copy of the disks. */
 Cluster c[3];
@@ -37,7 +37,7 @@ byte held[NAMES];
 bool heard[NAMES];
 
 /* The recovery that a fence descends from. */
-byte origin[FENCES + 1];
+byte origin[REVOKED + 1];
 byte charges, fences = 1, names, starts, recoveries;
 
 /* A recovery's memory: whose it is (1 the parent, 2 the child), the fences that it saw, and the names that it has yet to take. */
@@ -48,7 +48,7 @@ inline copyGroup(to, from) {
 }
 
 inline copy(a, b) {
-  c[a].phase = c[b].phase; c[a].childName = c[b].childName; c[a].childFence = c[b].childFence; c[a].cold = c[b].cold;
+  c[a].phase = c[b].phase; c[a].childName = c[b].childName; c[a].childFence = c[b].childFence; c[a].revoking = c[b].revoking;
   copyGroup(c[a].parent, c[b].parent); copyGroup(c[a].child, c[b].child)
 }
 
@@ -77,7 +77,7 @@ inline take(name) {
   fi
 }
 
-#define HOLDS(g) (!g.closed && g.replaces == 0)
+#define HOLDS(g) (!g.closed && g.replaces == 0 && !own.revoking)
 #define LISTED(name) (seen[me * NAMES + name] && heard[name])
 #define EXISTS(name) (held[name] > 0 -> BIT(name) : 0)
 
@@ -90,8 +90,13 @@ active [2] proctype cluster() {
   /* A start on the copy, in place of the original or beside it. */
   :: d_step {
       copied && starts < STARTS && fences + 2 <= FENCES ->
-      starts++; copy(me, 2); running[me] = true; recovering[me] = 0; untaken[me] = 0; own.cold = true; draw(own.parent);
-      if :: own.phase == FORKED -> draw(own.child) :: own.phase == WHOLE -> own.childName = 0 :: else fi
+      starts++; copy(me, 2); running[me] = true; recovering[me] = 0; untaken[me] = 0; draw(own.parent);
+      if
+      :: own.phase == FORKED -> draw(own.child)
+      :: own.phase == SPLITTING -> own.phase = WHOLE; own.revoking = !GIVING_UP_COLD
+      :: else
+      fi;
+      if :: own.phase == WHOLE && !own.revoking -> own.childName = 0 :: else fi
     }
 
   :: d_step {
@@ -103,13 +108,19 @@ active [2] proctype cluster() {
     }
   :: d_step {
       running[me] && own.phase == WHOLE && own.childName > 0 && HOLDS(own.parent) && fences < FENCES ->
-      own.phase = SPLITTING; own.cold = false;
+      own.phase = SPLITTING;
 #ifndef NO_NEW_PARENT_FENCE
       draw(own.parent)
 #endif
     }
+  :: d_step { running[me] && own.phase == SPLITTING -> own.phase = WHOLE }
   :: d_step {
-      running[me] && own.phase == SPLITTING && (!own.cold || GIVING_UP_COLD) -> own.phase = WHOLE
+      running[me] && own.revoking && !own.parent.closed && own.parent.replaces == 0 ->
+      if
+      :: held[own.childName] == own.childFence || held[own.childName] == REVOKED ->
+        held[own.childName] = REVOKED; own.revoking = false; own.childName = 0
+      :: else -> own.parent.closed = true
+      fi
     }
   :: d_step {
       running[me] && own.phase == SPLITTING && !own.parent.closed && fences < FENCES && (own.parent.replaces == 0 || FORKING_EARLY) ->
@@ -119,7 +130,7 @@ active [2] proctype cluster() {
   :: d_step { running[me] && !own.parent.closed && own.parent.replaces -> install(own.parent, 0) }
   :: d_step { running[me] && !own.child.closed && own.child.replaces -> install(own.child, own.childName) }
   :: d_step {
-      running[me] && HOLDS(own.parent) && !own.parent.knowsCharge && (own.phase == WHOLE || (own.phase == SPLITTING && CALLING_WHILE_SPLITTING)) ->
+      running[me] && HOLDS(own.parent) && !own.parent.knowsCharge && own.phase == WHOLE ->
       charge(own.parent, 0)
     }
   :: d_step { running[me] && own.phase == FORKED && HOLDS(own.child) && !own.child.knowsCharge -> charge(own.child, own.childName) }
@@ -134,10 +145,13 @@ active [2] proctype cluster() {
       :: own.phase == FORKED ->
         recovering[me] = 2; draw(own.child); untaken[me] = BIT(own.childName) | EXISTS(1) | EXISTS(2);
 #ifndef NO_USURPER
-        untaken[me] = untaken[me] | (origin[held[0]] > 0 && origin[held[0]] == origin[held[own.childName]])
+        untaken[me] = untaken[me] | (origin[held[0]] > 0 && origin[held[0]] == origin[held[own.childName]]);
+#endif
+#ifndef NO_REVOKER
+        untaken[me] = untaken[me] | (held[own.childName] == REVOKED && origin[held[0]] == origin[own.childFence])
 #endif
       :: else ->
-        recovering[me] = 1; draw(own.parent); own.phase = WHOLE; own.childName = 0; untaken[me] = BIT(0);
+        recovering[me] = 1; draw(own.parent); own.phase = WHOLE; own.revoking = false; own.childName = 0; untaken[me] = BIT(0);
 #ifndef NO_FAMILY
         untaken[me] = untaken[me] | EXISTS(1) | EXISTS(2)
 #endif

@@ -112,7 +112,7 @@ final class Splitter {
         return fence.isOpen()
                 && fence.holdsAll()
                 && services.stream().noneMatch(ServiceRuntime::hasCallsInFlight)
-                && (!fence.mayGiveUpSplit() || objection().isEmpty());
+                && objection().isEmpty();
     }
 
     private void stepAfter(Duration pause) {
@@ -165,7 +165,6 @@ final class Splitter {
     }
 
     private void awaitFork() {
-        fence.shedNewWork(!fence.mayGiveUpSplit() && objection().isPresent());
         if (isReady()) {
             services.getFirst().store.requestSeal();
         }
@@ -174,11 +173,9 @@ final class Splitter {
             return;
         }
         waitsFor = objection().orElse(PROVIDERS);
-        if (fence.mayGiveUpSplit()) {
-            LOG.warn("The split of {} is put off, since it waits for {}", id, waitsFor);
-            fence.giveUpSplit();
-        }
-        stepAfter(fence.isSplitting() ? RETRY : AFTER_GIVING_UP);
+        LOG.warn("The split of {} is put off, since it waits for {}", id, waitsFor);
+        fence.giveUpSplit();
+        stepAfter(AFTER_GIVING_UP);
     }
 
     private Optional<String> objection() {

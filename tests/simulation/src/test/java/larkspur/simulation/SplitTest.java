@@ -7,6 +7,8 @@ import java.util.ArrayList;
 import java.util.List;
 import larkspur.api.Topology;
 import larkspur.load.v1.Exchange;
+import larkspur.platform.Buckets;
+import larkspur.platform.ShardMap;
 import larkspur.simulators.Provider;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -15,6 +17,8 @@ import tools.jackson.databind.JsonNode;
 
 /** Each run ends with every promise judged, and with the backlog's counts compared with the orders. */
 class SplitTest {
+    private static final Plan ONE_SHARD = Shop.small(Duration.ofMinutes(15), Duration.ofSeconds(1), 30);
+
     @Test
     void ordersGoOnWhileThreeShardsBecomeTwelveAndOldKeysFindTheirOrders() {
         Shop.run(shop -> {
@@ -26,11 +30,7 @@ class SplitTest {
             assertThat(during)
                     .allMatch(placing -> placing.getHttpStatus() == 202
                             && placing.getAnsweredMicros() - placing.getSentMicros() < 1_000_000);
-            assertThat(before)
-                    .allMatch(placing -> shop.repeat(placing)
-                            .getOrders(0)
-                            .getId()
-                            .equals(placing.getOrders(0).getId()));
+            assertKeysFindTheirOrders(shop, before);
         });
     }
 
@@ -114,18 +114,59 @@ class SplitTest {
     }
 
     @Test
-    void aSplitThatCannotBeGivenUpTakesNoMoreOrdersThanItCanDivide() {
+    void aShardTakesOrdersThroughAnOutageAfterAPowerCutInItsSplit() {
         Shop.run(Shop.small(Duration.ofMinutes(15), Duration.ofSeconds(1), 11_010), Plant.NONE, shop -> {
             shop.world.fleet.leaders().onSplitStep(_ -> shop.takeDown(Provider.PAYMENT));
             shop.askForShards(2);
             shop.idle(1);
             shop.cutPower(() -> shop.world.fleet.leaders().onSplitStep(_ -> {}));
 
-            shop.sell(55);
+            assertThat(shop.sell(55)).extracting(Exchange::getHttpStatus).containsOnly(202);
 
-            assertThat(shop.backlog("moving")).isBetween(10_000L, 10_000L + 2 * Shop.ORDERS_A_SECOND);
+            assertThat(shop.backlog("moving")).isGreaterThan(10_900);
             shop.heal();
             shop.awaitShards(2);
+        });
+    }
+
+    @Test
+    void aCopyFromWithinASplitClosesThoughOnlyTheChildHasCalledSince() {
+        Shop.run(ONE_SHARD, Plant.NONE, shop -> {
+            Backups.Copy splitting = copyWithinASplit(shop);
+            shop.awaitShards(2);
+            String customer = shop.world.shoppers.customers().stream()
+                    .skip(1)
+                    .filter(name -> new ShardMap(1, 2).shardOf(Buckets.of(name)) == 1)
+                    .findFirst()
+                    .orElseThrow();
+            Exchange placing = shop.ask(shop.world.shoppers.newOrder(customer));
+            shop.awaitRest();
+
+            shop.world.backups.rollBack(splitting, () -> {});
+            shop.awaitRecovery();
+
+            assertKeysFindTheirOrders(shop, List.of(placing));
+        });
+    }
+
+    @Test
+    void aChildThatNeverRanFindsTheOrdersOfACopyThatGaveTheSplitUp() {
+        Shop.run(ONE_SHARD, Plant.NONE, shop -> {
+            Backups.Copy splitting = copyWithinASplit(shop);
+            awaitFork(shop);
+            shop.takeDown(Provider.values());
+            shop.awaitShards(2);
+            Backups.Copy forked = shop.world.backups.take();
+            shop.world.backups.rollBack(splitting, () -> shop.takeDown(Provider.WAREHOUSE));
+            shop.awaitNodes();
+            List<Exchange> placings = shop.place(20);
+            shop.idle(3);
+            assertThat(shop.executed()).contains("authorize");
+
+            shop.world.backups.rollBack(forked, shop::heal);
+            shop.awaitRecovery();
+
+            assertKeysFindTheirOrders(shop, placings);
         });
     }
 
@@ -135,8 +176,7 @@ class SplitTest {
         Shop.run(shop -> {
             shop.sell(3);
             shop.askForShards(4);
-            shop.world.simulation.runUntil(
-                    () -> shop.world.story.counts().containsKey("forks begun"), Duration.ofMinutes(1));
+            awaitFork(shop);
             shop.world.fleet.cluster().losePower(victim);
             shop.idle(4);
 
@@ -152,8 +192,7 @@ class SplitTest {
         Shop.run(shop -> {
             shop.sell(1);
             shop.askForShards(4);
-            shop.world.simulation.runUntil(
-                    () -> shop.world.story.counts().containsKey("forks begun"), Duration.ofMinutes(1));
+            awaitFork(shop);
             shop.world.fleet.cluster().process(2).pause();
             shop.idle(2);
             shop.world.fleet.cluster().losePower(victim);
@@ -180,11 +219,7 @@ class SplitTest {
                 shop.world.backups.rollBack(copy, () -> {});
                 shop.awaitRecovery();
 
-                assertThat(placings)
-                        .allMatch(placing -> shop.repeat(placing)
-                                .getOrders(0)
-                                .getId()
-                                .equals(placing.getOrders(0).getId()));
+                assertKeysFindTheirOrders(shop, placings);
             }
         });
     }
@@ -215,5 +250,33 @@ class SplitTest {
 
             assertThat(results).singleElement().asString().contains("Refused", "--service-nodes");
         });
+    }
+
+    /** Payment is silent for a moment, which holds the split between its beginning and its fork. */
+    private static Backups.Copy copyWithinASplit(Shop shop) {
+        shop.world.fleet.leaders().onSplitStep(_ -> {
+            shop.takeDown(Provider.PAYMENT);
+            shop.world.story.count("splits held up", 1);
+        });
+        shop.askForShards(2);
+        shop.world.simulation.runUntil(
+                () -> shop.world.story.counts().containsKey("splits held up"), Duration.ofMinutes(1));
+        shop.world.simulation.runFor(Duration.ofMillis(200));
+        shop.world.fleet.leaders().onSplitStep(_ -> {});
+        shop.heal();
+        return shop.world.backups.take();
+    }
+
+    private static void awaitFork(Shop shop) {
+        shop.world.simulation.runUntil(
+                () -> shop.world.story.counts().containsKey("forks begun"), Duration.ofMinutes(1));
+    }
+
+    private static void assertKeysFindTheirOrders(Shop shop, List<Exchange> placings) {
+        assertThat(placings)
+                .allMatch(placing -> shop.repeat(placing)
+                        .getOrders(0)
+                        .getId()
+                        .equals(placing.getOrders(0).getId()));
     }
 }

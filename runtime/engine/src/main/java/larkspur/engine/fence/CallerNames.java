@@ -2,6 +2,7 @@ package larkspur.engine.fence;
 
 import java.util.HexFormat;
 import java.util.random.RandomGenerator;
+import larkspur.platform.ShardMap;
 import larkspur.platform.ShardRange;
 import larkspur.replication.GroupId;
 
@@ -31,6 +32,15 @@ public record CallerNames(String lineage, ShardRange range) {
     /** Whether a caller of the family once owned this shard's buckets. */
     public boolean isAncestor(String caller) {
         return !isOwnOrDescendant(caller) && firstRangeOf(caller).contains(range.first());
+    }
+
+    /** Whether a caller of the family has the number of the shard that this one was split off from. */
+    public boolean isParent(String caller) {
+        return isAncestor(caller)
+                && shardOf(caller)
+                        == new ShardMap(range.founded(), range.shard())
+                                .nextToSplit()
+                                .shard();
     }
 
     /** The number of the shard that a caller of the family is. */

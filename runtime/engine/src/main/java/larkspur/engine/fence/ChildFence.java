@@ -25,6 +25,16 @@ public final class ChildFence {
         this.fence = parent.fence().next(parent.fence().timeline(), random);
     }
 
+    /** What stands in place of a child's first fence once its parent has revoked that. Nobody calls under it, and no child replaces it. */
+    public static Fence revoked(Fence first) {
+        return new Fence(first.timeline(), first.starts() + 1, first.random());
+    }
+
+    /** It is refused if the child has ever run. */
+    static Witness.Installation revocation(String caller, Fence first) {
+        return new Witness.Installation(caller, revoked(first), List.of(first), false, Optional.empty());
+    }
+
     /** Asks every region once, and calls back with whether all have taken it. */
     public void install(Consumer<Boolean> then) {
         install(parent.regions().iterator(), then);

@@ -52,6 +52,13 @@ final class FenceRow {
         return redrawn.build();
     }
 
+    /** A cold start ends a split. The rows may be a copy whose original has forked, and only the child's own fence can show that. */
+    static StoredFence afterColdStart(StoredFence row) {
+        return row.hasSplit()
+                ? row.toBuilder().setRevoking(row.getSplit()).clearSplit().build()
+                : row;
+    }
+
     /** The row of the half that goes on as the parent. */
     static StoredFence ofParent(StoredFence row, int child) {
         return row.toBuilder()

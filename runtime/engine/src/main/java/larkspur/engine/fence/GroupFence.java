@@ -58,7 +58,6 @@ public final class GroupFence {
     private State state;
     private boolean holdsAll;
     private boolean upgrading;
-    private boolean shedsNewWork;
     private SiblingState siblings = SiblingState.NONE;
     private long siblingFailedNanos;
 
@@ -101,6 +100,7 @@ public final class GroupFence {
         if (stored.isEmpty()) {
             save(row.toBuilder());
         } else if (store.isColdStart()) {
+            row = FenceRow.afterColdStart(row);
             draw(fence.timeline());
         }
         claimRegions();
@@ -160,26 +160,9 @@ public final class GroupFence {
     void beginSplit(String childName, Fence childFence) {
         draw(fence.timeline());
         save(row.toBuilder()
-                .setSplit(StoredFence.Split.newBuilder()
-                        .setChildName(childName)
-                        .setChildFence(childFence.text())
-                        .setParentFence(fence.text())));
+                .setSplit(StoredFence.Split.newBuilder().setChildName(childName).setChildFence(childFence.text())));
         regions.forEach(RegionFence::ask);
         changed();
-    }
-
-    /** Not after a cold start. The rows may then be a copy whose original has forked, and only the child's own fence can show that. */
-    public boolean mayGiveUpSplit() {
-        return row.getSplit().getParentFence().equals(row.getFence());
-    }
-
-    /** Whether a split that can't be given up has as much open work as it can divide. */
-    public boolean shedsNewWork() {
-        return shedsNewWork && isSplitting();
-    }
-
-    public void shedNewWork(boolean sheds) {
-        shedsNewWork = sheds;
     }
 
     public void giveUpSplit() {
@@ -322,7 +305,7 @@ public final class GroupFence {
     public Fence raiseTimeline(int highestSeen) {
         close("an operator has begun its recovery");
         siblings = new SiblingState("", siblings.paused(), siblings.fences());
-        save(row.toBuilder().clearSplit());
+        save(row.toBuilder().clearSplit().clearRevoking());
         draw(Math.max(highestSeen, fence.timeline()) + 1);
         state = State.RECOVERING;
         changed();
@@ -366,8 +349,18 @@ public final class GroupFence {
         return row.getClaims(indexOf(region));
     }
 
+    /** The request that must succeed after the group's own fence is installed at this region, and before the group calls it. */
+    Optional<Witness.Installation> revocationAt(Region region) {
+        StoredFence.Split split = row.getRevoking();
+        return row.hasRevoking()
+                ? Optional.of(ChildFence.revocation(
+                        names().of(split.getChildName(), id, region), Fence.parse(split.getChildFence())))
+                : Optional.empty();
+    }
+
     void noteInstalled(Region region) {
-        save(row.toBuilder().setClaims(indexOf(region), FenceRow.installed(region.name())));
+        StoredFence.Builder next = row.toBuilder().setClaims(indexOf(region), FenceRow.installed(region.name()));
+        save(next.getClaimsList().stream().allMatch(StoredFence.Claim::getInstalled) ? next.clearRevoking() : next);
     }
 
     LogPosition lastWrite() {

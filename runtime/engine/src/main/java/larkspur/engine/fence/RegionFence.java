@@ -139,21 +139,34 @@ public final class RegionFence {
         if (own != round) {
             return;
         }
+        install(
+                FenceRow.installation(caller, group.fence(), group.claimOf(region)),
+                pause,
+                () -> group.revocationAt(region)
+                        .ifPresentOrElse(
+                                revocation -> install(revocation, pause, this::noteInstalled), this::noteInstalled));
+    }
+
+    private void noteInstalled() {
+        int own = round;
+        group.noteInstalled(region);
+        group.whenCommitted(() -> {
+            if (own == round) {
+                hold();
+                group.changed();
+            }
+        });
+    }
+
+    private void install(Witness.Installation request, Duration pause, Runnable then) {
+        int own = round;
         long sentNanos = loop.nanoTime();
-        region.witness().install(FenceRow.installation(caller, group.fence(), group.claimOf(region)), answer -> {
+        region.witness().install(request, answer -> {
             if (own != round) {
                 return;
             }
             switch (answer) {
-                case Witness.Installed _ -> {
-                    group.noteInstalled(region);
-                    group.whenCommitted(() -> {
-                        if (own == round) {
-                            hold();
-                            group.changed();
-                        }
-                    });
-                }
+                case Witness.Installed _ -> then.run();
                 case Witness.Refused(Optional<Fence> current, Optional<Position> _) -> {
                     if (isLoss(current)) {
                         retry(new Failure(sentNanos, region.name() + " has lost this shard's fence"), pause);

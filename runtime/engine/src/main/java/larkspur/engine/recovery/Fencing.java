@@ -10,6 +10,7 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import larkspur.engine.fence.CallerNames;
+import larkspur.engine.fence.ChildFence;
 import larkspur.engine.fence.Region;
 import larkspur.engine.fence.Witness;
 import larkspur.engine.fence.Witness.CallerFence;
@@ -41,7 +42,7 @@ final class Fencing {
      * What one region holds of the shard's family.
      *
      * @param fences of the shard's own names, and of those that were split off from its buckets in a history that it has forgotten
-     * @param usurpers of the shards that it was split off from, if one may have taken its buckets back in the recovery of an earlier copy
+     * @param usurpers of the shards that it was split off from, if an earlier copy of one may have kept its buckets or taken them back
      */
     private record Survey(Region region, List<CallerFence> fences, List<CallerFence> usurpers) {
         Optional<CallerFence> of(String caller) {
@@ -133,9 +134,10 @@ final class Fencing {
                 .toList();
         Predicate<CallerFence> later = held -> held.fence().timeline() > knownTimeline(region);
         List<CallerFence> usurpers = family.stream()
-                .filter(held -> names.isAncestor(held.caller())
-                        && later.test(held)
-                        && own.stream().anyMatch(later))
+                .filter(held -> (names.isAncestor(held.caller())
+                                && later.test(held)
+                                && own.stream().anyMatch(later))
+                        || (names.isParent(held.caller()) && birthAt(region).isPresent()))
                 .sorted(Comparator.comparingInt(held -> names.shardOf(held.caller())))
                 .toList();
         return new Survey(region, own, usurpers);
@@ -149,6 +151,14 @@ final class Fencing {
                         .orElse(0))
                 .min()
                 .orElse(0);
+    }
+
+    /** The start of the fence that the parent installed for this shard, unless the shard is known to have replaced it at this region. */
+    private Optional<Position> birthAt(Region region) {
+        return callersAt(region, groups)
+                .flatMap(each -> upToOf(each.getValue()).stream())
+                .filter(last -> last.index() == 0)
+                .findAny();
     }
 
     /** The fences that the groups know this region to have taken. */
@@ -254,11 +264,9 @@ final class Fencing {
         int known = knownTimeline(survey.region);
         List<Caller> onlyListed = new ArrayList<>();
         for (CallerFence usurper : survey.usurpers) {
-            Caller caller = new Caller(survey.region, usurper.caller(), startOf(known + 1));
-            // A recovery puts one fence on all the names that it takes. After any other recovery the ancestor has its
-            // own
-            // buckets to serve.
-            if (survey.fences.stream().anyMatch(held -> held.fence().sharesRecoveryWith(usurper.fence()))) {
+            Caller caller = new Caller(
+                    survey.region, usurper.caller(), birthAt(survey.region).or(() -> startOf(known + 1)));
+            if (hasTheBuckets(usurper.fence(), survey)) {
                 callers.add(Map.entry(run.store.fence().fence(), caller));
             } else {
                 onlyListed.add(caller);
@@ -286,6 +294,18 @@ final class Fencing {
                         installed),
                 fenced -> next.accept(
                         Stream.concat(fenced.stream(), onlyListed.stream()).toList()));
+    }
+
+    /**
+     * Whether an ancestor with this fence calls for this shard's buckets. It does if it revoked the shard's first fence, or took the shard's
+     * names in its latest recovery, which puts one fence on all of them. After any other recovery it has only its own buckets to serve.
+     */
+    private boolean hasTheBuckets(Fence ancestor, Survey survey) {
+        Optional<Fence> revoked = birthAt(survey.region).map(birth -> ChildFence.revoked(birth.fence()));
+        return survey.fences.stream()
+                .map(CallerFence::fence)
+                .filter(held -> held.timeline() > knownTimeline(survey.region) || revoked.equals(Optional.of(held)))
+                .anyMatch(ancestor::sharesRecoveryWith);
     }
 
     /** Below every position of this timeline. */

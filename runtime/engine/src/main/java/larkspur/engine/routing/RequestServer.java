@@ -107,7 +107,7 @@ public final class RequestServer<Q extends MessageLite, R extends MessageLite> {
             return;
         }
         Backpressure backpressure = store.backpressureOn(service.weightOf(request));
-        if (!admits(store, backpressure, request) || (waitNanos > 0 && waitingCount >= Requests.MOST_WAITING)) {
+        if (!admits(backpressure, request) || (waitNanos > 0 && waitingCount >= Requests.MOST_WAITING)) {
             requester.trouble(Trouble.OVERLOADED);
         } else {
             // Even a read may write, and its reply would wait for the same commits anyway.
@@ -125,12 +125,11 @@ public final class RequestServer<Q extends MessageLite, R extends MessageLite> {
                 && !forwarded.computeIfAbsent(store, _ -> new ForwardedWrites()).add(question);
     }
 
-    private boolean admits(ServiceStore store, Backpressure backpressure, Q request) {
+    private boolean admits(Backpressure backpressure, Q request) {
         if (!service.isSheddable(request)) {
             return true;
         }
         boolean room = !backpressure.isBackedUp()
-                && !store.fence().shedsNewWork()
                 && (admission.hasRoom() || admission.makesRoomFor(service.keyHashOf(request)));
         if (room) {
             admission.take();
