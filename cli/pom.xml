@@ -121,6 +121,19 @@
         </configuration>
         <executions>
           <execution>
+            <id>rocksdb</id>
+            <phase>package</phase>
+            <goals>
+              <goal>single</goal>
+            </goals>
+            <configuration>
+              <descriptors combine.self="override">
+                <descriptor>src/main/assembly/rocksdb.xml</descriptor>
+              </descriptors>
+              <finalName>org.rocksdb.rocksdbjni</finalName>
+            </configuration>
+          </execution>
+          <execution>
             <phase>package</phase>
             <goals>
               <goal>single</goal>

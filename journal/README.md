@@ -103,6 +103,7 @@ Each bug that was fixed has its story in [bugs](bugs/).
 - [The age of the oldest pending order](oldest-pending-order.md)
 - [Making the OpenAPI description work in generated clients](generated-clients.md)
 - [Restarts, logs, traces and the release](running-it.md)
+- [The size of a build](size-of-a-build.md)
 
 ## The cost of an order
 

@@ -50,7 +50,7 @@ We switched each off, and ran its tests.
 | Mechanism | Without it |
 |---|---|
 | The gate's traits and kinds | Four of `GateLimitsTest` fail, and one of `BadOrdersOnShortDiskTest` |
-| `LimiterWatch` | `ProxyRefusalTest.soItIsIfTheLimiterAnswers503` fails |
+| `LimiterWatch` | `ProxyRefusalTest.moreThanHalfOfALimitersRateIsUsedIfItAnswers503` fails |
 | `LaterSteps` and `Scouting` | `FullDiskTest.theBacklogFinishesOnAShortDiskIfTheWarehouseIsDownForManyRetryBudgets` fails |
 
 All stay. An adapter could not replace the first two by saying whose fault a refusal is: a call that hangs says nothing, and a proxy's 503 never reaches the adapter.

@@ -28,7 +28,7 @@ spaces them, and other calls stand back for an urgent one. The test is `ProxyRef
 | It answers 503 | 515 | 195 | 200 |
 
 **With 503** spacing did not help, since a 503 never lowered the rate. If every 503 did, a provider that fails some calls at random would have its healthy orders held back. `LimiterWatch` now tells the two apart by the
-time between requests: only a limiter refuses those right behind a pass more often than the rest. Its 503s then count as 429s, and stay in doubt. The tests are `LimiterWatchTest`, and `ProxyRefusalTest.soItIsIfTheLimiterAnswers503`, which failed before and now charges over 600.
+time between requests: only a limiter refuses those right behind a pass more often than the rest. Its 503s then count as 429s, and stay in doubt. The tests are `LimiterWatchTest`, and `ProxyRefusalTest.moreThanHalfOfALimitersRateIsUsedIfItAnswers503`, which failed before and now charges over 600.
 
 The first version asked for strong evidence always. It passed that test, where one node sends everything, but each of three real nodes took 3 to 9 s to decide, and by then nearly every order owed a look-up. Weak evidence now does, unless the
 region has lately served two requests that left together.

@@ -11,6 +11,10 @@
       <source>../larkspur</source>
       <fileMode>0755</fileMode>
     </file>
+    <file>
+      <source>target/org.rocksdb.rocksdbjni.jar</source>
+      <outputDirectory>lib</outputDirectory>
+    </file>
   </files>
   <fileSets>
     <fileSet>
@@ -22,21 +26,21 @@
     <dependencySet>
       <outputDirectory>lib</outputDirectory>
       <outputFileNameMapping>${artifact.groupId}.${artifact.artifactId}${dashClassifier?}.jar</outputFileNameMapping>
+      <excludes>
+        <exclude>org.rocksdb:rocksdbjni</exclude>
+      </excludes>
     </dependencySet>
     <!-- Otherwise these unpack themselves into /tmp, which may be full or noexec, and every killed process leaves its copy behind. -->
     <dependencySet>
       <outputDirectory>lib/native</outputDirectory>
       <useProjectArtifact>false</useProjectArtifact>
       <includes>
-        <include>org.rocksdb:rocksdbjni</include>
         <include>at.yawk.lz4:lz4-java</include>
         <include>com.github.luben:zstd-jni</include>
       </includes>
       <unpack>true</unpack>
       <unpackOptions>
         <includes>
-          <include>librocksdbjni-linux64.so</include>
-          <include>librocksdbjni-linux-aarch64.so</include>
           <include>net/jpountz/util/linux/amd64/*</include>
           <include>net/jpountz/util/linux/aarch64/*</include>
           <include>linux/amd64/*</include>

@@ -15,6 +15,7 @@ import org.rocksdb.ColumnFamilyDescriptor;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.ColumnFamilyOptions;
 import org.rocksdb.DBOptions;
+import org.rocksdb.NativeLibraryLoader;
 import org.rocksdb.Options;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
@@ -24,7 +25,8 @@ import org.rocksdb.StringAppendOperator;
 /** The folder of a simulator of release 0.3.0 or earlier, which kept its tables in RocksDB. */
 final class RocksFolder {
     /** The files that RocksDB keeps in its folder. */
-    static final String NAMES = "\\d+\\.(log|sst)|(MANIFEST|OPTIONS)-\\d+|LOG(\\.old\\.\\d+)?|CURRENT|IDENTITY|LOCK";
+    static final String NAMES =
+            "\\d+\\.(log|sst)|(MANIFEST|OPTIONS)-\\d+|LOG(\\.old\\.\\d+)?|CURRENT|IDENTITY|LOCK|librocksdbjni.*";
 
     private static final int ROWS_AT_A_TIME = 1_000;
 
@@ -58,7 +60,7 @@ final class RocksFolder {
     }
 
     private static void copyTables(String folder, BlockFile file) throws RocksDBException, IOException {
-        RocksDB.loadLibrary();
+        loadRocksDb(folder);
         List<ColumnFamilyHandle> families = new ArrayList<>();
         try (Options listing = new Options();
                 DBOptions options = new DBOptions();
@@ -78,6 +80,18 @@ final class RocksFolder {
                     }
                 }
             }
+        }
+    }
+
+    /** By default RocksDB unpacks its library into /tmp, which may be full or noexec. */
+    private static void loadRocksDb(String folder) throws IOException {
+        try {
+            NativeLibraryLoader.getInstance().loadLibrary(folder);
+        } catch (UnsatisfiedLinkError e) {
+            throw new IOException(
+                    e.getMessage()
+                            + ". On a noexec disk, unzip the build's lib/org.rocksdb.rocksdbjni.jar into its lib/native",
+                    e);
         }
     }
 

@@ -3,10 +3,13 @@ package larkspur.storage;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import com.google.protobuf.UnsafeByteOperations;
+import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Path;
 import java.util.List;
 import larkspur.platform.Disk;
 import larkspur.platform.StorageFailure;
+import org.rocksdb.NativeLibraryLoader;
 import org.rocksdb.Options;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
@@ -35,6 +38,7 @@ final class RocksImport {
         LOG.info("Converting the rows in {} from RocksDB", folder);
         requireItsManifest(disk, folder);
         disk.delete(folder + "/" + NAME);
+        loadRocksDb(disk.locate(folder));
         try (Options options = new Options();
                 RocksDB db = RocksDB.openReadOnly(options, disk.locate(folder).toString());
                 RocksIterator rows = db.newIterator();
@@ -59,6 +63,18 @@ final class RocksImport {
                 throw new Corruption("The rows in " + folder + " are damaged: " + e.getMessage());
             }
             throw new StorageFailure("RocksDB failed in " + folder, e);
+        }
+    }
+
+    /** Unpacks the library beside the old files, and it is deleted with them. /tmp is more often full or noexec, and would keep a killed process's copy. */
+    private static void loadRocksDb(Path folder) {
+        try {
+            NativeLibraryLoader.getInstance().loadLibrary(folder.toString());
+        } catch (IOException | UnsatisfiedLinkError e) {
+            throw new StorageFailure(
+                    "Can't run RocksDB's library from " + folder + ". If that disk is mounted noexec, unzip the build's"
+                            + " lib/org.rocksdb.rocksdbjni.jar into its lib/native",
+                    e);
         }
     }
 

@@ -142,7 +142,7 @@ class ProxyRefusalTest {
     }
 
     @Test
-    void soItIsIfTheLimiterAnswers503() {
+    void moreThanHalfOfALimitersRateIsUsedIfItAnswers503() {
         assertThat(chargedBehind(503)).isGreaterThan(600);
     }
 
