@@ -105,7 +105,8 @@ class Cluster:
         for node in nodes:
             command = [self.options.larkspur, "node", "--id", node, "--data-dir", self.folder / f"node-{node}",
                        "--cluster-secret", self.secret, "--listen", self.hosts[node], "--allow-plaintext=true",
-                       "--nodes", ",".join(map(self.url, range(3))), "--peers", peers, *self.shared_flags()]
+                       "--nodes", ",".join(map(self.url, range(3))), "--peers", peers,
+                       "--shards", self.options.shards, *self.shared_flags()]
             slow = {"LD_PRELOAD": str(self.folder / "slow_disk"), "SLOW_DISK": str(self.disk.path)} if node == SICK else {}
             self.nodes[node] = self.spawn(f"node-{node}", (self.enter if slow else []) + command, self.options.node_cores[node], **slow)
 

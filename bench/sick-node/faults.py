@@ -16,19 +16,28 @@ def none(_):
 
 
 @contextmanager
-def stolen(cluster):
+def stolen(cluster, node=SICK):
     """One node stands still for 30 ms in every 90, as when its host takes a third of its core."""
     over = threading.Event()
 
     def steal():
         while not over.wait(0.06):
-            cluster.nodes[SICK].send_signal(signal.SIGSTOP)
+            cluster.nodes[node].send_signal(signal.SIGSTOP)
             time.sleep(0.03)
-            cluster.nodes[SICK].send_signal(signal.SIGCONT)
+            cluster.nodes[node].send_signal(signal.SIGCONT)
 
     threading.Thread(target=steal, daemon=True).start()
     yield
     over.set()
+
+
+@contextmanager
+def in_turn(cluster):
+    """One node loses a third of its core for 7 s, and then another's syncs take 50 ms. Give it 16 s, and a surge after it."""
+    with stolen(cluster, 1):
+        time.sleep(7)
+    with disk(cluster, 50):
+        yield
 
 
 @contextmanager
@@ -41,9 +50,9 @@ def starved(cluster):
 
 
 @contextmanager
-def disk(cluster):
+def disk(cluster, millis=80):
     """One node's syncs take 80 ms."""
-    cluster.disk.set(80)
+    cluster.disk.set(millis)
     yield
     cluster.disk.set(0)
 
@@ -126,4 +135,4 @@ def blackout(cluster):
     yield
 
 
-FAULTS = {fault.__name__: fault for fault in (none, stolen, starved, disk, link, crowded, outage, frozen, killed, absent, rolling, surge, blackout)}
+FAULTS = {fault.__name__: fault for fault in (none, stolen, in_turn, starved, disk, link, crowded, outage, frozen, killed, absent, rolling, surge, blackout)}

@@ -19,7 +19,6 @@ from faults import FAULTS
 from probes import Probes
 
 LIMIT_MS = 50
-SHARDS = 24
 
 
 def fault(text):
@@ -39,6 +38,7 @@ def parse_options():
     parser.add_argument("--load-cores", required=True, help="such as 3-6")
     parser.add_argument("--larkspur", default=str(Path(__file__).resolve().parents[2] / "larkspur"))
     parser.add_argument("--port", type=int, default=8080)
+    parser.add_argument("--shards", type=int, default=24, help="three nodes in a fleet of twelve have 6")
     parser.add_argument("--rate", type=int, default=6250, help="orders a second")
     parser.add_argument("--surge-rate", type=int, default=30000, help="orders a second in a surge")
     parser.add_argument("--step", action="append", default=[], help="a later rate, as for `larkspur load`")
@@ -59,7 +59,7 @@ def parse_options():
 
 
 def write_workload(options):
-    names = [name for name in (f"hot{n}" for n in range(5000)) if zlib.crc32(name.encode()) % 65536 * SHARDS < 65536]
+    names = [name for name in (f"hot{n}" for n in range(5000)) if zlib.crc32(name.encode()) % 65536 * options.shards < 65536]
     marks = {"marks": [{"share": 0.01, "customer": name} for name in names[:50]]} if options.hot_shard else {}
     file = options.work / "workload.json"
     file.write_text(json.dumps({"version": 1, "extends": "flash"} | marks))
