@@ -23,6 +23,9 @@ A start with an option that differs from the cluster's may be a wish, a typing m
 "Edited" needs two witnesses. The directory's record of the node catches an old disk with current options, and the map in the node's own folder catches an old disk with old options. An empty folder has no record.
 I first wanted it never to count, but then founders that are replaced by fresh machines with a new config could never change a key. So it counts, except where one founder would decide alone.
 
+That let most founders with an old config put a replaced key back, if one had an empty disk. I had thought that they could not be told from new machines with a new key, but the key is not new. Each setting now keeps the digests
+of its earlier values. To return to one, most founders must each have been edited, and an empty folder does not count. Refusing every return would be simpler, but then a second key that was added by mistake could not be taken out again by the options.
+
 The price is that a change shows after the second of three restarts and not the first, and that one restart can't try a value out. In return the nodes that joined need no restart at all.
 
 My first sketch had each node read the row, change it and write it back if the number was the same. Founders that start together would have taken turns, at one review of the directory (250 ms) each. The leader now
@@ -87,7 +90,7 @@ the directory compares digests of those, and a simulation stays repeatable. Unde
 
 - If an old image takes the current map from a peer and restarts before the directory has heard it, its old option counts as edited. That is one vote, and decides only where that founder decides alone.
 - A founder that decides alone, on its current disk, with a config file that was rolled back, can't be told from an operator who takes a change back.
-- Most founders with an old config, one of them on an empty disk, put a replaced key back. They look like founders that were given new machines and a new key.
+- Most founders on their current disks, each with a config file that was rolled back, put a replaced key back. That is how an operator takes a change back.
 
 **Tests.** `LiveSettingsTest` has the stories of the old design's tests on whole simulated nodes, whose clocks go back a day at every start. `JoinedNodeSettingsIT` has them on real processes.
 A cluster of release 0.3.0 with a node that had joined was also upgraded and given a new key by a rolling restart, at 50 orders a second: none of 3,000 was refused, and all four nodes took the key at the second restart.

@@ -162,6 +162,23 @@ class LiveSettingsTest {
         assertOnlyKey(cluster, FOUNDERS, NEW, OLD);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void mostFoundersWithOldOptionsBringNoReplacedKeyBackIfSomeHaveEmptyDisks(int emptyDisks) {
+        KeyedCluster cluster = new KeyedCluster(3);
+        cluster.roll(FOUNDERS, NEW);
+        for (int founder : List.of(0, 1)) {
+            cluster.stop(founder);
+            if (founder < emptyDisks) {
+                cluster.disk(founder).wipe();
+            }
+            cluster.roll(List.of(founder), OLD);
+        }
+
+        assertOnlyKey(cluster, FOUNDERS, NEW, OLD);
+        assertThat(differingOptions(cluster, 0)).containsExactly("--storefront-key");
+    }
+
     /** The node that joined has only the backup's key until the founders' votes are committed. */
     @Test
     void aRestoreOfAllNodesFromBeforeAChangeEndsWithTheKeyThatTheFoundersHaveNow() {

@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import larkspur.directory.v1.Era;
 import larkspur.directory.v1.GroupPlacement;
 import larkspur.directory.v1.News;
@@ -22,6 +23,7 @@ import larkspur.directory.v1.Splitting;
 import larkspur.platform.StorageFailure;
 import larkspur.replication.Store;
 import larkspur.replication.v1.LogPosition;
+import org.jspecify.annotations.Nullable;
 
 /** The map as rows of the directory's store, and its leader's view of it. All changes of one entry are one version. */
 final class MapRows {
@@ -32,6 +34,9 @@ final class MapRows {
     private static final char HISTORY = 'h';
 
     private static final int MOST_RECORDED_CHANGES = 100;
+
+    /** Five years of a key that is replaced every month, in two steps. */
+    private static final int MOST_REPLACED_VALUES = 120;
 
     private final Store store;
     private final ClusterMap atlas;
@@ -153,11 +158,21 @@ final class MapRows {
                                 next.containsByName(name)
                                         ? next.getByNameOrThrow(name).getRevision() + 1
                                         : 0)
+                        .addAllReplacedDigests(digestsOf(next.getByNameMap().get(name)))
                         .build()));
         Settings settings = next.build();
         write(settings);
         atlas.put(settings);
         atlas.seats().forEach(seat -> concerned.add(seat.getNode()));
+    }
+
+    private static List<Long> digestsOf(@Nullable Setting replaced) {
+        return replaced == null
+                ? List.of()
+                : Stream.concat(Stream.of(replaced.getDigest()), replaced.getReplacedDigestsList().stream())
+                        .distinct()
+                        .limit(MOST_REPLACED_VALUES)
+                        .toList();
     }
 
     /** Once this entry has committed, passes on what it changed, and the nodes that have to act on it. */

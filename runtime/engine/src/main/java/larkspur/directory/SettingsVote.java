@@ -13,7 +13,8 @@ import larkspur.directory.v1.Setting;
 /**
  * Decides what a starting node's options do to the cluster's settings. A setting takes a value once most of the founders have started with
  * it, and one of them has had its option edited since the setting last changed. So a rolling restart changes it halfway, one founder's stale
- * or mistyped option changes nothing, and neither do any number of nodes that come back as they once were.
+ * or mistyped option changes nothing, and neither do any number of nodes that come back as they once were. A value that has been
+ * replaced returns only if most founders have each been edited back to it, which an empty disk can't show.
  */
 final class SettingsVote {
     private final ClusterMap atlas;
@@ -65,7 +66,10 @@ final class SettingsVote {
     /** Founders may be given new options along with new disks. But a new disk may come with old options too, so none decides alone. */
     private boolean isEdit(Option option) {
         return option.getOrigin() == Option.Origin.EDITED
-                || (option.getOrigin() == Option.Origin.UNKNOWN && isFounder(declarer) && founders.size() > 1);
+                || (option.getOrigin() == Option.Origin.UNKNOWN
+                        && isFounder(declarer)
+                        && founders.size() > 1
+                        && !wasReplaced(option));
     }
 
     private boolean prevails(Option option) {
@@ -80,8 +84,17 @@ final class SettingsVote {
         List<NodeRecord> voters = votersOn(option);
         List<NodeRecord> inFavour =
                 voters.stream().filter(seat -> has(seat, option)).toList();
-        return 2 * inFavour.size() > voters.size()
-                && inFavour.stream().anyMatch(seat -> optionOf(seat, option).getEdited() >= current.getVersion());
+        long edited = inFavour.stream()
+                .filter(seat -> optionOf(seat, option).getEdited() >= current.getVersion())
+                .count();
+        return edited > 0 && 2 * (wasReplaced(option) ? edited : inFavour.size()) > voters.size();
+    }
+
+    private boolean wasReplaced(Option option) {
+        return atlas.settings()
+                .getByNameOrDefault(option.getName(), Setting.getDefaultInstance())
+                .getReplacedDigestsList()
+                .contains(option.getSetting().getDigest());
     }
 
     /**
