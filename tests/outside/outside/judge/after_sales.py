@@ -1,4 +1,4 @@
-"""What the manual promises of shipments and erasures. A restore forgets those that were answered after its copy."""
+"""What the manual promises of shipments and erasures. A restore forgets the erasures from after its copy."""
 
 from .evidence import Evidence, group
 from .verdicts import Verdicts

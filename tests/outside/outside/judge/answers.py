@@ -266,8 +266,8 @@ def unavailable_has_a_cause(evidence: Evidence, verdicts: Verdicts) -> None:
 
 
 def _awaits_a_note(evidence: Evidence, call: Call) -> bool:
-    """A refund or a cancellation needs a provider for its answer. A replay waits behind the latter."""
-    if call.kind == "refund":
+    """A refund, a shipment or a cancellation needs a provider for its answer. A replay waits behind the latter."""
+    if call.kind in ("refund", "ship"):
         return call.end - call.start >= NOTE_WAIT_S
     if call.kind not in ("cancel", "replay"):
         return False

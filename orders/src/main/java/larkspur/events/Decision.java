@@ -14,7 +14,9 @@ public enum Decision {
     /** An operator has given up a capture or an undo that was refused. */
     DISMISSED,
     /** Money is to go back to the card. The note's key says which refund and how much. */
-    REFUND;
+    REFUND,
+    /** A parcel has been reported. The note's key spells it. */
+    SHIPMENT;
 
     private final String word = name().toLowerCase(Locale.ROOT);
 

@@ -26,6 +26,8 @@ import larkspur.events.OrderEvent.Replayed;
 import larkspur.events.OrderEvent.Replayed.Scope;
 import larkspur.events.OrderEvent.ShipmentBooked;
 import larkspur.events.OrderEvent.ShipmentCancelled;
+import larkspur.events.OrderEvent.ShipmentNoteWanted;
+import larkspur.events.OrderEvent.ShipmentNoted;
 import larkspur.events.OrderEvent.StepDelayed;
 import larkspur.events.OrderEvent.StepParked;
 import larkspur.events.OrderEvent.StockChecked;
@@ -70,6 +72,9 @@ final class EventFormat {
             case OrderCancelled(boolean moving) ->
                 out.getOrderCancelledBuilder().setMoving(moving);
             case PaymentStopped _ -> out.getPaymentStoppedBuilder();
+            case ShipmentNoteWanted(String note, long total, String currency) ->
+                out.getShipmentNoteWantedBuilder().setNote(note).setTotal(total).setCurrency(currency);
+            case ShipmentNoted(String note) -> out.getShipmentNotedBuilder().setNote(note);
             case RefundWanted(Refund refund, String currency) ->
                 out.getRefundWantedBuilder().setRefund(refund).setCurrency(currency);
             case RefundAnswered(Refund refund, String error) ->
@@ -186,6 +191,11 @@ final class EventFormat {
             case ORDER_RECOVERED -> new OrderRecovered(in.getOrderRecovered());
             case ORDER_CANCELLED -> new OrderCancelled(in.getOrderCancelled().getMoving());
             case PAYMENT_STOPPED -> new PaymentStopped();
+            case SHIPMENT_NOTE_WANTED -> {
+                var wanted = in.getShipmentNoteWanted();
+                yield new ShipmentNoteWanted(wanted.getNote(), wanted.getTotal(), wanted.getCurrency());
+            }
+            case SHIPMENT_NOTED -> new ShipmentNoted(in.getShipmentNoted().getNote());
             case REFUND_WANTED ->
                 new RefundWanted(
                         in.getRefundWanted().getRefund(), in.getRefundWanted().getCurrency());

@@ -27,6 +27,8 @@ import larkspur.events.OrderEvent.RefundAnswered;
 import larkspur.events.OrderEvent.RefundWanted;
 import larkspur.events.OrderEvent.ShipmentBooked;
 import larkspur.events.OrderEvent.ShipmentCancelled;
+import larkspur.events.OrderEvent.ShipmentNoteWanted;
+import larkspur.events.OrderEvent.ShipmentNoted;
 import larkspur.events.OrderEvent.StepDelayed;
 import larkspur.events.OrderEvent.StepParked;
 import larkspur.events.OrderEvent.StockChecked;
@@ -54,6 +56,8 @@ public final class Events {
             Map.entry(StockStopped.class, KindCase.STOCK_STOPPED),
             Map.entry(RefundWanted.class, KindCase.REFUND_WANTED),
             Map.entry(RefundAnswered.class, KindCase.REFUND_ANSWERED),
+            Map.entry(ShipmentNoteWanted.class, KindCase.SHIPMENT_NOTE_WANTED),
+            Map.entry(ShipmentNoted.class, KindCase.SHIPMENT_NOTED),
             Map.entry(StockReserved.class, KindCase.STOCK_RESERVED),
             Map.entry(OutOfStock.class, KindCase.OUT_OF_STOCK),
             Map.entry(ShipmentBooked.class, KindCase.SHIPMENT_BOOKED),
@@ -68,8 +72,13 @@ public final class Events {
             Map.entry(Noted.class, KindCase.NOTED),
             Map.entry(OutageTicked.class, KindCase.OUTAGE_TICKED));
 
-    private static final Set<Integer> NEVER_PARKED =
-            typesOf(List.of(NoteWanted.class, Noted.class, RefundWanted.class, RefundAnswered.class));
+    private static final Set<Integer> NEVER_PARKED = typesOf(List.of(
+            NoteWanted.class,
+            Noted.class,
+            RefundWanted.class,
+            RefundAnswered.class,
+            ShipmentNoteWanted.class,
+            ShipmentNoted.class));
 
     private Events() {}
 

@@ -91,6 +91,13 @@ public sealed interface OrderEvent extends Message.Payload {
     /** Asks for a refund's next call: its note while it is only wished, and then the refund itself. */
     record RefundWanted(Refund refund, String currency) implements OrderEvent {}
 
+    /**
+     * Asks for a note of a parcel that has been reported.
+     *
+     * @param note names the series of its keys
+     */
+    record ShipmentNoteWanted(String note, long total, String currency) implements OrderEvent {}
+
     // From payment. A reference is the provider's name for the payment, or "" if it gave none.
     record PaymentAuthorized(long holdExpiresAt, String reference) implements OrderEvent {}
 
@@ -116,6 +123,8 @@ public sealed interface OrderEvent extends Message.Payload {
      * @param error why it is parked, if it is
      */
     record RefundAnswered(Refund refund, String error) implements OrderEvent {}
+
+    record ShipmentNoted(String note) implements OrderEvent {}
 
     // From stock.
     record StockChecked(boolean inStock) implements OrderEvent {}

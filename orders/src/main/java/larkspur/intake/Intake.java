@@ -134,6 +134,7 @@ public final class Intake implements RequestHandler<Request, Reply> {
                         KindCase.ORDER_CANCELLED,
                         KindCase.NOTE_WANTED,
                         KindCase.REFUND_WANTED,
+                        KindCase.SHIPMENT_NOTE_WANTED,
                         KindCase.ORDER_RECOVERED,
                         KindCase.PAYMENT_REPLAYED,
                         KindCase.STOCK_REPLAYED,
@@ -227,7 +228,7 @@ public final class Intake implements RequestHandler<Request, Reply> {
             case CANCEL -> OrderActions.answer(tx, Verb.CANCEL, request.getCancel(), request);
             case DISMISS -> OrderActions.answer(tx, Verb.DISMISS, request.getDismiss(), request);
             case REFUND -> Refunds.answer(tx, request.getRefund(), request.getWished());
-            case ADD_SHIPMENT -> Shipments.answer(tx, request.getAddShipment());
+            case ADD_SHIPMENT -> Shipments.answer(tx, request.getAddShipment(), request.getWished());
             case ERASE -> Erasures.answer(tx, request, hasArchive);
             case READ_DEAD_LETTERS ->
                 Reply.newBuilder().setDeadLetters(DeadLetters.page(tx, request.getReadDeadLetters()));

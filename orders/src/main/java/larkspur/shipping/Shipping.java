@@ -15,11 +15,13 @@ import larkspur.events.OrderEvent.OrderCancelled;
 import larkspur.events.OrderEvent.OrderConfirmed;
 import larkspur.events.OrderEvent.ShipmentBooked;
 import larkspur.events.OrderEvent.ShipmentCancelled;
+import larkspur.events.OrderEvent.ShipmentNoted;
 import larkspur.events.OrderEvent.StockReserved;
 import larkspur.events.OrderEvent.StockStopped;
 import larkspur.events.OrderEvent.Undeliverable;
 import larkspur.events.v1.Step;
 import larkspur.spi.v1.Verdict;
+import larkspur.step.SideCalls;
 import larkspur.step.StepRules;
 
 /**
@@ -70,7 +72,13 @@ public final class Shipping implements StepRules {
 
     @Override
     public List<Class<? extends OrderEvent>> publishes() {
-        return List.of(ShipmentBooked.class, Undeliverable.class, ShipmentCancelled.class, Noted.class);
+        return List.of(
+                ShipmentBooked.class, Undeliverable.class, ShipmentCancelled.class, Noted.class, ShipmentNoted.class);
+    }
+
+    @Override
+    public Optional<SideCalls> sideCalls() {
+        return Optional.of(new ShipmentNoteCalls());
     }
 
     @Override

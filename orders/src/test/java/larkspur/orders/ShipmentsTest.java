@@ -60,6 +60,38 @@ class ShipmentsTest {
         assertThat(add(99, "JD").getOrder().getShipmentsCount()).isEqualTo(100);
     }
 
+    @Test
+    void shipmentsAreNotedOneAtATimeAndShownOnlyThen() {
+        confirm();
+        Order before = bench.read(order);
+
+        assertThat(ask(1, "JD01", false).getRefusal()).isEqualTo(Refusal.NOT_NOTED);
+        assertThat(ask(2, "JD02", false).getRefusal()).isEqualTo(Refusal.NOT_NOTED);
+        assertThat(ask(2, "other", false).getRefusal()).isEqualTo(Refusal.KEY_REUSED);
+        bench.deliverAll();
+
+        assertThat(bench.read(order)).isEqualTo(before);
+        assertThat(bench.shipping.notes()).hasSize(1);
+        bench.shipping.answer("nothing");
+        assertThat(bench.read(order).getShipmentsList())
+                .map(Shipment::getTrackingNumber)
+                .containsExactly("JD01");
+        bench.shipping.answer("nothing");
+        assertThat(bench.read(order).getShipmentsList())
+                .map(Shipment::getTrackingNumber)
+                .containsExactly("JD01", "JD02");
+    }
+
+    @Test
+    void aLongShipmentCountsOnceForEachOfItsNotes() {
+        confirm();
+        for (int key = 1; key <= 25; key++) {
+            assertThat(add(key, "x".repeat(255)).hasOrder()).isTrue();
+        }
+
+        assertThat(add(26, "JD").getRefusal()).isEqualTo(Refusal.TOO_MANY_SHIPMENTS);
+    }
+
     private void confirm() {
         bench.payment.answer("authorized");
         bench.stock.answer("reserved");
@@ -67,9 +99,19 @@ class ShipmentsTest {
     }
 
     private Reply add(long key, String trackingNumber) {
+        Reply reply = ask(key, trackingNumber, false);
+        while (reply.getRefusal() == Refusal.NOT_NOTED) {
+            bench.shipping.answer("nothing");
+            reply = ask(key, trackingNumber, true);
+        }
+        return reply;
+    }
+
+    private Reply ask(long key, String trackingNumber, boolean wished) {
         Shipment.Builder shipment =
                 Shipment.newBuilder().setKeyDigest(key).setCarrier("DHL").setTrackingNumber(trackingNumber);
         return bench.ask(Request.newBuilder()
+                .setWished(wished)
                 .setAddShipment(AddShipment.newBuilder()
                         .setOrder(RulesBench.nameOf(order))
                         .setShipment(shipment)));

@@ -126,12 +126,13 @@ final class Problem extends RuntimeException {
                 new Problem(
                         409,
                         "too_many_shipments",
-                        "An order can have at most " + Shipments.MOST_PER_ORDER + " shipments.");
+                        "An order can have at most " + Shipments.MOST_PER_ORDER
+                                + " shipments. One with over 75 bytes of text counts as several.");
             case NOT_ERASABLE ->
                 new Problem(
                         409,
                         "not_erasable",
-                        "One of the customer's orders is unfinished, or has a dead letter, a failed capture or a pending refund. This request has erased nothing.");
+                        "One of the customer's orders is unfinished, or has a dead letter, a failed capture, or a pending refund or shipment. This request has erased nothing.");
             case NOT_CANCELLABLE ->
                 new Problem(
                         409,
@@ -139,7 +140,7 @@ final class Problem extends RuntimeException {
                         "The order is confirmed or rejected already, so it can't be cancelled.");
             case NOT_NOTED ->
                 unavailable(
-                        "No provider has taken a note of the cancellation, dismissal or refund yet. It takes effect once one has. Ask again later.");
+                        "No provider has taken a note of the cancellation, dismissal, refund or shipment yet. It takes effect once one has. Ask again later.");
             case CAPTURE_NOT_FAILED ->
                 new Problem(
                         409,

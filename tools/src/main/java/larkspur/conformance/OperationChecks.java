@@ -38,7 +38,7 @@ final class OperationChecks {
     static void notes(Caller caller) {
         List<String> reasons = caller.calls.role() == Role.PAYMENT
                 ? List.of("cancelled", "dismissed", "refund")
-                : List.of("cancelled", "dismissed");
+                : List.of("cancelled", "dismissed", "shipment");
         for (String reason : reasons) {
             Call note = caller.calls.note(reason);
             caller.expect("a note", note, "nothing");

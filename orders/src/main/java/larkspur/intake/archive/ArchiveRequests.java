@@ -105,7 +105,7 @@ public final class ArchiveRequests {
         for (Copy copy : shelved.getCopiesList()) {
             OrderRow row = Tables.ORDERS.get(tx, copy.getKey());
             boolean inSlot = tx.getIfInSlot(StoredOrder.layout(), tx.subject(copy.getKey())) != null;
-            // Neither a dead letter nor the wish for a refund changes the version.
+            // Neither a dead letter nor the wish for a refund or a shipment changes the version.
             if (row != null
                     && row.getVersion() == copy.getVersion()
                     && StoredOrder.isDueForArchive(copy.getKey(), row, Long.MAX_VALUE)

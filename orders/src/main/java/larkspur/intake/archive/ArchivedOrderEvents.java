@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.Optional;
 import larkspur.events.OrderRef;
 import larkspur.intake.orders.ArchiveLookups;
-import larkspur.intake.orders.ArchivedRefunds;
+import larkspur.intake.orders.ArchivedChanges;
 import larkspur.intake.orders.ClientKeys;
 import larkspur.intake.tables.Tables;
 import larkspur.intake.v1.Copy;
@@ -58,17 +58,17 @@ public final class ArchivedOrderEvents {
         }
         if (copy.getRow().isEmpty()) {
             // No copy can be shown in error, so the customer's lists need not wait.
-            if (late.getMayLackRefunds()) {
+            if (late.getMayLackChanges()) {
                 Tables.LATE_EVENTS.put(
                         tx,
                         copy.getKey(),
-                        late.toBuilder().clearMayLackRefunds().build());
+                        late.toBuilder().clearMayLackChanges().build());
             }
             return false;
         }
         Tables.LATE_EVENTS.delete(tx, copy.getKey());
         putBack(tx, copy);
-        ArchivedRefunds.giveTo(tx, new OrderRef(copy.getKey()), late);
+        ArchivedChanges.giveTo(tx, new OrderRef(copy.getKey()), late);
         late.getEventsList().forEach(event -> tx.redeliver(Bytes.decode(Envelope.parser(), event)));
         return true;
     }

@@ -101,6 +101,7 @@ enum OrderLayout implements Layout<OrderState> {
         }
         order.refunds = row.getRefundsList();
         order.shipments = row.getShipmentsList();
+        order.wishedShipments = row.getWishedShipmentsList();
         order.erased = row.getErased();
         order.keyDigest = row.hasOpen() ? ClientKeys.digestOf(open.getKey()) : row.getKeyDigest();
         order.holdExpiresAt = row.hasOpen() ? open.getHoldExpiresAt() : row.getOwedHoldExpiresAt();
@@ -162,6 +163,7 @@ enum OrderLayout implements Layout<OrderState> {
         order.trouble.letters().forEach(row::addLetters);
         order.refunds.forEach(row::addRefunds);
         order.shipments.forEach(row::addShipments);
+        order.wishedShipments.forEach(row::addWishedShipments);
         Wish wish = order.trouble.wish();
         if (wish != null) {
             row.setWish(wish.stored());

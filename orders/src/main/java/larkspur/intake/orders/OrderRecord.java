@@ -47,6 +47,7 @@ final class OrderRecord {
     private static final int LATER_FIELDS = 1 << 7;
     private static final int SHIPMENTS = 1 << 8;
     private static final int ERASED = 1 << 9;
+    private static final int WISHED_SHIPMENTS = 1 << 10;
 
     private OrderRecord() {}
 
@@ -169,6 +170,7 @@ final class OrderRecord {
                 | (order.refunds.isEmpty() ? 0 : REFUNDS)
                 | (order.laterFields.isEmpty() ? 0 : LATER_FIELDS)
                 | (order.shipments.isEmpty() ? 0 : SHIPMENTS)
+                | (order.wishedShipments.isEmpty() ? 0 : WISHED_SHIPMENTS)
                 | (order.erased ? ERASED : 0);
     }
 
@@ -208,6 +210,9 @@ final class OrderRecord {
         if ((parts & SHIPMENTS) != 0) {
             writeList(order.shipments, Shipment::toByteString, record);
         }
+        if ((parts & WISHED_SHIPMENTS) != 0) {
+            writeList(order.wishedShipments, Shipment::toByteString, record);
+        }
     }
 
     static void readRareParts(OrderState order, int parts, RecordReader record) {
@@ -242,6 +247,9 @@ final class OrderRecord {
         }
         if ((parts & SHIPMENTS) != 0) {
             order.shipments = readList(record, Shipment.parser());
+        }
+        if ((parts & WISHED_SHIPMENTS) != 0) {
+            order.wishedShipments = readList(record, Shipment.parser());
         }
     }
 

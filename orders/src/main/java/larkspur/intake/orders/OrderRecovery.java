@@ -26,6 +26,7 @@ import larkspur.intake.tables.Tables;
 import larkspur.intake.v1.Charge;
 import larkspur.intake.v1.DeadLetterFilter;
 import larkspur.intake.v1.RecoveryNote;
+import larkspur.intake.v1.Shipment;
 import larkspur.intake.v1.Status;
 import larkspur.spi.Bytes;
 import larkspur.spi.Message;
@@ -84,11 +85,11 @@ public final class OrderRecovery implements RecoveryRules {
         boolean forward = Stream.of(Effect.values())
                 .anyMatch(effect -> effect.operation.word().equals(call.operation()));
         UndecidedOrders.take(tx, order, note -> note.setWentOn(note.getWentOn() || forward));
-        if (Stream.of(Operation.REFUND, Operation.VOID)
+        if (Stream.of(Operation.REFUND, Operation.VOID, Operation.UNBOOK)
                 .anyMatch(operation -> operation.word().equals(call.operation()))) {
-            UndecidedOrders.take(tx, order, note -> note.setMayLackRefunds(true));
+            UndecidedOrders.take(tx, order, note -> note.setMayLackChanges(true));
             if (!isStored(tx, order) && mayBeArchived(tx, order)) {
-                ArchivedRefunds.keep(tx, order, List.of());
+                ArchivedChanges.keep(tx, order, List.of(), List.of());
             }
         }
         String digest = call.clientKeyDigest();
@@ -246,8 +247,9 @@ public final class OrderRecovery implements RecoveryRules {
     private static void finishSteps(Transaction tx, Subject subject, Ledger ledger) {
         Ruling ruling = Ruling.of(new Ruling.Stored(Status.PENDING, Reason.NO_REASON, false, false, false), ledger);
         OrderRef ref = new OrderRef(subject.key());
-        if (!ledger.refunds().isEmpty() && mayBeArchived(tx, ref)) {
-            ArchivedRefunds.keep(tx, ref, ledger.refunds());
+        List<Shipment> shipments = ShipmentNotes.shipmentsIn(ledger.calls());
+        if (!(ledger.refunds().isEmpty() && shipments.isEmpty()) && mayBeArchived(tx, ref)) {
+            ArchivedChanges.keep(tx, ref, ledger.refunds(), shipments);
         }
         StepPlans plans = new StepPlans(ledger);
         if (!(ruling instanceof Ruling.Confirmed)) {

@@ -77,6 +77,8 @@ final class OrderState implements Cloneable, Prefetchable {
     List<Refund> refunds = List.of();
     /** See {@link Shipments}. */
     List<Shipment> shipments = List.of();
+
+    List<Shipment> wishedShipments = List.of();
     /** Its address and metadata are neither shown nor stored again, though its slot or a step may still have them. */
     boolean erased;
 
@@ -121,6 +123,7 @@ final class OrderState implements Cloneable, Prefetchable {
                 && trouble.letters().isEmpty()
                 && holdExpiresAt == 0
                 && trouble.wish() == null
+                && wishedShipments.isEmpty()
                 && refunds.stream().noneMatch(Refunds::isOpen);
     }
 

@@ -20,6 +20,7 @@ import larkspur.events.OrderEvent.PaymentDeclined;
 import larkspur.events.OrderEvent.PaymentWaived;
 import larkspur.events.OrderEvent.RefundAnswered;
 import larkspur.events.OrderEvent.ShipmentBooked;
+import larkspur.events.OrderEvent.ShipmentNoted;
 import larkspur.events.OrderEvent.StepDelayed;
 import larkspur.events.OrderEvent.StepParked;
 import larkspur.events.OrderEvent.StockChecked;
@@ -75,6 +76,7 @@ public final class Progress {
         on(PaymentCaptured.class, (order, _) -> captured(order));
         on(HoldRenewed.class, Replays::renewed);
         on(RefundAnswered.class, Refunds::answered);
+        on(ShipmentNoted.class, Shipments::noted);
         on(Noted.class, (order, noted) -> Wishes.noted(order, noted.decision()));
         on(PaymentDeclined.class, Rejections::declined);
         on(OutOfStock.class, (order, _) -> {

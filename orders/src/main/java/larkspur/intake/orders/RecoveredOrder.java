@@ -88,6 +88,7 @@ final class RecoveredOrder {
         }
         announce(ruling);
         Refunds.recover(order, ledger.refunds());
+        Shipments.recover(order, ShipmentNotes.shipmentsIn(ledger.calls()));
     }
 
     private void announce(Ruling ruling) {

@@ -122,7 +122,7 @@ public final class Refunds {
                 .build();
         put(order, refund);
         ask(order, refund);
-        return awaitNote(order);
+        return Wishes.awaitNote(order);
     }
 
     private static Reply.Builder repeat(StoredOrder order, Refund earlier, long asked) {
@@ -130,13 +130,8 @@ public final class Refunds {
             return Storefront.refuse(Refusal.KEY_REUSED);
         }
         return earlier.getStatus() == Refund.Status.WISHED
-                ? awaitNote(order)
+                ? Wishes.awaitNote(order)
                 : Reply.newBuilder().setRefund(earlier);
-    }
-
-    private static Reply.Builder awaitNote(StoredOrder order) {
-        order.awaitChange();
-        return Storefront.refuse(Refusal.NOT_NOTED);
     }
 
     private static void put(StoredOrder order, Refund refund) {

@@ -3,6 +3,8 @@ package larkspur.intake.orders;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
+import larkspur.events.OrderEvent.ShipmentNoteWanted;
+import larkspur.events.OrderEvent.ShipmentNoted;
 import larkspur.intake.v1.AddShipment;
 import larkspur.intake.v1.Refusal;
 import larkspur.intake.v1.Reply;
@@ -10,14 +12,19 @@ import larkspur.intake.v1.Shipment;
 import larkspur.intake.v1.Status;
 import larkspur.spi.Transaction;
 
-/** The parcels of a confirmed order, in the order in which they were reported. One key adds one, and none ever changes. */
+/**
+ * The parcels of a confirmed order, in the order in which they were reported. One key adds one, and none ever changes.
+ *
+ * <p>Each is first committed as a wish, and is shown only once the warehouse has a note of it, so that no restore can forget one that
+ * anybody was told of. An order has one such note under way at a time, so the warehouse also records their order.
+ */
 public final class Shipments {
-    /** With the longest texts they then take less room than the largest basket. */
+    /** All their notes must fit into the answer to one look-up, so a shipment counts once for each of its notes. */
     public static final int MOST_PER_ORDER = 100;
 
     private Shipments() {}
 
-    public static Reply.Builder answer(Transaction tx, AddShipment request) {
+    public static Reply.Builder answer(Transaction tx, AddShipment request, boolean wished) {
         Optional<StoredOrder> found = StoredOrder.find(tx, request.getOrder());
         if (found.isEmpty()) {
             return Storefront.notHere(tx, request.getOrder());
@@ -27,25 +34,88 @@ public final class Shipments {
             return Storefront.refuse(Refusal.NOT_RECONCILED);
         }
         Shipment shipment = request.getShipment();
-        return order.state().shipments.stream()
-                .filter(earlier -> earlier.getKeyDigest() == shipment.getKeyDigest())
-                .findFirst()
-                .map(earlier -> earlier.equals(shipment)
-                        ? Reply.newBuilder().setOrder(order.show()).setRepeated(true)
-                        : Storefront.refuse(Refusal.KEY_REUSED))
-                .orElseGet(() -> add(order, shipment));
+        return find(all(order.state()), shipment)
+                .map(earlier -> repeat(order, earlier, shipment).setRepeated(!wished))
+                .orElseGet(() -> wish(order, shipment));
     }
 
-    private static Reply.Builder add(StoredOrder order, Shipment shipment) {
-        List<Shipment> before = order.state().shipments;
+    static void noted(StoredOrder order, ShipmentNoted news) {
+        List<Shipment> wishes = order.state().wishedShipments;
+        List<String> notes = wishes.isEmpty() ? List.of() : ShipmentNotes.namesOf(wishes.getFirst());
+        int index = notes.indexOf(news.note());
+        if (index < 0) {
+            return;
+        }
+        if (index + 1 < notes.size()) {
+            ask(order, notes.get(index + 1));
+            return;
+        }
+        order.changeVisibly(state -> {
+            state.shipments = plus(state.shipments, wishes.getFirst());
+            state.wishedShipments = List.copyOf(wishes.subList(1, wishes.size()));
+        });
+        if (wishes.size() > 1) {
+            askForFirstNote(order, wishes.get(1));
+        }
+    }
+
+    /** Adds those that the warehouse has and the order lacks. Recovery has dropped any call, and a wish without a note was never answered. */
+    static void recover(StoredOrder order, List<Shipment> atWarehouse) {
+        order.changeUnseen(state -> state.wishedShipments = List.of());
+        for (Shipment found : atWarehouse) {
+            if (order.status() == Status.CONFIRMED
+                    && find(order.state().shipments, found).isEmpty()) {
+                order.changeVisibly(state -> state.shipments = plus(state.shipments, found));
+            }
+        }
+    }
+
+    private static Reply.Builder wish(StoredOrder order, Shipment shipment) {
         if (order.status() != Status.CONFIRMED) {
             return Storefront.refuse(Refusal.NOT_CONFIRMED);
         }
-        if (before.size() >= MOST_PER_ORDER) {
+        if (plus(all(order.state()), shipment).stream()
+                        .mapToInt(ShipmentNotes::countFor)
+                        .sum()
+                > MOST_PER_ORDER) {
             return Storefront.refuse(Refusal.TOO_MANY_SHIPMENTS);
         }
-        order.changeVisibly(state -> state.shipments =
-                Stream.concat(before.stream(), Stream.of(shipment)).toList());
-        return Reply.newBuilder().setOrder(order.show());
+        order.changeUnseen(state -> state.wishedShipments = plus(state.wishedShipments, shipment));
+        if (order.state().wishedShipments.size() == 1) {
+            askForFirstNote(order, shipment);
+        }
+        return Wishes.awaitNote(order);
+    }
+
+    private static Reply.Builder repeat(StoredOrder order, Shipment earlier, Shipment asked) {
+        if (!earlier.equals(asked)) {
+            return Storefront.refuse(Refusal.KEY_REUSED);
+        }
+        return order.state().wishedShipments.contains(earlier)
+                ? Wishes.awaitNote(order)
+                : Reply.newBuilder().setOrder(order.show());
+    }
+
+    private static void askForFirstNote(StoredOrder order, Shipment shipment) {
+        ask(order, ShipmentNotes.namesOf(shipment).getFirst());
+    }
+
+    private static void ask(StoredOrder order, String note) {
+        order.publish(new ShipmentNoteWanted(note, order.state().total, order.currency()));
+    }
+
+    private static Optional<Shipment> find(List<Shipment> shipments, Shipment sameKey) {
+        return shipments.stream()
+                .filter(each -> each.getKeyDigest() == sameKey.getKeyDigest())
+                .findFirst();
+    }
+
+    private static List<Shipment> all(OrderState state) {
+        return Stream.concat(state.shipments.stream(), state.wishedShipments.stream())
+                .toList();
+    }
+
+    private static List<Shipment> plus(List<Shipment> shipments, Shipment last) {
+        return Stream.concat(shipments.stream(), Stream.of(last)).toList();
     }
 }

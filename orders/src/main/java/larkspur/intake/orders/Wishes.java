@@ -13,6 +13,8 @@ import larkspur.events.v1.Step;
 import larkspur.intake.v1.HistoryEntry.Outcome;
 import larkspur.intake.v1.Hold;
 import larkspur.intake.v1.OrderRow.Letter;
+import larkspur.intake.v1.Refusal;
+import larkspur.intake.v1.Reply;
 import larkspur.intake.v1.Status;
 
 /**
@@ -56,12 +58,18 @@ final class Wishes {
         }
     }
 
+    /** The request is asked again when the order changes, for as long as it may wait. */
+    static Reply.Builder awaitNote(StoredOrder order) {
+        order.awaitChange();
+        return Storefront.refuse(Refusal.NOT_NOTED);
+    }
+
     static void carryOut(StoredOrder order) {
         Wish wish = wishOf(order);
         switch (wish.decision()) {
             case CANCELLED -> cancel(order);
             case DISMISSED -> dismiss(order, wish.steps());
-            case REFUND -> throw new IllegalStateException("a wished refund is kept among the order's refunds");
+            case REFUND, SHIPMENT -> throw new IllegalStateException("refunds and shipments keep their own wishes");
         }
     }
 

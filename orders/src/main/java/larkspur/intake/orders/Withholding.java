@@ -25,7 +25,7 @@ public final class Withholding {
                 && !ordersIn(reply).stream().allMatch(order -> PackedBasket.hasLines(order.getBasket()))) {
             return Storefront.refuse(Refusal.ARCHIVE_UNAVAILABLE);
         }
-        if (reply.hasLookup() && !reply.hasChore() && ArchivedRefunds.mayBeLacking(tx, reply.getLookup())) {
+        if (reply.hasLookup() && !reply.hasChore() && ArchivedChanges.mayBeLacking(tx, reply.getLookup())) {
             return Storefront.refuse(Refusal.NOT_RECONCILED);
         }
         if (!UndecidedOrders.any(tx)) {
@@ -53,13 +53,13 @@ public final class Withholding {
     /** A capture stands in every history. Any other ending in a restored copy may be a write that the cluster had dropped. */
     private static boolean isBeyondDoubt(Transaction tx, Order order) {
         boolean calledOff = order.getStatus() == Status.REJECTED || order.getStatus() == Status.CANCELLED;
-        return (order.getCharge() == Charge.CHARGED && !mayHaveOtherRefunds(tx, order))
+        return (order.getCharge() == Charge.CHARGED && !mayLackChanges(tx, order))
                 || (calledOff && order.getHold() == Hold.NONE && Versions.range(tx) == 0);
     }
 
-    private static boolean mayHaveOtherRefunds(Transaction tx, Order order) {
+    private static boolean mayLackChanges(Transaction tx, Order order) {
         RecoveryNote note = UndecidedOrders.find(tx, refOf(order));
-        return (note != null && note.getMayLackRefunds())
+        return (note != null && note.getMayLackChanges())
                 || order.getRefundsList().stream().anyMatch(Refunds::isOpen);
     }
 

@@ -230,7 +230,7 @@ class OrderLayoutTest {
         if (field.getType() == Wish.class) {
             return new Wish(Decision.DISMISSED, List.of(Step.PAYMENT, Step.STOCK));
         }
-        if (field.getName().equals("shipments")) {
+        if (List.of("shipments", "wishedShipments").contains(field.getName())) {
             return List.of(Shipment.newBuilder().setCarrier("DHL").build());
         }
         if (field.getName().equals("refunds")) {

@@ -1,6 +1,7 @@
 package larkspur.simulation;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -11,7 +12,7 @@ import larkspur.load.v1.SeenOrder;
 import larkspur.verify.evidence.Sighting;
 
 /**
- * Judges the answers that {@link Recollection} leaves out. An order ends as its customer was told, and its version rises in a
+ * Judges the answers that {@link Recollection} leaves out. An order ends as its customer was told, keeps its shipments, and its version rises in a
  * recovery, unless it is exactly as it was, whichever history showed it before.
  */
 record AcrossRestores(Forks forks, Story story) {
@@ -57,6 +58,9 @@ record AcrossRestores(Forks forks, Story story) {
             }
         }
         Sighting end = all.getLast();
+        if (Collections.indexOfSubList(end.order().getShipmentsList(), was.getShipmentsList()) != 0) {
+            return flaw("a shipment was lost or has moved", told, end);
+        }
         return !told.isFinal() || end.is(was.getStatus()) || mayEndOtherwise(told)
                 ? Optional.empty()
                 : flaw("a final status changed", told, end);

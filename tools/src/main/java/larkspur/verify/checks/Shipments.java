@@ -65,12 +65,10 @@ record Shipments(OrderEvidence order, List<Exchange> requests, Terms terms, Find
                 .count();
     }
 
-    /** No provider knows of a shipment, so a restore loses those that were added after its backup. */
     private void checkLaterAnswers(Sighting earlier) {
         order.states().stream()
                 .map(State::last)
-                .filter(later -> terms.before(earlier.answeredMicros(), later.sentMicros())
-                        && !terms.recoveries().separate(earlier, later))
+                .filter(later -> terms.before(earlier.answeredMicros(), later.sentMicros()))
                 .filter(later -> Collections.indexOfSubList(
                                 later.order().getShipmentsList(),
                                 earlier.order().getShipmentsList())

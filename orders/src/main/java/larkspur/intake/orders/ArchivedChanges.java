@@ -7,33 +7,37 @@ import larkspur.intake.recovery.UndecidedOrders;
 import larkspur.intake.tables.Tables;
 import larkspur.intake.v1.LateEvents;
 import larkspur.intake.v1.Lookup;
+import larkspur.intake.v1.Shipment;
 import larkspur.spi.Transaction;
 
 /**
- * Keeps the refunds that recovery finds of an order which the backup had archived. They wait in the row that has the order brought back,
+ * Keeps the refunds and shipments that recovery finds of an order which the backup had archived. They wait in the row that has the order brought back,
  * and until then its archived copy is not shown.
  */
-public final class ArchivedRefunds {
-    private ArchivedRefunds() {}
+public final class ArchivedChanges {
+    private ArchivedChanges() {}
 
-    /** @param found all that the provider has, or none if it has yet to be asked */
-    static void keep(Transaction tx, OrderRef order, List<Refund> found) {
+    /** The lists are all that the providers have, or empty if they have yet to be asked. */
+    static void keep(Transaction tx, OrderRef order, List<Refund> refunds, List<Shipment> shipments) {
         Tables.LATE_EVENTS.put(
                 tx,
                 order.key(),
                 Tables.LATE_EVENTS.getOrEmpty(tx, order.key()).toBuilder()
-                        .setMayLackRefunds(true)
+                        .setMayLackChanges(true)
                         .clearFoundRefunds()
-                        .addAllFoundRefunds(found)
+                        .addAllFoundRefunds(refunds)
+                        .clearFoundShipments()
+                        .addAllFoundShipments(shipments)
                         .build());
     }
 
     /** An order that is undecided is about to be looked up again, and what waits here may be from before the backup. */
     public static void giveTo(Transaction tx, OrderRef returned, LateEvents waiting) {
-        if (waiting.getMayLackRefunds() && UndecidedOrders.find(tx, returned) == null) {
+        if (waiting.getMayLackChanges() && UndecidedOrders.find(tx, returned) == null) {
             StoredOrder order = StoredOrder.get(tx, returned);
             order.changeUnseen(state -> RecoveredOrder.raiseNumbers(state, tx.timeline()));
             Refunds.recover(order, waiting.getFoundRefundsList());
+            Shipments.recover(order, waiting.getFoundShipmentsList());
         }
     }
 
@@ -41,7 +45,7 @@ public final class ArchivedRefunds {
         boolean[] lacking = {false};
         if (tx.timeline() > 0) {
             tx.scan(Tables.LATE_EVENTS, lookup.getFrom(), lookup.getTo(), (_, waiting) -> {
-                lacking[0] = waiting.getMayLackRefunds();
+                lacking[0] = waiting.getMayLackChanges();
                 return !lacking[0];
             });
         }
