@@ -9,12 +9,10 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.util.ArrayList;
-import java.util.Iterator;
 import java.util.List;
 import java.util.SplittableRandom;
 import larkspur.platform.Loop;
 import larkspur.testkit.Simulation;
-import larkspur.transport.Exchange;
 import larkspur.transport.Headers;
 import larkspur.transport.HttpRequest;
 import larkspur.transport.HttpResponse;
@@ -82,14 +80,16 @@ final class Rig {
     /** Sends all at one moment, and returns the statuses once all are answered. */
     List<Integer> statusesOf(List<HttpRequest> requests) {
         List<HttpResponse> responses = new ArrayList<>();
-        simulation.loop().execute(() -> requests.forEach(request -> api.handle(new Recorded(request, responses))));
+        simulation
+                .loop()
+                .execute(() -> requests.forEach(request -> api.handle(new RecordedExchange(request, responses))));
         simulation.runUntil(() -> responses.size() == requests.size(), Duration.ofMinutes(1));
         return responses.stream().map(HttpResponse::status).toList();
     }
 
     HttpResponse send(HttpRequest request) {
         List<HttpResponse> responses = new ArrayList<>();
-        simulation.loop().execute(() -> api.handle(new Recorded(request, responses)));
+        simulation.loop().execute(() -> api.handle(new RecordedExchange(request, responses)));
         took = simulation.runUntil(() -> !responses.isEmpty(), Duration.ofMinutes(1));
         simulation.runFor(FakeCluster.TIMEOUT.multipliedBy(2));
         assertThat(responses).hasSize(1);
@@ -100,25 +100,5 @@ final class Rig {
                 .findFirst()
                 .ifPresent(route -> OpenApi.check(OpenApi.operation(route), response));
         return response;
-    }
-
-    private record Recorded(HttpRequest request, List<HttpResponse> responses) implements Exchange {
-        @Override
-        public void respond(HttpResponse response) {
-            responses.add(response);
-        }
-
-        @Override
-        public void stream(int status, Headers headers, Iterator<byte[]> chunks) {
-            throw new UnsupportedOperationException();
-        }
-
-        @Override
-        public void onAbandoned(Runnable task) {}
-
-        @Override
-        public void closeConnection() {
-            throw new UnsupportedOperationException();
-        }
     }
 }

@@ -4,20 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.net.URI;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import larkspur.api.Keys;
-import larkspur.archive.ArchiveSettings;
-import larkspur.backup.BackupSettings;
+import larkspur.api.RecordedExchange;
 import larkspur.directory.ClusterId;
 import larkspur.directory.Directory;
 import larkspur.directory.LocalNode;
 import larkspur.directory.MapFile;
 import larkspur.directory.v1.Profile;
-import larkspur.feed.FeedSettings;
 import larkspur.node.v1.Application;
 import larkspur.node.v1.Regions;
 import larkspur.platform.Releases;
@@ -100,29 +95,13 @@ class JoinEndpointTest {
     }
 
     private static NodeSettings settings() {
-        List<URI> provider = List.of(URI.create("http://provider.invalid:8080"));
-        Duration minute = Duration.ofMinutes(1);
-        ClusterSettings cluster = new ClusterSettings(
+        ClusterSettings cluster = PlainSettings.of(
                 List.of(
                         URI.create("http://zero.invalid:8080"),
                         URI.create("http://one.invalid:8080"),
                         URI.create("http://two.invalid:8080")),
                 List.of("zero.invalid:8180", LISTED, "two.invalid:8180"),
-                1,
-                Map.of(),
-                provider,
-                provider,
-                Keys.of("storefront", "operator"),
-                100,
-                minute,
-                minute,
-                minute,
-                minute,
-                false,
-                BackupSettings.OFF,
-                ArchiveSettings.NONE,
-                FeedSettings.NONE,
-                PrivacySettings.DEFAULT);
+                URI.create("http://provider.invalid:8080"));
         return new NodeSettings(
                 0,
                 NodeSettings.founder(cluster, 0, ""),

@@ -8,22 +8,16 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
-import larkspur.api.Keys;
-import larkspur.archive.ArchiveSettings;
-import larkspur.backup.BackupSettings;
 import larkspur.directory.ClusterId;
 import larkspur.directory.History;
 import larkspur.directory.MapFile;
 import larkspur.directory.v1.News;
 import larkspur.directory.v1.Profile;
 import larkspur.directory.v1.Settings;
-import larkspur.feed.FeedSettings;
 import larkspur.node.v1.Application;
 import larkspur.node.v1.JoinResponse;
 import larkspur.node.v1.Regions;
@@ -227,26 +221,7 @@ class JoinProcedureTest {
     }
 
     private static JoinResponse.Builder welcome(HttpServer founder, URI providerUrl) {
-        List<URI> provider = List.of(providerUrl);
-        Duration minute = Duration.ofMinutes(1);
-        ClusterSettings settings = new ClusterSettings(
-                List.of(urlOf(founder)),
-                List.of("node.invalid:8180"),
-                1,
-                Map.of(),
-                provider,
-                provider,
-                Keys.of("storefront", "operator"),
-                100,
-                minute,
-                minute,
-                minute,
-                minute,
-                false,
-                BackupSettings.OFF,
-                ArchiveSettings.NONE,
-                FeedSettings.NONE,
-                PrivacySettings.DEFAULT);
+        ClusterSettings settings = PlainSettings.of(List.of(urlOf(founder)), List.of("node.invalid:8180"), providerUrl);
         return JoinResponse.newBuilder().setRelease(Releases.CURRENT).setNode(3).setSettings(settings.toJson());
     }
 }

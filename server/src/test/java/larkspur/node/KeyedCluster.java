@@ -21,6 +21,7 @@ import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import larkspur.api.HttpApi;
 import larkspur.api.Keys;
+import larkspur.api.RecordedExchange;
 import larkspur.archive.Archive;
 import larkspur.archive.ArchiveSettings;
 import larkspur.archive.Sizes;

@@ -61,13 +61,7 @@ class ColdStartTest {
         simulation.network().isolate(2);
         simulation.runFor(Duration.ofMillis(100));
         assertThat(cluster.stores(2).status().getFirst().ready()).isFalse();
-        restore(0, copies);
-        restore(LATE, copies);
-        cluster.stores(LATE).holdGates(false);
-        terms.clear();
-        writing = false;
-        simulation.network().heal();
-        simulation.runUntil(() -> !terms.isEmpty(), Office.PATIENCE);
+        restorePeersAndAwaitALeader(copies);
 
         assertThat(terms.getFirst().cold()).isTrue();
     }
@@ -83,13 +77,7 @@ class ColdStartTest {
         simulation.network().isolate(2);
         simulation.runFor(Duration.ofSeconds(3));
 
-        restore(0, copies);
-        restore(LATE, copies);
-        cluster.stores(LATE).holdGates(false);
-        terms.clear();
-        writing = false;
-        simulation.network().heal();
-        simulation.runUntil(() -> !terms.isEmpty(), Office.PATIENCE);
+        restorePeersAndAwaitALeader(copies);
 
         assertThat(terms.getFirst().cold()).isTrue();
     }
@@ -181,13 +169,7 @@ class ColdStartTest {
         simulation.network().isolate(2);
         simulation.runFor(Duration.ofSeconds(3));
 
-        restore(0, copies);
-        restore(LATE, copies);
-        cluster.stores(LATE).holdGates(false);
-        terms.clear();
-        writing = false;
-        simulation.network().heal();
-        simulation.runUntil(() -> !terms.isEmpty(), Office.PATIENCE);
+        restorePeersAndAwaitALeader(copies);
 
         assertThat(terms.getFirst().cold()).isTrue();
     }
@@ -200,6 +182,16 @@ class ColdStartTest {
         terms.clear();
         List.of(0, LATE).forEach(cluster::kill);
         List.of(0, LATE).forEach(cluster::start);
+        simulation.runUntil(() -> !terms.isEmpty(), Office.PATIENCE);
+    }
+
+    private void restorePeersAndAwaitALeader(List<SimulatedDisk> copies) {
+        restore(0, copies);
+        restore(LATE, copies);
+        cluster.stores(LATE).holdGates(false);
+        terms.clear();
+        writing = false;
+        simulation.network().heal();
         simulation.runUntil(() -> !terms.isEmpty(), Office.PATIENCE);
     }
 

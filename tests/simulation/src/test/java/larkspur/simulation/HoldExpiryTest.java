@@ -219,17 +219,19 @@ class HoldExpiryTest {
         KnownFailure.of(() -> assertThat(executed).doesNotContain("book"));
     }
 
+    /** As if the providers ignored Execute-Before. */
+    static HttpClient withoutDeadlines(HttpClient client) {
+        return (request, timeout, callback) -> {
+            Headers rest = Providers.without("execute-before", request.headers());
+            client.send(HttpRequest.of(request.method(), request.target(), rest, request.body()), timeout, callback);
+        };
+    }
+
     private static List<String> executedAtAHeedlessWarehouse(String... faults) {
         Plant heedless = new Plant() {
             @Override
             public HttpClient providerClient(HttpClient client, Loop loop) {
-                return (request, timeout, callback) -> {
-                    Headers rest = Providers.without("execute-before", request.headers());
-                    client.send(
-                            HttpRequest.of(request.method(), request.target(), rest, request.body()),
-                            timeout,
-                            callback);
-                };
+                return withoutDeadlines(client);
             }
         };
         return BeyondARestoreTest.outcome(

@@ -90,17 +90,15 @@ class UncheckedClockTest {
         Plant heedless = new Plant() {
             @Override
             public HttpClient providerClient(HttpClient client, Loop loop) {
-                return (request, timeout, callback) -> {
-                    Headers rest = Providers.without("execute-before", request.headers());
-                    client.send(
-                            HttpRequest.of(request.method(), request.target(), rest, request.body()),
-                            timeout,
-                            result -> callback.accept(
-                                    result instanceof HttpResponse answer
-                                                    && request.path().matches("/v1/(reserve|book)")
-                                            ? new HttpResponse(answer.status(), Headers.NONE, answer.body())
-                                            : result));
-                };
+                return (request, timeout, callback) -> HoldExpiryTest.withoutDeadlines(client)
+                        .send(
+                                request,
+                                timeout,
+                                result -> callback.accept(
+                                        result instanceof HttpResponse answer
+                                                        && request.path().matches("/v1/(reserve|book)")
+                                                ? new HttpResponse(answer.status(), Headers.NONE, answer.body())
+                                                : result));
             }
         };
         Shop.run(Shop.small(Duration.ofMinutes(15), Duration.ofSeconds(1), 2), heedless, shop -> {

@@ -1,4 +1,4 @@
-package larkspur.node;
+package larkspur.api;
 
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -9,8 +9,8 @@ import larkspur.transport.HttpRequest;
 import larkspur.transport.HttpResponse;
 
 /** A request for a handler, and the responses that it has got. */
-record RecordedExchange(HttpRequest request, List<HttpResponse> responses) implements Exchange {
-    RecordedExchange(HttpRequest request) {
+public record RecordedExchange(HttpRequest request, List<HttpResponse> responses) implements Exchange {
+    public RecordedExchange(HttpRequest request) {
         this(request, new ArrayList<>());
     }
 
