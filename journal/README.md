@@ -52,6 +52,7 @@ Each bug that was fixed has its story in [bugs](bugs/).
 - [The providers tell a restore from a power cut](fences.md)
 - [Fences on the wire: the simulators, the nodes' client and the commands](fence-protocol.md)
 - [Recovering a shard, and the upgrade](recovery.md)
+- [Where the cases for old data live](old-data.md)
 - [A continuous backup](continuous-backup.md)
 - [Rolling upgrades, by one cluster version](rolling-upgrades.md)
 - [The feed and the archive as settings, and what they cost outside](live-feed-and-archive.md)

@@ -175,7 +175,7 @@ final class StartGate {
     /** Returns false, and tells the sender so, if a later epoch of its node is known. */
     private boolean admitEpoch(int from, long claimed) {
         long latest = epochs.latest(from);
-        // A node without a replica has no epoch, nor has one that was rolled back to the first release.
+        // A node without a replica has no epoch.
         if (claimed != Epochs.NONE && claimed < latest) {
             send.accept(
                     from,

@@ -10,7 +10,7 @@ record Incarnation(long startedMillis, long id) {
     /** Before the handshake. */
     static final Incarnation UNKNOWN = new Incarnation(0, 0);
 
-    /** A process of the first release gives no time and answers no ping, so it is neither before nor after any other. */
+    /** False for {@link #UNKNOWN}, which has no time. */
     boolean startedBefore(Incarnation other) {
         return startedMillis != 0
                 && (startedMillis < other.startedMillis || (startedMillis == other.startedMillis && id < other.id));
