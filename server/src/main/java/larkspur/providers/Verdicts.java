@@ -171,7 +171,7 @@ final class Verdicts {
         return new Provider.Listed(verdicts, unanswered);
     }
 
-    /** Its operation is all that such a call tells, so it must have one. */
+    /** An unanswered call tells nothing but its operation, so that field is required. */
     private static Verdict unanswered(Body body) {
         required(body.operation, "operation of an unanswered call");
         return ofCall(body, Verdict.getDefaultInstance());

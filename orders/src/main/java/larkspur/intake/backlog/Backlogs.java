@@ -90,7 +90,7 @@ public final class Backlogs {
         return allowance(tx) - Math.max(used + used / HEADROOM_PART, kept(tx));
     }
 
-    /** It borrows long before it is full. */
+    /** Whether the shard should borrow more of the backlog limit, which it does long before it is full. */
     boolean isShort(Transaction tx) {
         return isLittle(tx, spare(tx));
     }

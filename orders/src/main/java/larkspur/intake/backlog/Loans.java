@@ -60,7 +60,7 @@ public final class Loans {
         return offer > 0 ? offer : Math.min(request.getOwed(), backlogs.unused(tx));
     }
 
-    /** One that is not short always gives to one that is, so that after an outage no shard is left short. */
+    /** A shard that is not short always gives to one that is, so that after an outage no shard is left short. */
     private long evenOut(Transaction tx, long borrowersSpare) {
         long spare = backlogs.spare(tx);
         long half = Math.min(spare, (spare - borrowersSpare) / 2);

@@ -18,7 +18,7 @@ public final class PendingAges {
 
     private PendingAges() {}
 
-    /** It is short of the true age by one period at most. */
+    /** The result is short of the true age by one period at most. */
     public static long oldestMillis(Transaction tx) {
         Totals totals = Tables.TOTALS.get(tx);
         return totals.getCohortsCount() == 0 ? 0 : ageOf(tx, totals.getCohorts(0));

@@ -51,7 +51,7 @@ final class AwaitedNotes {
                         : Bytes.next(page.getLast().key()));
         long before = entry.getAwaiting();
         for (Awaited awaited : page) {
-            // One that is not found has finished, and has been archived.
+            // An order that is not found has finished, and has been archived.
             Optional<StoredOrder> order =
                     StoredOrder.find(tx, tx.subject(awaited.key().substring(prefix.size())));
             if (order.filter(StoredOrder::awaitsNote).isEmpty()) {

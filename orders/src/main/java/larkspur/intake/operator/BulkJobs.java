@@ -252,7 +252,7 @@ public final class BulkJobs {
         Job.Builder job = entry.getJobBuilder();
         Verb verb = job.getSpec().getVerb();
         StoredOrder order = StoredOrder.get(tx, letter.order());
-        // Those behind the cursor have been counted as refused.
+        // The letters behind the cursor have been counted as refused.
         long letters = DeadLetters.of(order, job.getSpec().getFilter()).stream()
                 .filter(each -> isFor(entry, each))
                 .filter(each -> BY_KEY.compare(each.key(), entry.getCursor()) >= 0)

@@ -148,7 +148,7 @@ enum OrderLayout implements Layout<OrderState> {
         ROWS.put(rows, subject.key(), row.view());
     }
 
-    /** All but those of {@link PlainRows}. */
+    /** A row with the fields that are not among those of {@link PlainRows}. */
     private static OrderRow otherFields(Subject subject, OrderState order) {
         OrderRow.Builder row = order.laterFields.isEmpty()
                 ? OrderRow.newBuilder()

@@ -171,7 +171,7 @@ public final class OrderRecovery implements RecoveryRules {
             // A replay of news that intake has parked can end the order without any call.
             return order.state().trouble.letters().stream().noneMatch(letter -> letter.getStep() == Step.DONE);
         } catch (UnreadableException _) {
-            // It stays undecided, and so holds up no other.
+            // The order stays undecided, and so holds up no other.
             return false;
         }
     }

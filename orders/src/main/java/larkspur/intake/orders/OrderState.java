@@ -36,7 +36,7 @@ final class OrderState implements Cloneable, Prefetchable {
     /** Likewise the stamp in its key, or 0. */
     transient long stamp;
 
-    /** It makes no call to payment, so it never has a hold or a charge. */
+    /** A free order makes no call to payment, so it never has a hold or a charge. */
     boolean free;
 
     /** These two are as the payment provider gave them, or empty. */
@@ -93,7 +93,7 @@ final class OrderState implements Cloneable, Prefetchable {
         return status == Status.PENDING || status == Status.REPLAYING;
     }
 
-    /** Its money is where it will stay. It may still get a dead letter, but readers see nothing of that. */
+    /** Whether the order's money is where it will stay. It may still get a dead letter, but readers see nothing of that. */
     boolean isSettled() {
         return isFinal() && ((status == Status.CONFIRMED && !free) ? charge == Charge.CHARGED : hold == Hold.NONE);
     }
@@ -117,7 +117,7 @@ final class OrderState implements Cloneable, Prefetchable {
         return hold == Hold.HELD && charge != Charge.CHARGED;
     }
 
-    /** It is final, nothing is owed on it, and no operator is needed. */
+    /** Whether the order is final, nothing is owed on it, and no operator is needed. */
     boolean isFinished() {
         return tally() == Tally.FINISHED
                 && trouble.letters().isEmpty()

@@ -28,7 +28,7 @@ import larkspur.spi.Transaction;
  * An open refund has exactly one event or call under way, unless it is parked.
  */
 public final class Refunds {
-    /** All their calls must fit into the answer to one look-up. */
+    /** The calls of all of an order's refunds must fit into the answer to one look-up. */
     public static final int MOST_PER_ORDER = 100;
 
     private Refunds() {}

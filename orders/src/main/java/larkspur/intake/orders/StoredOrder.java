@@ -123,7 +123,7 @@ public final class StoredOrder {
         return state == null ? Optional.empty() : Optional.of(new StoredOrder(tx, subject, state));
     }
 
-    /** Those that the page takes, and the one beyond it. */
+    /** The customer's newest orders that fit into the page, and one more if there is one. */
     public static List<StoredOrder> newest(Transaction tx, String customer, ByteString from, PageRoom room) {
         List<StoredOrder> orders = new ArrayList<>();
         OrderLayout.ROWS.scan(tx, OrderRef.prefixOf(customer), from, (key, row) -> {
@@ -162,7 +162,7 @@ public final class StoredOrder {
         return new OrderRef(subject.key());
     }
 
-    /** Only to be read. */
+    /** The caller must not change the state that this returns. */
     OrderState state() {
         return state;
     }

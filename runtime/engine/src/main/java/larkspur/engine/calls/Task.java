@@ -66,7 +66,7 @@ final class Task extends Slot.Pin implements Traits {
         return new Place(trouble.dueMillis(), number);
     }
 
-    /** One that an earlier leader had in flight. */
+    /** Reads a task that an earlier leader had in flight. */
     static Task read(int service, ProviderBinding outlet, Slot subject, RecordReader record) {
         Call call = outlet.format().read(record);
         boolean mayHaveTrouble = record.format() < FIRST_FORMAT_WITH_TROUBLE_FLAG || record.flag();

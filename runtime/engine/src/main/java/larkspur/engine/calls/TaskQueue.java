@@ -189,7 +189,7 @@ final class TaskQueue {
         return peek() == null ? null : head.lastEntry().getValue().task;
     }
 
-    /** Those near the front that pass the test. */
+    /** The tasks near the front of the queue that pass the test. */
     List<Task> waiting(Predicate<Task> test, int limit) {
         return peek() == null
                 ? List.of()

@@ -30,7 +30,7 @@ public final class ChildFence {
         return new Fence(first.timeline(), first.starts() + 1, first.random());
     }
 
-    /** It is refused if the child has ever run. */
+    /** A provider refuses this revocation if the child has ever run. */
     static Witness.Installation revocation(String caller, Fence first) {
         return new Witness.Installation(caller, revoked(first), List.of(first), false, Optional.empty());
     }

@@ -254,7 +254,7 @@ public final class AdaptiveGate implements Gate {
                 var _ = watch();
             }
 
-            /** It begins with the first request. */
+            /** The watch begins with the first request. */
             private OutageDetector.Watch watch() {
                 if (watch == null) {
                     sentAt = clock.getAsLong();
@@ -322,7 +322,7 @@ public final class AdaptiveGate implements Gate {
                         }
                         silence.unsent(watch());
                     }
-                    // It stays unanswered, which is all that OutageDetector asks.
+                    // The watch stays unanswered, which is all that OutageDetector asks.
                     case FAILED -> {
                         if (traits.hashes().length > 0) {
                             failingKind.failed(traits, now);

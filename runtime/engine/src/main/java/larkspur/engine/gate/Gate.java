@@ -52,9 +52,9 @@ public interface Gate {
     enum Result {
         /** The provider gave a verdict, whether yes or no. */
         ANSWERED,
-        /** It said that it is over its capacity (429). */
+        /** The provider said that it is over its capacity (429). */
         THROTTLED,
-        /** It refused, erred, was unreadable or did not answer in time. */
+        /** The provider refused, erred, was unreadable or did not answer in time. */
         FAILED,
         /** Only a look-up was made. It took some of the provider's capacity, and says nothing of the operation. */
         LOOKED_UP,

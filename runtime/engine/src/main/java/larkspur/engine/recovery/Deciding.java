@@ -45,7 +45,7 @@ final class Deciding {
     /** How a pass has ended, from best to worst. */
     enum Result {
         ALL_DECIDED,
-        /** Those that are left got answers which can't be used, and may never get better ones. */
+        /** The undecided subjects got answers which can't be used, and may never get better ones. */
         SOME_UNUSABLE,
         SOME_UNANSWERED,
         /** A provider has refused to close a key, since it no longer holds the shard's fence. */

@@ -259,9 +259,9 @@ public final class Requests<Q extends MessageLite, R extends MessageLite> {
         final StoreId store;
         /** Oldest first. All have the same patience, so the sweep stands in for a timer for each. */
         final IntrusiveList<Pending> hurried = new IntrusiveList<>();
-        /** Those that may wait for a change, and have timers. */
+        /** The requests that may wait for a change, and have timers. */
         final IntrusiveList<Pending> waiting = new IntrusiveList<>();
-        /** Those of either kind that have been sent as messages, by id. */
+        /** The requests of either kind that were sent to another node, by id. */
         final Map<Long, Pending> forwarded = new HashMap<>();
 
         final List<Pending> turnedAway = new ArrayList<>();

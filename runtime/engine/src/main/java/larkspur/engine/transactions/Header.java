@@ -163,7 +163,7 @@ public final class Header {
         return acknowledged[subscriber];
     }
 
-    /** It is stored with the next change, which is no later than the deletion of those batches. */
+    /** The mark is stored with the next change, which is no later than the deletion of those batches. */
     public void acknowledge(int subscriber, long mark) {
         acknowledged[subscriber] = Math.max(acknowledged[subscriber], mark);
         besideClock = null;

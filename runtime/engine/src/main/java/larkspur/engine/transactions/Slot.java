@@ -54,7 +54,7 @@ public final class Slot extends Subject {
     /** Whether it is the one that {@link Slots} has for its key. */
     boolean listed;
 
-    /** That of its key, while it is listed. */
+    /** The hash of the slot's key, while the slot is listed. */
     int hash;
 
     /** What the open entry is expected to gain by it, or 0 if it has not changed since the last seal. */
