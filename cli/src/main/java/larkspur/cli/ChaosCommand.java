@@ -160,27 +160,27 @@ final class ChaosCommand implements Callable<Integer> {
     }
 
     /** Returns when each blow began, and when the last was over. */
-    private List<Instant> play(List<ScheduledFault> schedule, FaultInjector havoc, Path dir, PrintWriter out)
+    private List<Instant> play(List<ScheduledFault> schedule, FaultInjector injector, Path dir, PrintWriter out)
             throws IOException, InterruptedException {
         // How long the faults take depends on the machine, so the load is ended by hand.
         Path log = dir.resolve("logs/load.log");
         Process load = Launcher.larkspur("load", "--dir=" + dir, "--rate=" + rate, "--duration=24h")
                 .redirectOutput(log.toFile())
                 .start();
-        Fleet fleet = havoc.fleet();
-        Api api = havoc.cluster().api();
+        Fleet fleet = injector.fleet();
+        Api api = injector.cluster().api();
         fleet.await(
                 "the first order",
                 () -> !load.isAlive()
                         || api.get("/v1/cluster").at("/backlog/accepted").asLong() > 0);
         out.printf("Offering %,d orders a second of `flash`.%n%n", rate);
-        havoc.awaitRest();
+        injector.awaitRest();
         List<Instant> times = new ArrayList<>(List.of(Instant.now()));
         for (ScheduledFault blow : schedule) {
             out.printf(
                     "%4d s  %d. %s%n",
                     Duration.between(times.getFirst(), times.getLast()).toSeconds(), times.size(), blow.describe());
-            havoc.deal(blow);
+            injector.deal(blow);
             times.add(Instant.now());
             if (!load.isAlive()) {
                 throw new Failure("the load has ended early; see " + log);

@@ -53,7 +53,7 @@ final class Archivist {
     private final Sizes sizes;
     private final Labels labels;
     private final PeerReadCheck witnesses;
-    private final StoreWorker errands;
+    private final StoreWorker archiveWorker;
     private final Map<Integer, Sweep> sweeps = new HashMap<>();
     private int lastShard;
     private long archived;
@@ -67,7 +67,7 @@ final class Archivist {
             Sizes sizes,
             Labels labels,
             PeerReadCheck witnesses,
-            StoreWorker errands) {
+            StoreWorker archiveWorker) {
         this.loop = loop;
         this.random = random;
         this.intakes = intakes;
@@ -76,7 +76,7 @@ final class Archivist {
         this.sizes = sizes;
         this.labels = labels;
         this.witnesses = witnesses;
-        this.errands = errands;
+        this.archiveWorker = archiveWorker;
         loop.execute(this::takeTurn);
     }
 
@@ -182,7 +182,7 @@ final class Archivist {
             new LostOrderSearch(
                             intakes,
                             vault,
-                            errands,
+                            archiveWorker,
                             label,
                             sweep.shard,
                             known,
@@ -200,7 +200,7 @@ final class Archivist {
                     ShardFiles.indexes(vault, archive, intakes.folderOf(sweep.shard)),
                     sizes,
                     Bytes.of(random.nextLong(), random.nextLong()));
-            errands.run(
+            archiveWorker.run(
                     () -> {
                         // On both sides of each step, since the folder may be unmounted or mounted at any moment.
                         Labels.requireHome(vault, label);
@@ -214,13 +214,13 @@ final class Archivist {
                 if (reply.filter(answer -> answer.getChore().getDone()).isPresent()) {
                     write(packer, begun);
                 } else {
-                    errands.attempt(begun.file()::cancel, _ -> giveUp());
+                    archiveWorker.attempt(begun.file()::cancel, _ -> giveUp());
                 }
             });
         }
 
         private void write(Packer packer, Packer.Begun begun) {
-            errands.run(
+            archiveWorker.run(
                     () -> {
                         Labels.requireHome(vault, label);
                         List<Slice> slices = packer.finish(begun);
@@ -243,7 +243,7 @@ final class Archivist {
                 if (found) {
                     shelve(written.shelve);
                 } else {
-                    errands.complain("other nodes don't find what this one has written to " + vault
+                    archiveWorker.complain("other nodes don't find what this one has written to " + vault
                             + ". Some node may see a copy of the archive, or their archive may be down");
                     giveUp();
                 }

@@ -37,17 +37,17 @@ final class Labels {
     private final RandomGenerator random;
     private final Intakes intakes;
     private final MovableStore vault;
-    private final StoreWorker errands;
+    private final StoreWorker archiveWorker;
     private Label label = Label.getDefaultInstance();
     private long askedNanos;
     private boolean found;
 
-    Labels(Loop loop, RandomGenerator random, Intakes intakes, MovableStore vault, StoreWorker errands) {
+    Labels(Loop loop, RandomGenerator random, Intakes intakes, MovableStore vault, StoreWorker archiveWorker) {
         this.loop = loop;
         this.random = random;
         this.intakes = intakes;
         this.vault = vault;
-        this.errands = errands;
+        this.archiveWorker = archiveWorker;
         loop.execute(this::look);
     }
 
@@ -109,7 +109,7 @@ final class Labels {
         // Until it is settled, the label may be one that a node with a mistaken --archive wrote.
         boolean mayWrite = intakes.leads(KEEPER);
         Label.Builder sighting = Label.newBuilder().setSeenBy(intakes.self()).setSettled(intakes.isAlone());
-        errands.run(
+        archiveWorker.run(
                 () -> known.getSettled()
                         ? withHome(known)
                         : sighting.setId(

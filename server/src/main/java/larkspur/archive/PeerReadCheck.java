@@ -47,7 +47,7 @@ final class PeerReadCheck {
     private final Intakes intakes;
     private final ObjectStore vault;
     private final Labels labels;
-    private final StoreWorker errands;
+    private final StoreWorker archiveWorker;
     private final Map<ByteString, Inquiry> awaited = new HashMap<>();
 
     /** How often each node has been asked since it last answered. One that is down must not slow every batch. */
@@ -59,13 +59,13 @@ final class PeerReadCheck {
     /** Those for which a read is under way. A vault that hangs must not gather more. */
     private final Set<Integer> askers = new HashSet<>();
 
-    PeerReadCheck(Loop loop, Network network, Intakes intakes, ObjectStore vault, Labels labels, StoreWorker errands) {
+    PeerReadCheck(Loop loop, Network network, Intakes intakes, ObjectStore vault, Labels labels, StoreWorker archiveWorker) {
         this.loop = loop;
         this.network = network;
         this.intakes = intakes;
         this.vault = vault;
         this.labels = labels;
-        this.errands = errands;
+        this.archiveWorker = archiveWorker;
         network.listen(Topic.ARCHIVE, (from, bytes) -> receive(from, Sighting.parseFrom(bytes)));
     }
 
@@ -136,10 +136,10 @@ final class PeerReadCheck {
 
     private void lookFor(int asker, Label archive, Sighting question) {
         int folder = intakes.folderOf(question.getShard());
-        errands.run(() -> has(archive, folder, question), seen -> {
+        archiveWorker.run(() -> has(archive, folder, question), seen -> {
             askers.remove(asker);
             if (!seen.orElse(true)) {
-                errands.complain(
+                archiveWorker.complain(
                         "%s lacks what node %d has written. One of the two sees a copy".formatted(vault, asker));
             }
             seen.ifPresent(found -> network.send(

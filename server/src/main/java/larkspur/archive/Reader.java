@@ -30,14 +30,14 @@ final class Reader {
     private final Loop loop;
     private final IntUnaryOperator folderOf;
     private final Finder finder;
-    private final StoreWorker errands;
+    private final StoreWorker archiveWorker;
     private int waiting;
 
-    Reader(Loop loop, IntUnaryOperator folderOf, Finder finder, StoreWorker errands) {
+    Reader(Loop loop, IntUnaryOperator folderOf, Finder finder, StoreWorker archiveWorker) {
         this.folderOf = folderOf;
         this.loop = loop;
         this.finder = finder;
-        this.errands = errands;
+        this.archiveWorker = archiveWorker;
     }
 
     /**
@@ -65,7 +65,7 @@ final class Reader {
 
     private <T> void run(Duration patience, Reading<T> reading, Consumer<Optional<T>> then) {
         if (waiting >= MOST_WAITING) {
-            errands.complain(MOST_WAITING + " reads are waiting for it already");
+            archiveWorker.complain(MOST_WAITING + " reads are waiting for it already");
             then.accept(Optional.empty());
             return;
         }
@@ -75,10 +75,10 @@ final class Reader {
         Loop.Timer hurry = loop.schedule(HURRY_AFTER, () -> hurried.set(true));
         Loop.Timer deadline = loop.schedule(patience, () -> {
             abandoned.set(true);
-            errands.complain("no answer in " + patience.toSeconds() + " s");
+            archiveWorker.complain("no answer in " + patience.toSeconds() + " s");
             then.accept(Optional.empty());
         });
-        errands.<Optional<T>>run(
+        archiveWorker.<Optional<T>>run(
                 () -> abandoned.get() ? Optional.empty() : Optional.of(reading.run(hurried::get)), found -> {
                     waiting--;
                     hurry.cancel();

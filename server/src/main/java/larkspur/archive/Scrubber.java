@@ -94,7 +94,7 @@ final class Scrubber {
     private final Intakes intakes;
     private final ObjectStore vault;
     private final Labels labels;
-    private final StoreWorker errands;
+    private final StoreWorker archiveWorker;
     private final Deque<Check> due = new ArrayDeque<>();
     private final Set<Check> suspects = new LinkedHashSet<>();
     private final Duration betweenRounds;
@@ -109,7 +109,7 @@ final class Scrubber {
             Intakes intakes,
             ObjectStore vault,
             Labels labels,
-            StoreWorker errands,
+            StoreWorker archiveWorker,
             Duration betweenRounds) {
         this.betweenRounds = betweenRounds;
         this.loop = loop;
@@ -117,7 +117,7 @@ final class Scrubber {
         this.intakes = intakes;
         this.vault = vault;
         this.labels = labels;
-        this.errands = errands;
+        this.archiveWorker = archiveWorker;
     }
 
     void rest() {
@@ -154,7 +154,7 @@ final class Scrubber {
     }
 
     private void run(Check check, Consumer<Boolean> then) {
-        errands.run(check::run, named -> {
+        archiveWorker.run(check::run, named -> {
             suspects.remove(check);
             if (named.isPresent()) {
                 due.addAll(named.get());

@@ -19,20 +19,20 @@ final class JoinedAddresses {
 
     private final PeerNetwork network;
     private final ProviderClients providers;
-    private final JoinEndpoint reception;
+    private final JoinEndpoint joinEndpoint;
     private JoinResponse current;
     private Optional<Regions> lastSetting;
     private boolean needsRestart;
 
     JoinedAddresses(
-            JoinResponse welcome, Node node, PeerNetwork network, ProviderClients providers, JoinEndpoint reception) {
+            JoinResponse welcome, Node node, PeerNetwork network, ProviderClients providers, JoinEndpoint joinEndpoint) {
         this.terms = ProviderRegions.ofJoined(welcome);
         this.network = network;
         this.providers = providers;
-        this.reception = reception;
+        this.joinEndpoint = joinEndpoint;
         this.current = welcome;
         this.lastSetting = ProviderSettings.in(node.directory().atlas().settings());
-        reception.handOn(welcome);
+        joinEndpoint.handOn(welcome);
         node.settings().follow(() -> follow(node.directory().atlas().settings()));
         node.cluster().addToReports(report -> {
             if (needsRestart) {
@@ -54,7 +54,7 @@ final class JoinedAddresses {
         current = welcome;
         network.relist(next.peers().stream().map(NodeProcess::peer).toList());
         providers.moveTo(next);
-        reception.handOn(welcome);
+        joinEndpoint.handOn(welcome);
         LOG.info("Took up the addresses of {}", next);
     }
 

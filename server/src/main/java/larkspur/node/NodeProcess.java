@@ -233,17 +233,17 @@ final class NodeProcess {
         HttpApi api =
                 new HttpApi(loop, node.cluster(), settings.cluster().keys(), InstantSource.system(), random, registry);
         node.settings().govern(api);
-        JoinEndpoint reception = new JoinEndpoint(
+        JoinEndpoint joinEndpoint = new JoinEndpoint(
                 settings, admission.isEmpty(), regions.regions(), list, node.directory(), pace, new Pages(api));
         Optional<JoinedAddresses> addresses =
-                admission.map(given -> new JoinedAddresses(given.welcome(), node, network, providers, reception));
+                admission.map(given -> new JoinedAddresses(given.welcome(), node, network, providers, joinEndpoint));
         AtomicReference<@Nullable HttpServer> server = new AtomicReference<>();
         AtomicBoolean warmingUp = new AtomicBoolean();
         Opening opening = new Opening(loop, node::replicas, pace::requests, () -> {
             if (warmingUp.get()) {
                 node.requests().expectColdCode();
             }
-            server.set(listen(settings, security, loop, reception, node));
+            server.set(listen(settings, security, loop, joinEndpoint, node));
         });
         Running running = new Running(node, folder.disk(), addresses, api, opening, server, warmingUp);
         node.cluster().addToReports(report -> {
@@ -255,7 +255,7 @@ final class NodeProcess {
     }
 
     private static HttpServer listen(
-            NodeSettings settings, Security security, NettyLoop loop, JoinEndpoint reception, Node node) {
+            NodeSettings settings, Security security, NettyLoop loop, JoinEndpoint joinEndpoint, Node node) {
         HttpServer server = HttpServer.start(
                 loop,
                 new InetSocketAddress(
@@ -263,7 +263,7 @@ final class NodeProcess {
                         URI.create(settings.profile().getUrl()).getPort()),
                 security.identity(),
                 HttpApi.MAX_BODY_BYTES,
-                reception);
+                joinEndpoint);
         server.paceStrangers();
         server.reserveFor(HttpApi.MONITORED_PATHS);
         server.countIn(node.cluster().budget());

@@ -35,14 +35,14 @@ class JoinEndpointTest {
     private static final String LISTED = "one.invalid:8180";
     private static final String CLAIMED = "elsewhere.invalid:8180";
 
-    private final JoinEndpoint reception = reception();
+    private final JoinEndpoint joinEndpoint = joinEndpoint();
 
     @ParameterizedTest
     @ValueSource(strings = {CLUSTER, ClusterId.NONE})
     void aNodeThatHasMovedIsDialledWhereItSaysItIs(String cluster) {
         applyAsNodeOneOf(cluster);
 
-        assertThat(reception.directory().peerAddress(1)).isEqualTo(CLAIMED);
+        assertThat(joinEndpoint.directory().peerAddress(1)).isEqualTo(CLAIMED);
     }
 
     /** This machine was once a founder of that cluster, which has the same secret. */
@@ -50,7 +50,7 @@ class JoinEndpointTest {
     void anotherClustersNodeOfTheSameNumberIsNot() {
         applyAsNodeOneOf("other");
 
-        assertThat(reception.directory().peerAddress(1)).isEqualTo(LISTED);
+        assertThat(joinEndpoint.directory().peerAddress(1)).isEqualTo(LISTED);
     }
 
     private void applyAsNodeOneOf(String cluster) {
@@ -63,11 +63,11 @@ class JoinEndpointTest {
                 .build();
         byte[] sealed = Seal.ofApplications(SECRET).close(application.toByteArray());
         List<HttpResponse> responses = new ArrayList<>();
-        reception.handle(new RecordedExchange(HttpRequest.post(JoinEndpoint.PATH, Headers.NONE, sealed), responses));
+        joinEndpoint.handle(new RecordedExchange(HttpRequest.post(JoinEndpoint.PATH, Headers.NONE, sealed), responses));
         assertThat(responses).extracting(HttpResponse::status).containsExactly(200);
     }
 
-    private static JoinEndpoint reception() {
+    private static JoinEndpoint joinEndpoint() {
         NodeSettings settings = settings();
         Simulation simulation = new Simulation(1);
         SimulatedCluster cluster = new SimulatedCluster(simulation, (_, _) -> {});

@@ -19,13 +19,13 @@ final class CommandClient {
 
     private final Loop loop;
     private final RandomGenerator random;
-    private final HeartbeatSender courier;
+    private final HeartbeatSender heartbeatSender;
     private final Map<Long, Consumer<Outcome>> pending = new HashMap<>();
 
-    CommandClient(Loop loop, RandomGenerator random, HeartbeatSender courier) {
+    CommandClient(Loop loop, RandomGenerator random, HeartbeatSender heartbeatSender) {
         this.loop = loop;
         this.random = random;
-        this.courier = courier;
+        this.heartbeatSender = heartbeatSender;
     }
 
     void submit(Command.Builder command, Consumer<Outcome> callback) {
@@ -43,7 +43,7 @@ final class CommandClient {
         if (triesLeft == 0) {
             finish(command.getId(), new Directory.NoAnswer());
         } else if (pending.containsKey(command.getId())) {
-            courier.send(courier.contact(), DirectoryMessage.newBuilder().setCommand(command));
+            heartbeatSender.send(heartbeatSender.contact(), DirectoryMessage.newBuilder().setCommand(command));
             loop.schedule(RETRY, () -> send(command, triesLeft - 1));
         }
     }

@@ -57,8 +57,8 @@ public final class Directory {
     private final Vetting vetting;
     private final Addresses addresses;
     private boolean rebuilding;
-    private final HeartbeatSender courier;
-    private final CommandClient petitions;
+    private final HeartbeatSender heartbeatSender;
+    private final CommandClient commandClient;
     private final Inquiry inquiry;
     private final ColdStartWait wait;
     private final ColdStarts coldStarts;
@@ -101,17 +101,17 @@ public final class Directory {
         this.rebuilding = FolderFlag.rebuilding(self.disk()).isSet();
         this.addresses = new Addresses(self.loop(), atlas);
         this.vetting = new Vetting(self.loop(), atlas, stores, self.node());
-        this.courier =
+        this.heartbeatSender =
                 new HeartbeatSender(self.loop(), self.network(), self.random(), atlas, this::stamp, this::heartbeat);
-        this.petitions = new CommandClient(self.loop(), self.random(), courier);
-        this.inquiry = new Inquiry(self, atlas, courier, petitions, vetting, stores, this::setGates);
+        this.commandClient = new CommandClient(self.loop(), self.random(), heartbeatSender);
+        this.inquiry = new Inquiry(self, atlas, heartbeatSender, commandClient, vetting, stores, this::setGates);
         this.wait = new ColdStartWait(self.loop(), atlas, this::setGates);
         this.coldStarts = new ColdStarts(atlas, stores);
         this.saver = new MapSaver(self.disk(), atlas, stores.newWorker("map"));
         this.planner = stores.newWorker("planner");
         this.restores = new RestoreCount(self.disk());
         this.votes = new AwaitedVotes(self.loop(), atlas);
-        this.catchUp = new MapCatchUp(self, atlas, courier, stores, () -> settingsListener.run());
+        this.catchUp = new MapCatchUp(self, atlas, heartbeatSender, stores, () -> settingsListener.run());
     }
 
     private Stamp stamp() {
@@ -138,7 +138,7 @@ public final class Directory {
         follow(atlas.seats(), atlas.berths());
         wait.start();
         self.network().listen(Network.Topic.DIRECTORY, this::receive);
-        courier.start();
+        heartbeatSender.start();
         catchUp.start();
     }
 
@@ -185,7 +185,7 @@ public final class Directory {
 
     /** Calls back once this node's map shows the votes of all nodes that are starting. That takes a working directory. */
     public void afterVotes(Runnable callback) {
-        petitions.submit(Command.newBuilder().setRefresh(true).setAfterVotes(true), outcome -> {
+        commandClient.submit(Command.newBuilder().setRefresh(true).setAfterVotes(true), outcome -> {
             if (outcome instanceof Done) {
                 callback.run();
             } else {
@@ -266,12 +266,12 @@ public final class Directory {
 
     /** Calls back with true once this node's map is current, or with false if the directory doesn't answer. */
     public void refresh(Consumer<Boolean> callback) {
-        petitions.submit(Command.newBuilder().setRefresh(true), outcome -> callback.accept(outcome instanceof Done));
+        commandClient.submit(Command.newBuilder().setRefresh(true), outcome -> callback.accept(outcome instanceof Done));
     }
 
     /** Calls back once, within some seconds. */
     public void submit(Command.Builder command, Consumer<Outcome> callback) {
-        petitions.submit(command, callback);
+        commandClient.submit(command, callback);
     }
 
     /** The refusal to declare a live node gone. */
@@ -528,7 +528,7 @@ public final class Directory {
         confirmBy(from, stamp);
         boolean admitted = vetting.admitsToGates(stamp);
         if (!admitted) {
-            courier.ask(from);
+            heartbeatSender.ask(from);
         }
         return admitted;
     }
@@ -547,10 +547,10 @@ public final class Directory {
             if (Vetting.isOlder(vetting.stamp(), stamp)) {
                 dismissOnceLed(from, stamp);
             } else if (stamp.hasConfirmedMillis()) {
-                courier.ask(from);
+                heartbeatSender.ask(from);
             }
             // The two may have no other reason to speak again.
-            self.loop().schedule(HeartbeatSender.heartbeatPeriod(atlas), () -> courier.ask(from));
+            self.loop().schedule(HeartbeatSender.heartbeatPeriod(atlas), () -> heartbeatSender.ask(from));
         }
         return true;
     }
@@ -568,7 +568,7 @@ public final class Directory {
     }
 
     private void dismiss(int node, Stamp stamp) {
-        courier.send(node, DirectoryMessage.newBuilder().setAbandoned(stamp));
+        heartbeatSender.send(node, DirectoryMessage.newBuilder().setAbandoned(stamp));
     }
 
     /** Returns false if the message is to be dropped for the sake of its news. */
@@ -609,7 +609,7 @@ public final class Directory {
                 }
                 brief(from, version, message.getHeartbeat().getSoughtList());
                 if (version > atlas.version() || !atlas.hasCluster()) {
-                    courier.ask(from);
+                    heartbeatSender.ask(from);
                 }
             }
             case BRIEFING -> {
@@ -617,7 +617,7 @@ public final class Directory {
                     vetting.heardLeader();
                 }
                 addresses.hearOf(message.getBriefing().getMovedMap());
-                courier.briefed(from, version, message.getBriefing());
+                heartbeatSender.briefed(from, version, message.getBriefing());
             }
             case COMMAND -> {
                 if (leading == null || (message.getCommand().getAfterVotes() && !votes.isEmpty())) {
@@ -625,7 +625,7 @@ public final class Directory {
                 } else {
                     leading.execute(
                             message.getCommand(),
-                            refusal -> courier.send(
+                            refusal -> heartbeatSender.send(
                                     from,
                                     DirectoryMessage.newBuilder()
                                             .setVerdict(Verdict.newBuilder()
@@ -634,7 +634,7 @@ public final class Directory {
                                                     .setNews(atlas.since(version)))));
                 }
             }
-            case VERDICT -> petitions.take(message.getVerdict());
+            case VERDICT -> commandClient.take(message.getVerdict());
             case ABANDONED, KIND_NOT_SET -> {}
         }
     }
@@ -655,6 +655,6 @@ public final class Directory {
         if (leadership != null) {
             briefing.setLeader(leadership.node());
         }
-        courier.send(node, DirectoryMessage.newBuilder().setBriefing(briefing));
+        heartbeatSender.send(node, DirectoryMessage.newBuilder().setBriefing(briefing));
     }
 }

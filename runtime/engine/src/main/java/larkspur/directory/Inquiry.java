@@ -49,8 +49,8 @@ final class Inquiry {
 
     private final LocalNode self;
     private final ClusterMap atlas;
-    private final HeartbeatSender courier;
-    private final CommandClient petitions;
+    private final HeartbeatSender heartbeatSender;
+    private final CommandClient commandClient;
     private final Vetting vetting;
     private final Stores stores;
     private final Runnable onEnd;
@@ -71,15 +71,15 @@ final class Inquiry {
     Inquiry(
             LocalNode self,
             ClusterMap atlas,
-            HeartbeatSender courier,
-            CommandClient petitions,
+            HeartbeatSender heartbeatSender,
+            CommandClient commandClient,
             Vetting vetting,
             Stores stores,
             Runnable onEnd) {
         this.self = self;
         this.atlas = atlas;
-        this.courier = courier;
-        this.petitions = petitions;
+        this.heartbeatSender = heartbeatSender;
+        this.commandClient = commandClient;
         this.vetting = vetting;
         this.stores = stores;
         this.onEnd = onEnd;
@@ -196,7 +196,7 @@ final class Inquiry {
         }
         if (atlas.hasCluster()) {
             stepsWithMap++;
-            peersInDoubt().forEach(courier::ask);
+            peersInDoubt().forEach(heartbeatSender::ask);
             askDirectory();
         }
         // The directory's first node, and founders that lie far apart, which seldom share a fate.
@@ -206,7 +206,7 @@ final class Inquiry {
                         IntStream.rangeClosed(1, MOST_ASKED)
                                 .map(turn -> (self.node() + turn * founders / (MOST_ASKED + 1)) % founders))
                 .filter(node -> node != self.node())
-                .forEach(courier::ask);
+                .forEach(heartbeatSender::ask);
         self.loop().schedule(STEP, this::step);
     }
 
@@ -223,7 +223,7 @@ final class Inquiry {
     private void askDirectory() {
         if (!refreshing) {
             refreshing = true;
-            petitions.submit(Command.newBuilder().setRefresh(true), outcome -> {
+            commandClient.submit(Command.newBuilder().setRefresh(true), outcome -> {
                 refreshing = false;
                 released |= outcome instanceof Directory.Done;
                 review();

@@ -25,7 +25,7 @@ final class MapCatchUp {
 
     private final LocalNode self;
     private final ClusterMap atlas;
-    private final HeartbeatSender courier;
+    private final HeartbeatSender heartbeatSender;
     private final Stores stores;
     private final Runnable onDone;
     private final Map<String, Long> proposals = new TreeMap<>();
@@ -33,10 +33,10 @@ final class MapCatchUp {
     private int turn;
     private int steps;
 
-    MapCatchUp(LocalNode self, ClusterMap atlas, HeartbeatSender courier, Stores stores, Runnable onDone) {
+    MapCatchUp(LocalNode self, ClusterMap atlas, HeartbeatSender heartbeatSender, Stores stores, Runnable onDone) {
         this.self = self;
         this.atlas = atlas;
-        this.courier = courier;
+        this.heartbeatSender = heartbeatSender;
         this.stores = stores;
         this.onDone = onDone;
     }
@@ -95,7 +95,7 @@ final class MapCatchUp {
         int first = self.node() + steps++ / STEPS_PER_SHIFT;
         for (int count = 0; count < Math.min(ASKED_AT_ONCE, others.size()); count++) {
             turn %= Math.min(CIRCLE, others.size());
-            courier.ask(others.get((first + turn++) % others.size()));
+            heartbeatSender.ask(others.get((first + turn++) % others.size()));
         }
     }
 }

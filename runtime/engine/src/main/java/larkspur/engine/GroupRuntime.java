@@ -47,7 +47,7 @@ final class GroupRuntime implements Store.Leader {
                 .anyMatch(setup ->
                         Header.isIn(store, setup.participant().service().number()));
         List<Provider> providers = setups.stream()
-                .flatMap(setup -> setup.participant().outlet().stream())
+                .flatMap(setup -> setup.participant().binding().stream())
                 .map(ProviderBinding::provider)
                 .distinct()
                 .toList();

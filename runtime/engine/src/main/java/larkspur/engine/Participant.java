@@ -16,7 +16,7 @@ import larkspur.spi.Service;
  *
  * @param ledgers the providers at which recovery looks its subjects up
  */
-public record Participant(Service service, Optional<ProviderBinding> outlet, List<LedgerSource> ledgers) {
+public record Participant(Service service, Optional<ProviderBinding> binding, List<LedgerSource> ledgers) {
     public static Participant of(Service service) {
         return new Participant(service, Optional.empty(), List.of());
     }
@@ -32,6 +32,6 @@ public record Participant(Service service, Optional<ProviderBinding> outlet, Lis
     }
 
     public Participant consulting(LedgerSource... sources) {
-        return new Participant(service, outlet, List.of(sources));
+        return new Participant(service, binding, List.of(sources));
     }
 }

@@ -85,8 +85,8 @@ final class ServiceRuntime implements ServiceStore.Outputs {
         this.inbox = new Inbox(store, router);
         this.ledgers = participant.ledgers();
         this.dispatcher = participant
-                .outlet()
-                .map(outlet -> new Dispatcher(store, outlet, providers, router, setup.inherited()))
+                .binding()
+                .map(binding -> new Dispatcher(store, binding, providers, router, setup.inherited()))
                 .orElse(null);
         setup.share().addStores(1);
     }

@@ -22,7 +22,7 @@ final class Followers {
         long plan;
         long willingAt = Long.MIN_VALUE;
         boolean notYet;
-        int handicapMillis;
+        int penaltyMillis;
         Room room = Room.ROOM_ENOUGH;
     }
 
@@ -47,7 +47,7 @@ final class Followers {
             follower.answeredAt = pulse.now();
         }
         follower.notYet = message.getNotYet();
-        follower.handicapMillis = message.getHandicapMillis();
+        follower.penaltyMillis = message.getHandicapMillis();
         follower.room = message.getRoom();
         if (!message.getCanLead()) {
             follower.willingAt = Long.MIN_VALUE;
@@ -145,9 +145,9 @@ final class Followers {
     }
 
     /** Its {@link LeaderPenalty}, as it last said. */
-    int handicapMillis(int node) {
+    int penaltyMillis(int node) {
         Follower follower = followers.get(node);
-        return follower == null ? 0 : follower.handicapMillis;
+        return follower == null ? 0 : follower.penaltyMillis;
     }
 
     /** It is willing, and its log is close behind and holds the members. */

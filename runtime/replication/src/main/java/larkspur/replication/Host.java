@@ -18,8 +18,8 @@ final class Host {
     final RaftClock pulse = new RaftClock();
     final NodeLoads loads;
     final LeaderBalancer balancer;
-    final LeadershipPacer uptake;
-    final LeaderPenalty handicap = new LeaderPenalty();
+    final LeadershipPacer leadershipPacer;
+    final LeaderPenalty penalty = new LeaderPenalty();
     final DiskPressure pressure;
     final GroupCommit commit;
     final Contacts contacts;
@@ -48,7 +48,7 @@ final class Host {
         this.machine = machine;
         this.loads = new NodeLoads(machine);
         this.balancer = new LeaderBalancer(machine, loads);
-        this.uptake = new LeadershipPacer(pulse, machine.loop().load(), balancer);
+        this.leadershipPacer = new LeadershipPacer(pulse, machine.loop().load(), balancer);
         this.limits = limits;
         this.log = log;
         this.pressure = new DiskPressure(machine, limits, pulse, log);

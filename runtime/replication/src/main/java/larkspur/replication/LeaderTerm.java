@@ -35,7 +35,7 @@ final class LeaderTerm {
     private final StartGate gate;
     private final GroupLog log;
     private final RaftClock pulse;
-    private final LeaderPenalty handicap;
+    private final LeaderPenalty penalty;
     private final NodeLoads loads;
     private final int term;
     private final Followers followers;
@@ -46,7 +46,7 @@ final class LeaderTerm {
     private @Nullable Integer relief;
 
     LeaderTerm(Group group, Consensus consensus, StartGate gate, GroupLog log, Host host) {
-        this.handicap = host.handicap;
+        this.penalty = host.penalty;
         this.loads = host.loads;
         this.group = group;
         this.consensus = consensus;
@@ -146,16 +146,16 @@ final class LeaderTerm {
         if (relief != null) {
             return relief;
         }
-        int own = handicap.millis();
+        int own = penalty.millis();
         Optional<Integer> fitter = LeaderPenalty.isFarWorse(own, 0)
                 ? firstCaughtUp(node -> group.assignment().target().contains(node)
-                        && LeaderPenalty.isFarWorse(own, followers.handicapMillis(node)))
+                        && LeaderPenalty.isFarWorse(own, followers.penaltyMillis(node)))
                 : Optional.empty();
         return fitter.isPresent() ? fitter.get() : preferredHeir();
     }
 
     private boolean isFit(int node) {
-        return !LeaderPenalty.isWorse(followers.handicapMillis(node), handicap.millis()) && !loads.isSlower(node);
+        return !LeaderPenalty.isWorse(followers.penaltyMillis(node), penalty.millis()) && !loads.isSlower(node);
     }
 
     /** The voters of the target come first, in its order. */

@@ -268,7 +268,7 @@ public final class RaftStores implements Stores {
 
     @Override
     public void setWarmingUp(boolean cold) {
-        host.handicap.setWarmingUp(cold);
+        host.penalty.setWarmingUp(cold);
         wakeAll();
     }
 
@@ -448,13 +448,13 @@ public final class RaftStores implements Stores {
             awake.forEach(this::deleteIfDismissed);
             host.balancer.onHeartbeat(replicas.values());
         }
-        host.uptake.onPulse(awake);
+        host.leadershipPacer.onPulse(awake);
         fetcher.onPulse();
         sender.onPulse();
         upkeep.onPulse(replicas.values());
         beginMostUrgentCheckpoint(awake);
         if (host.pulse.isSecond()) {
-            host.handicap.onSecond(host.pressure.room() == Room.ROOM_NONE);
+            host.penalty.onSecond(host.pressure.room() == Room.ROOM_NONE);
             host.log.shrink(this::isStalled);
         }
         host.commit.onPulse();

@@ -246,10 +246,10 @@ final class Replica {
                 message.addAllDoubts(gate.doubts());
             }
             message.setCanLead(isReady() && mayStand())
-                    .setNotYet(needsTurn() && !host.uptake.hasInvited(this))
+                    .setNotYet(needsTurn() && !host.leadershipPacer.hasInvited(this))
                     .setRowsLost(rows.areLost())
                     .setRoom(host.pressure.room())
-                    .setHandicapMillis(host.handicap.millis());
+                    .setHandicapMillis(host.penalty.millis());
             gate.pass(node, message);
         }
     }

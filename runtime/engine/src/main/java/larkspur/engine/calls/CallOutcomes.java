@@ -19,16 +19,16 @@ import org.jspecify.annotations.Nullable;
 /** Tells a service how its calls end, and asks the {@link RetryPolicy} what becomes of those that go on. */
 final class CallOutcomes {
     private final ServiceStore store;
-    private final ProviderBinding outlet;
+    private final ProviderBinding binding;
     private final Caller caller;
     private final OutageTimer outage;
     private final Scouting scouting;
     private long parkedBytes;
 
-    CallOutcomes(ServiceStore store, ProviderBinding outlet, OutageTimer outage, Scouting scouting) {
+    CallOutcomes(ServiceStore store, ProviderBinding binding, OutageTimer outage, Scouting scouting) {
         this.store = store;
-        this.outlet = outlet;
-        this.caller = outlet.caller();
+        this.binding = binding;
+        this.caller = binding.caller();
         this.outage = outage;
         this.scouting = scouting;
     }
@@ -49,7 +49,7 @@ final class CallOutcomes {
             case Outcome.Interrupted _ -> new RetryPolicy.Requeue();
             case Outcome.KeyClosed _ -> RetryPolicy.afterClosing(historyOf(task));
             case Outcome.Throttled _ ->
-                outlet.gate().circuit(task.call.operation().word()).singlesOut(task.trouble.throttles())
+                binding.gate().circuit(task.call.operation().word()).singlesOut(task.trouble.throttles())
                         ? fail(task, "the provider keeps answering 429 to this order, and serves others", tookMillis)
                         : RetryPolicy.afterThrottle(historyOf(task));
             case Outcome.Unusable(String error) ->
@@ -143,7 +143,7 @@ final class CallOutcomes {
     private Wait reportFailedFollowUp(Task task, Wait wait) {
         List<Duration> wanted = new ArrayList<>(1);
         store.attempt(
-                tx -> caller.onFollowUpFailed(tx, task.subject, task.call, task.trouble.error(), outlet.retryBudget())
+                tx -> caller.onFollowUpFailed(tx, task.subject, task.call, task.trouble.error(), binding.retryBudget())
                         .ifPresent(wanted::add));
         return wanted.isEmpty()
                 ? wait
@@ -180,7 +180,7 @@ final class CallOutcomes {
     }
 
     private long budgetMillis(Task task) {
-        return isForward(task) ? outlet.retryBudget().toMillis() : RetryPolicy.NO_BUDGET;
+        return isForward(task) ? binding.retryBudget().toMillis() : RetryPolicy.NO_BUDGET;
     }
 
     private Slot subjectOf(Task task) {

@@ -25,7 +25,7 @@ public final class Dispatcher {
     private static final int ABANDONS_AT_A_TIME = 200;
 
     private final ServiceStore store;
-    private final ProviderBinding outlet;
+    private final ProviderBinding binding;
     private final Caller caller;
     private final OutageTimer outage;
     private final CallContext context;
@@ -46,36 +46,36 @@ public final class Dispatcher {
     /** @param providers every provider that any service of the group calls */
     public Dispatcher(
             ServiceStore store,
-            ProviderBinding outlet,
+            ProviderBinding binding,
             List<Provider> providers,
             LeaderRouter router,
             InheritedVerdicts inherited) {
-        CallFences fences = new CallFences(store, outlet.provider(), providers);
+        CallFences fences = new CallFences(store, binding.provider(), providers);
         this.store = store;
-        this.outlet = outlet;
-        this.caller = outlet.caller();
+        this.binding = binding;
+        this.caller = binding.caller();
         this.context = new CallContext(
                 store,
-                outlet.provider(),
+                binding.provider(),
                 fences,
                 inherited,
                 new VerdictHandover(store.world().loop(), router, store.id()),
-                new LateCalls(store, outlet.provider()),
+                new LateCalls(store, binding.provider()),
                 new VerdictBatch(store.world().ticker()));
-        caller.followUpOperations().forEach(operation -> operations.add(new Lanes(store, outlet, fences, operation)));
-        this.forward = new Lanes(store, outlet, fences, caller.forwardOperation());
+        caller.followUpOperations().forEach(operation -> operations.add(new Lanes(store, binding, fences, operation)));
+        this.forward = new Lanes(store, binding, fences, caller.forwardOperation());
         operations.add(forward);
-        this.outage = new OutageTimer(store, outlet, forward.circuit);
+        this.outage = new OutageTimer(store, binding, forward.circuit);
         this.departures = new Departures(store);
         this.laterSteps = new LaterSteps(store);
         this.waiting = new WaitingCalls(store, operations, laterSteps, new Starter());
-        this.scouting = new Scouting(store, outlet);
-        this.outcomes = new CallOutcomes(store, outlet, outage, scouting);
+        this.scouting = new Scouting(store, binding);
+        this.outcomes = new CallOutcomes(store, binding, outage, scouting);
     }
 
     /** Reads a call that an earlier leader had in flight. */
     public Slot.Pin recover(Slot subject, RecordReader record) {
-        return Task.read(store.number(), outlet, subject, record);
+        return Task.read(store.number(), binding, subject, record);
     }
 
     /** Queues the calls that an earlier leader had in flight, so that they pass this node's gate. */
@@ -93,7 +93,7 @@ public final class Dispatcher {
     /** A call that can't go out at once is queued when the entry is sealed, since by then it may have its turn. */
     public void add(Slot subject, Call call) {
         Task task =
-                new Task(store.number(), outlet, subject, call, store.header().nextTask());
+                new Task(store.number(), binding, subject, call, store.header().nextTask());
         task.outageMillis = outage.startMillis();
         if (isForward(call)) {
             scouting.arrived();
@@ -145,7 +145,7 @@ public final class Dispatcher {
         }
         waiting.pollWhileDue();
         boolean more = caller.watchFollowUps(
-                store::attemptPiece, operation -> lanesOf(operation).circuit.isDown(), outlet.retryBudget());
+                store::attemptPiece, operation -> lanesOf(operation).circuit.isDown(), binding.retryBudget());
         for (TaskQueue queue : waiting.mayHaveAny() ? forward.queues : List.<TaskQueue>of()) {
             more |= giveUpWaiting(queue);
         }
@@ -223,7 +223,7 @@ public final class Dispatcher {
 
     /** Whether the gate would suspect this step's call for the subject of an earlier step's task. */
     boolean wouldSuspect(Task earlier) {
-        return forward.circuit.suspects(() -> outlet.provider().traitsOf(earlier.subject, earlier.call));
+        return forward.circuit.suspects(() -> binding.provider().traitsOf(earlier.subject, earlier.call));
     }
 
     /** Calls in flight go back to their queues when the group stops working, so that recovery finds them all there. */

@@ -26,18 +26,18 @@ final class Lanes {
 
     final boolean forward;
 
-    Lanes(ServiceStore store, ProviderBinding outlet, CallFences fences, Call.Operation operation) {
+    Lanes(ServiceStore store, ProviderBinding binding, CallFences fences, Call.Operation operation) {
         this.operation = operation;
-        this.circuit = new FencedCircuit(outlet.gate().circuit(operation.word()), fences, operation);
-        this.forward = operation.equals(outlet.caller().forwardOperation());
+        this.circuit = new FencedCircuit(binding.gate().circuit(operation.word()), fences, operation);
+        this.forward = operation.equals(binding.caller().forwardOperation());
         this.pairs = (forward
                         ? Stream.of(Lane.SECOND, Lane.RETRY, Lane.FIRST, Lane.REPLAY)
                         : Stream.of(Lane.SECOND, Lane.RETRY, Lane.URGENT))
                 .map(lane -> new Pair(
-                        new TaskQueue(store, outlet, operation, lane, Kind.MAIN),
-                        new TaskQueue(store, outlet, operation, lane, Kind.ASIDE)))
+                        new TaskQueue(store, binding, operation, lane, Kind.MAIN),
+                        new TaskQueue(store, binding, operation, lane, Kind.ASIDE)))
                 .toList();
-        this.held = new TaskQueue(store, outlet, operation, Lane.FIRST, Kind.HELD);
+        this.held = new TaskQueue(store, binding, operation, Lane.FIRST, Kind.HELD);
         this.queues = Stream.concat(pairs.stream().flatMap(pair -> Stream.of(pair.main, pair.aside)), Stream.of(held))
                 .toList();
     }

@@ -16,7 +16,7 @@ final class OutageTimer {
     private static final long INHERITED_GAP_MILLIS = 100;
 
     private final ServiceStore store;
-    private final ProviderBinding outlet;
+    private final ProviderBinding binding;
     private final FencedCircuit circuit;
     /** The time before this has been counted, or is not this leader's to count. */
     private long uncountedSince;
@@ -31,9 +31,9 @@ final class OutageTimer {
     private boolean pinging;
     private long pingedMillis;
 
-    OutageTimer(ServiceStore store, ProviderBinding outlet, FencedCircuit circuit) {
+    OutageTimer(ServiceStore store, ProviderBinding binding, FencedCircuit circuit) {
         this.store = store;
-        this.outlet = outlet;
+        this.binding = binding;
         this.circuit = circuit;
         this.clock = CLOCK.getOrEmpty(store.rows(), ByteString.EMPTY);
         this.inherited = clock.getDown();
@@ -102,9 +102,9 @@ final class OutageTimer {
                     .setNoticedAt(Math.max(
                             clock.getNoticedAt(), store.world().wallClock().millis()));
         }
-        boolean newBudget = outlet.retryBudget().toMillis() != clock.getBudgetMillis();
+        boolean newBudget = binding.retryBudget().toMillis() != clock.getBudgetMillis();
         if (newBudget) {
-            next.setBudgetMillis(outlet.retryBudget().toMillis()).setBudgetSince(clock.getDownMillis());
+            next.setBudgetMillis(binding.retryBudget().toMillis()).setBudgetSince(clock.getDownMillis());
         }
         if (down != clock.getDown() || elsewhere != clock.getElsewhere() || !originSet || newBudget) {
             next.setChanges(clock.getChanges() + 1)
@@ -115,7 +115,7 @@ final class OutageTimer {
         uncountedSince = now;
         clock = next.build();
         CLOCK.put(store.rows(), ByteString.EMPTY, clock);
-        store.attempt(tx -> outlet.caller().onOutage(tx, clock));
+        store.attempt(tx -> binding.caller().onOutage(tx, clock));
     }
 
     /** Checks the provider's health. Once every call is parked, nothing else would show that the outage has ended. */
@@ -128,7 +128,7 @@ final class OutageTimer {
             pinging = true;
             pingedMillis = store.elapsedMillis();
             permit.sent();
-            outlet.provider().ping(outlet.caller().forwardOperation(), up -> {
+            binding.provider().ping(binding.caller().forwardOperation(), up -> {
                 pinging = false;
                 inherited &= !up;
                 permit.finish(up ? Gate.Result.ANSWERED : Gate.Result.FAILED);

@@ -16,7 +16,7 @@ final class Scouting {
     private static final long CHECK_GAP_MILLIS = 1000;
 
     private final ServiceStore store;
-    private final ProviderBinding outlet;
+    private final ProviderBinding binding;
     private long idleAtMillis;
     private long extraAtMillis;
     private long extraPauseMillis = FIRST_EXTRA_PAUSE_MILLIS;
@@ -33,9 +33,9 @@ final class Scouting {
     private boolean extraWanted;
     private boolean extraAwaited;
 
-    Scouting(ServiceStore store, ProviderBinding outlet) {
+    Scouting(ServiceStore store, ProviderBinding binding) {
         this.store = store;
-        this.outlet = outlet;
+        this.binding = binding;
     }
 
     /** @param idle whether the step has no forward call to try */
@@ -63,7 +63,7 @@ final class Scouting {
     void failed() {
         if (store.isShortOfDisk() && store.elapsedMillis() >= checkAtMillis) {
             checkAtMillis = store.elapsedMillis() + CHECK_GAP_MILLIS;
-            outlet.provider().ping(outlet.caller().forwardOperation(), up -> vouched = up);
+            binding.provider().ping(binding.caller().forwardOperation(), up -> vouched = up);
         }
     }
 

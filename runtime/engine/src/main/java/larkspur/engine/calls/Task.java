@@ -31,7 +31,7 @@ final class Task extends Slot.Pin implements Traits {
         }
     }
 
-    private final ProviderBinding outlet;
+    private final ProviderBinding binding;
 
     Slot subject;
 
@@ -54,9 +54,9 @@ final class Task extends Slot.Pin implements Traits {
 
     private int @Nullable [] traits;
 
-    Task(int service, ProviderBinding outlet, Slot subject, Call call, long number) {
+    Task(int service, ProviderBinding binding, Slot subject, Call call, long number) {
         super(service);
-        this.outlet = outlet;
+        this.binding = binding;
         this.subject = subject;
         this.call = call;
         this.number = number;
@@ -67,11 +67,11 @@ final class Task extends Slot.Pin implements Traits {
     }
 
     /** Reads a task that an earlier leader had in flight. */
-    static Task read(int service, ProviderBinding outlet, Slot subject, RecordReader record) {
-        Call call = outlet.format().read(record);
+    static Task read(int service, ProviderBinding binding, Slot subject, RecordReader record) {
+        Call call = binding.format().read(record);
         boolean mayHaveTrouble = record.format() < FIRST_FORMAT_WITH_TROUBLE_FLAG || record.flag();
         long dueMillis = mayHaveTrouble ? record.number() : 0;
-        Task task = new Task(service, outlet, subject, call.inDoubt() ? call : call.withDoubt(true), record.number());
+        Task task = new Task(service, binding, subject, call.inDoubt() ? call : call.withDoubt(true), record.number());
         Gate.Lane retryLane = mayHaveTrouble && record.flag() ? Gate.Lane.SECOND : null;
         task.outageMillis = record.number();
         if (mayHaveTrouble) {
@@ -84,7 +84,7 @@ final class Task extends Slot.Pin implements Traits {
     @Override
     @SuppressWarnings("ReferenceEquality") // An equal one only takes a few more bytes.
     protected void write(RecordWriter record) {
-        outlet.format().write(call, record);
+        binding.format().write(call, record);
         if (trouble == CallTrouble.NONE) {
             record.flag(false).number(number).number(outageMillis);
             return;
@@ -103,7 +103,7 @@ final class Task extends Slot.Pin implements Traits {
 
     static Task load(
             int service,
-            ProviderBinding outlet,
+            ProviderBinding binding,
             Call.Operation operation,
             Slot subject,
             Gate.Lane lane,
@@ -111,11 +111,11 @@ final class Task extends Slot.Pin implements Traits {
             StoredTask row) {
         Call call;
         try {
-            call = outlet.format().load(subject, row.getCall());
+            call = binding.format().load(subject, row.getCall());
         } catch (UnreadableException | IllegalArgumentException _) {
-            call = outlet.format().salvage(operation, row.getCall());
+            call = binding.format().salvage(operation, row.getCall());
         }
-        Task task = new Task(service, outlet, subject, call, place.number);
+        Task task = new Task(service, binding, subject, call, place.number);
         task.outageMillis = row.getOutageMillis();
         task.trouble = new CallTrouble(
                         lane.isFirstAttempt() ? null : lane,
@@ -130,7 +130,7 @@ final class Task extends Slot.Pin implements Traits {
 
     StoredTask toRow() {
         StoredTask.Builder row = StoredTask.newBuilder()
-                .setCall(outlet.format().store(subject, call))
+                .setCall(binding.format().store(subject, call))
                 .setOutageMillis(outageMillis)
                 .setUnusableSince(trouble.unusableSince())
                 .setThrottles(trouble.throttles())
@@ -148,12 +148,12 @@ final class Task extends Slot.Pin implements Traits {
 
     /** Whether its service no longer wants it. A call in doubt must first have its key closed, and so is not withdrawn yet. */
     boolean isWithdrawn(ServiceStore store) {
-        if (call.inDoubt() || !call.operation().equals(outlet.caller().forwardOperation()) || !store.isCurrent()) {
+        if (call.inDoubt() || !call.operation().equals(binding.caller().forwardOperation()) || !store.isCurrent()) {
             return false;
         }
         try {
             Object state = store.slots().peek(store.slots().current(subject), store.number());
-            return state != null && outlet.caller().hasWithdrawn(state);
+            return state != null && binding.caller().hasWithdrawn(state);
         } catch (RuntimeException _) {
             // The rule that takes the verdict meets the same row, and reports it.
             return false;
@@ -163,7 +163,7 @@ final class Task extends Slot.Pin implements Traits {
     @Override
     public int[] hashes() {
         if (traits == null) {
-            traits = outlet.provider().traitsOf(subject, call);
+            traits = binding.provider().traitsOf(subject, call);
         }
         return traits;
     }

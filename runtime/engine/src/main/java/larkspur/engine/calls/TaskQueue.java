@@ -69,7 +69,7 @@ final class TaskQueue {
     private record Waiting(Task task, int bytes) {}
 
     private final ServiceStore store;
-    private final ProviderBinding outlet;
+    private final ProviderBinding binding;
     private final Call.Operation operation;
     private final Lane lane;
     private final ByteString prefix;
@@ -86,13 +86,13 @@ final class TaskQueue {
 
     private long nextSweepMillis;
 
-    TaskQueue(ServiceStore store, ProviderBinding outlet, Call.Operation operation, Lane lane, Kind kind) {
+    TaskQueue(ServiceStore store, ProviderBinding binding, Call.Operation operation, Lane lane, Kind kind) {
         this.store = store;
-        this.outlet = outlet;
+        this.binding = binding;
         this.operation = operation;
         this.lane = lane;
-        this.indexed = outlet.caller().withdrawsAtOnce()
-                && operation.equals(outlet.caller().forwardOperation());
+        this.indexed = binding.caller().withdrawsAtOnce()
+                && operation.equals(binding.caller().forwardOperation());
         this.prefix = ByteString.copyFromUtf8(operation.word()
                 + kind.infix
                 + switch (lane) {
@@ -256,7 +256,7 @@ final class TaskQueue {
     }
 
     private Task load(ByteString key, ByteString subject, StoredTask row) {
-        Task task = Task.load(store.number(), outlet, operation, store.slots().of(subject), lane, placeOf(key), row);
+        Task task = Task.load(store.number(), binding, operation, store.slots().of(subject), lane, placeOf(key), row);
         task.rowKey = key;
         return task;
     }
