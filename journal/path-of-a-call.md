@@ -52,5 +52,6 @@ We switched each off, and ran its tests.
 | The gate's traits and kinds | Four of `GateLimitsTest` fail, and one of `BadOrdersOnShortDiskTest` |
 | `LimiterWatch` | `ProxyRefusalTest.moreThanHalfOfALimitersRateIsUsedIfItAnswers503` fails |
 | `LaterSteps` and `Scouting` | `FullDiskTest.theBacklogFinishesOnAShortDiskIfTheWarehouseIsDownForManyRetryBudgets` fails |
+| `VerdictHandover` and `InheritedVerdicts` | `HandOverTest.aLeaderThatStaysAlivePassesOnItsAnswers` fails |
 
 All stay. An adapter could not replace the first two by saying whose fault a refusal is: a call that hangs says nothing, and a proxy's 503 never reaches the adapter.

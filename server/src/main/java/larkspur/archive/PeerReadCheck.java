@@ -59,7 +59,8 @@ final class PeerReadCheck {
     /** Those for which a read is under way. A vault that hangs must not gather more. */
     private final Set<Integer> askers = new HashSet<>();
 
-    PeerReadCheck(Loop loop, Network network, Intakes intakes, ObjectStore vault, Labels labels, StoreWorker archiveWorker) {
+    PeerReadCheck(
+            Loop loop, Network network, Intakes intakes, ObjectStore vault, Labels labels, StoreWorker archiveWorker) {
         this.loop = loop;
         this.network = network;
         this.intakes = intakes;

@@ -25,7 +25,11 @@ final class JoinedAddresses {
     private boolean needsRestart;
 
     JoinedAddresses(
-            JoinResponse welcome, Node node, PeerNetwork network, ProviderClients providers, JoinEndpoint joinEndpoint) {
+            JoinResponse welcome,
+            Node node,
+            PeerNetwork network,
+            ProviderClients providers,
+            JoinEndpoint joinEndpoint) {
         this.terms = ProviderRegions.ofJoined(welcome);
         this.network = network;
         this.providers = providers;

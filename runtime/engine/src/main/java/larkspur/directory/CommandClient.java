@@ -43,7 +43,8 @@ final class CommandClient {
         if (triesLeft == 0) {
             finish(command.getId(), new Directory.NoAnswer());
         } else if (pending.containsKey(command.getId())) {
-            heartbeatSender.send(heartbeatSender.contact(), DirectoryMessage.newBuilder().setCommand(command));
+            heartbeatSender.send(
+                    heartbeatSender.contact(), DirectoryMessage.newBuilder().setCommand(command));
             loop.schedule(RETRY, () -> send(command, triesLeft - 1));
         }
     }

@@ -266,7 +266,8 @@ public final class Directory {
 
     /** Calls back with true once this node's map is current, or with false if the directory doesn't answer. */
     public void refresh(Consumer<Boolean> callback) {
-        commandClient.submit(Command.newBuilder().setRefresh(true), outcome -> callback.accept(outcome instanceof Done));
+        commandClient.submit(
+                Command.newBuilder().setRefresh(true), outcome -> callback.accept(outcome instanceof Done));
     }
 
     /** Calls back once, within some seconds. */
