@@ -89,7 +89,7 @@ def main() -> bool:
         subprocess.run(
             [options.larkspur, "--help"], check=True, stdout=subprocess.DEVNULL
         )  # builds once, for all lanes
-        if "feed" in options.only:
+        if any(scenario.feed and scenario.name in options.only for lane in LANES for scenario in lane):
             fetch_jars()
     print(f"Seed {options.seed}; evidence in {options.dir}", file=sys.stderr)
     lanes = [[scenario for scenario in lane if scenario.name in options.only] for lane in LANES]

@@ -138,9 +138,9 @@ class Client:
         reply = await self._nodes[node].send("GET", path, self._operator)
         return reply.json() if reply.status == 200 else None
 
-    async def tell(self, path: str) -> Reply:
-        """An operator's order about a node, which is not recorded."""
-        return await self._nodes[await self._any_node()].send("POST", path, self._operator, timeout_s=10)
+    async def tell(self, path: str, body: bytes = b"") -> Reply:
+        """An operator's order about nodes or shards, which is not recorded."""
+        return await self._nodes[await self._any_node()].send("POST", path, self._operator, body, timeout_s=10)
 
     def _reader(self, customer: str) -> dict[str, str]:
         return self._token(customer) if self._dice.random() < 0.3 else self._storefront

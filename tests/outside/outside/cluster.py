@@ -11,6 +11,7 @@ import subprocess
 import sys
 import time
 from collections.abc import Callable, Iterable
+from datetime import UTC, datetime
 from pathlib import Path
 from typing import Any
 
@@ -26,6 +27,7 @@ class Cluster:
         self._launcher = launcher
         self.folder = folder
         self.archive = folder.with_name("archive")
+        self.backup = folder.with_name("backup")
         self.size = size
         self.info: dict[str, Any] = {}
         self.nodes = [Server(f"http://127.0.0.1:{port + node}") for node in range(size)]
@@ -52,6 +54,15 @@ class Cluster:
 
     async def mark_restored(self) -> None:
         await self._larkspur("restore")
+
+    async def restore_from_backup(self, before: float | None) -> None:
+        for node in self.members:
+            await asyncio.to_thread(shutil.rmtree, self.data_dir(node))
+        until = [f"--before={datetime.fromtimestamp(before, UTC):%FT%TZ}"] if before else []
+        await self._larkspur("restore", f"--from={self.backup}", *until)
+
+    async def change_setting(self, assignment: str) -> None:
+        await self._larkspur("settings", assignment)
 
     async def recover(self) -> dict[str, Any]:
         return json.loads(await self._larkspur("recover", "--json"))
@@ -85,6 +96,8 @@ class Cluster:
         for node in self.members:
             shutil.rmtree(self.data_dir(node))
             self.info["nodes"][node]["command"] += options(node)
+        shutil.rmtree(self.archive)
+        self.archive.mkdir()
         init = [self._launcher, "init", "--data-dir", self.data_dir(0)]
         await asyncio.to_thread(subprocess.run, init, check=True, stdout=subprocess.DEVNULL)
         for node in self.members:

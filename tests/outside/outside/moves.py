@@ -1,7 +1,8 @@
-"""Nodes join, drain and are lost, with and without a further fault while replicas are on their way."""
+"""Nodes join, drain and are lost, and shards split, with and without a further fault meanwhile."""
 
 import asyncio
 import contextlib
+import json
 import random
 import shutil
 import signal
@@ -77,6 +78,30 @@ class Moves:
             await self._in_mid_move()
             await self._order("resume", node)
 
+    async def split(self, count: int) -> None:
+        await self._await_shards(await self._order_splits(count))
+
+    async def split_as_planned(self, count: int) -> None:
+        async with self._planned(f"{count} shards split"):
+            await self.split(count)
+
+    async def split_with(self, mishap: Mishap) -> None:
+        """Two shards split in turn, and the mishap befalls a node of the second soon after the first is done."""
+        wanted = await self._order_splits(2)
+        shard = (await self._await_shards(wanted - 1))["next_to_split"] or 0
+        leader, *followers = (await self._client.insist("/v1/topology"))["shards"][shard]["nodes"]
+        await asyncio.sleep(self._dice.uniform(0, 0.5))
+        await mishap(self._dice.choice((leader, leader, *followers)))
+        await self._await_shards(wanted)
+
+    async def _order_splits(self, count: int) -> int:
+        wanted = count + (await self._client.insist("/v1/shards"))["wanted"]
+        await self._tell("/v1/shards/split", json.dumps({"to": wanted}).encode())
+        return wanted
+
+    async def _await_shards(self, count: int) -> Any:
+        return await self._await(f"{count} shards", "/v1/shards", lambda view: view["count"] >= count)
+
     async def refuse_the_unsafe(self) -> None:
         """For a cluster of three."""
         for verb in ("drain", "gone"):
@@ -138,13 +163,15 @@ class Moves:
 
     async def await_rest(self) -> Any:
         """A cluster that stays uneven with no move under way breaks the promise, but the script can go on."""
-        busy_at = time.monotonic()
+        busy_at, seen = time.monotonic(), set()
 
         def at_rest(view: dict[str, Any]) -> bool:
             nonlocal busy_at
             flaws = list(placement.flaws(view))
-            if not all(flaw.startswith(placement.UNEVEN) for flaw in flaws):
+            # A node takes its leaderships back one at a time, which shows only as counts that are new.
+            if not all(flaw.startswith(placement.UNEVEN) and flaw in seen for flaw in flaws):
                 busy_at = time.monotonic()
+            seen.update(flaws)
             return not flaws or time.monotonic() - busy_at > PLANNING_S
 
         view = await self._await("rest", "/v1/cluster", at_rest, placement.flaws)
@@ -197,13 +224,16 @@ class Moves:
                 await asyncio.to_thread(shutil.rmtree, self._cluster.data_dir(node))
             await asyncio.sleep(2)
 
-    async def _order(self, verb: str, node: int) -> None:
+    async def _tell(self, path: str, body: bytes = b"") -> None:
         for _ in range(5):
-            if (reply := await self._client.tell(f"/v1/nodes/{node}/{verb}")).status not in (0, 503):
+            if (reply := await self._client.tell(path, body)).status not in (0, 503):
                 break
             await asyncio.sleep(1)
         if reply.status != 202:
-            raise RuntimeError(f"{verb} of node {node} answered {reply.status} {reply.body!r}")
+            raise RuntimeError(f"{path} answered {reply.status} {reply.body!r}")
+
+    async def _order(self, verb: str, node: int) -> None:
+        await self._tell(f"/v1/nodes/{node}/{verb}")
         states = {"drain": ("draining", "drained"), "resume": ("active",), "gone": ("gone",)}[verb]
         await self._await_state([node], *states)
 
@@ -232,6 +262,6 @@ class Moves:
                 story = f"waited {MOVE_LIMIT_S} s for {what}: {view and list(explain(view))}"
                 self._recorder.add(Probe("D8", False, story))
                 raise RuntimeError(story)
-            await asyncio.sleep(0.1 if path == "/v1/nodes" else 0.4)
+            await asyncio.sleep(0.4 if path == "/v1/cluster" else 0.1)
         self._recorder.add(Probe("D8", True, what))
         return view

@@ -72,8 +72,8 @@ class NodeFaults:
             await self._cluster.stop([node])
             await self._restart_from(node, None)
 
-    async def roll_back(self) -> None:
-        async with self.fault("old copy of the data folder") as node:
+    async def roll_back(self, moving: int | None = None) -> None:
+        async with self._fault_on("old copy of the data folder", moving) as node:
             copy = await self._copy(node)
             await asyncio.sleep(3)
             await self._cluster.stop([node])

@@ -65,8 +65,9 @@ class Providers:
         return [Stock(sku, units, (await self.warehouse.get(f"stock/{sku}"))["units"]) for sku, units in stock.items()]
 
     async def balanced(self) -> bool:
-        """True if as many holds, reservations and bookings stand as there are captures: no undo is still owed."""
+        """True if no undo is still owed. Free orders have no capture, so each provider is counted by itself."""
         paid, goods = [(await side.get("stats"))["executed"] for side in (self.payment, self.warehouse)]
         done = paid | goods
         pairs = ("authorize", "void"), ("reserve", "release"), ("book", "unbook")
-        return all(done.get(do, 0) - done.get(undo, 0) == done.get("capture", 0) for do, undo in pairs)
+        holds, reservations, bookings = (done.get(do, 0) - done.get(undo, 0) for do, undo in pairs)
+        return holds == done.get("capture", 0) and reservations == bookings

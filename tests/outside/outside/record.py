@@ -144,6 +144,7 @@ class Restore(NamedTuple):
     copied_at: float
     restored_at: float
     recovering_at: float
+    source: str = "copy"  # or "backup", or "backup-wait" if every 202 had waited for that
 
 
 class Letter(NamedTuple):

@@ -5,8 +5,8 @@ import shutil
 import time
 from collections.abc import Awaitable, Callable, Iterable
 
-from .record import Probe, Restore
-from .shoppers import UNDECIDED
+from .judge.answers import UNDECIDED
+from .record import Intent, Probe, Restore
 from .trial import CAPACITY_LIMITS, Trial
 
 BUDGET_S = 6  # short, so that the copy holds stuck orders
@@ -78,7 +78,7 @@ async def _restore(trial: Trial, providers_down_s: float, marked: bool) -> None:
         for node, copy in copies.items():
             await asyncio.to_thread(shutil.rmtree, cluster.data_dir(node))
             copy.rename(cluster.data_dir(node))
-        restored_at, accepted = time.time(), [(intent,) for intent in trial.shoppers.accepted]
+        restored_at, accepted = time.time(), list(trial.shoppers.accepted)
         if marked:
             await cluster.mark_restored()
         await providers.put("settings", CAPACITY_LIMITS)
@@ -89,17 +89,26 @@ async def _restore(trial: Trial, providers_down_s: float, marked: bool) -> None:
         await cluster.await_ready()
         await asyncio.sleep(CLOSED_S)
         trial.recorder.add(Restore(copied_at, restored_at, time.time()))
-        recovery = asyncio.create_task(cluster.recover())
+        recovery = asyncio.create_task(recover(trial))
         await asyncio.sleep(providers_down_s)
         await providers.put("faults", [])
-        report = await recovery
-        whole = len(report["recovered_shards"]) == len(report["shards"]) and not report["unanswered_shards"]
-        trial.recorder.add(Probe("D17", whole, f"`recover` did not recover every shard: {report}"))
+        await recovery
         await looks
-    await _each(accepted, client.place)
-    await _each(trial.shoppers.refunds[-1000:], client.refund)
+    await send_again(trial, accepted)
     await asyncio.sleep(ENDING_S)
     await _each(stuck + waiting, client.read)
+
+
+async def recover(trial: Trial) -> None:
+    report = await trial.cluster.recover()
+    whole = len(report["recovered_shards"]) == len(report["shards"]) and not report["unanswered_shards"]
+    trial.recorder.add(Probe("D17", whole, f"`recover` did not recover every shard: {report}"))
+
+
+async def send_again(trial: Trial, accepted: list[Intent]) -> None:
+    """Repeats the keys of these orders, and of the last thousand refunds."""
+    await _each(((intent,) for intent in accepted), trial.client.place)
+    await _each(trial.shoppers.refunds[-1000:], trial.client.refund)
 
 
 async def _replay_or_cancel(trial: Trial, orders: list[Owned]) -> None:
@@ -118,7 +127,7 @@ async def _each(arguments: Iterable[tuple], request: Callable[..., Awaitable]) -
 
     async def work() -> None:
         for each in left:
-            while time.monotonic() < deadline and not (call := await request(*each)).views and call.code in UNDECIDED:
+            while time.monotonic() < deadline and ((call := await request(*each)).status, call.code) in UNDECIDED:
                 await asyncio.sleep(0.1)
 
     await asyncio.gather(*(work() for _ in range(16)))

@@ -6,6 +6,7 @@ import time
 from collections.abc import Awaitable, Callable
 from functools import partial
 
+from .backups import play_backups
 from .cluster import Cluster
 from .holds import play_holds
 from .judge.verdicts import UNTIMED_PROMISES
@@ -128,6 +129,16 @@ async def _split_the_services(cluster: Cluster) -> None:
     await cluster.found_again(lambda _: ["--service-nodes=intake=0+1+2,payment=3+4+5,stock=0+1+2,shipping=3+4+5"])
 
 
+async def _resharding(trial: Trial) -> None:
+    """Six shards become 24, while their orders are archived and their events go to the feed."""
+    nodes = trial.nodes
+    await _be_unreliable(trial)
+    await trial.moves.split_as_planned(4)
+    mishaps = nodes.kill, nodes.kill, nodes.kill_all, nodes.freeze, nodes.isolate, nodes.wipe, nodes.roll_back
+    for mishap in trial.dice.sample(mishaps, len(mishaps)):
+        await trial.moves.split_with(mishap)
+
+
 async def _providers(trial: Trial) -> None:
     """Each fault in turn, on a third of all calls and on every call of one step, with nodes killed meanwhile."""
 
@@ -210,6 +221,7 @@ LANES = (
         Scenario("outage", _outage, meddling=False, backlog_limit=6000, budget_s=25, skew=0.5, linger_s=35),
         Scenario("feed", _feed, budget_s=8, feed=True),
         Scenario("lending", _lending, meddling=False, backlog_limit=6000),
+        Scenario("backup", play_backups, shards=6, backup=True),
     ),
     (
         Scenario("partitions", _partitions, prepare=Cluster.route_through_proxy),
@@ -217,6 +229,15 @@ LANES = (
         Scenario("poison", _poison, budget_s=12, key_window_s=30, poison_customer="c3", linger_s=8),
         Scenario(
             "five-nodes", _everything, nodes=5, prepare=Cluster.route_through_proxy, budget_s=8, backlog_limit=5000
+        ),
+        Scenario(
+            "resharding",
+            _resharding,
+            shards=6,
+            prepare=Cluster.route_through_proxy,
+            archive_after_s=4,
+            feed=True,
+            budget_s=8,
         ),
     ),
     (

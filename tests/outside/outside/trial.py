@@ -32,11 +32,13 @@ class Scenario:
     name: str
     script: Callable[["Trial"], Awaitable[None]]
     nodes: int = 3
+    shards: int = 24
     prepare: Callable[[Cluster], Awaitable[None]] | None = None
     repair_after_s: int = 60
     archive_after_s: int | None = None
     meddling: bool = True
     feed: bool = False
+    backup: bool = False
     balances: bool = True  # the providers' counts, which expired holds leave uneven for good
     backlog_limit: int = 5_000_000
     budget_s: int = 900
@@ -50,6 +52,7 @@ class Scenario:
     def options(self, archive: Path) -> list[str]:
         options = [f"--backlog-limit={self.backlog_limit}", f"--retry-budget={self.budget_s}s"]
         options += [f"--key-window={self.key_window_s}s", f"--repair-after={self.repair_after_s}s"]
+        options.append(f"--shards={self.shards}")
         if self.archive_after_s:
             options += [f"--archive={archive}", f"--archive-after={self.archive_after_s}s"]
         return options + ([f"--drill-poison-customer={self.poison_customer}"] if self.poison_customer else [])
@@ -90,6 +93,7 @@ class Trial:
         await self.shoppers.await_refunds(SETTLING_S)
         trouble = await self.cluster.await_ready(patience_s=20)
         self.recorder.add(Probe("D1", not trouble, f"at the end: {trouble}"))
+        await self._record_the_setup()
         await self._collect(folder)
         if self._scenario.feed:
             await await_the_feed(self.client, SETTLING_S)
@@ -99,7 +103,10 @@ class Trial:
     async def _prepare(self) -> None:
         await self.providers.put("settings", {"latency_ms": dict.fromkeys(OPERATIONS, LATENCY_MS)})
         await self.providers.set_stock(SCARCE_STOCK)
-        ends = [shard["last_bucket"] for shard in (await self.client.ask("/v1/topology"))["shards"]]
+
+    async def _record_the_setup(self) -> None:
+        """The shards are those at the end, so that a half that stalls in a split can't hide behind the other."""
+        ends = sorted(shard["last_bucket"] for shard in (await self.client.insist("/v1/topology"))["shards"])
         scenario = self._scenario
         limits = scenario.backlog_limit, scenario.budget_s
         self.recorder.add(Setup(scenario.rate, *limits, scenario.poison_customer, ends, feed=scenario.feed))
@@ -150,6 +157,9 @@ async def conduct(scenario: Scenario, folder: Path, port: int, seed: int, launch
             stack.push_async_callback(broker.kill)
             await broker.create()
             options.append(f"--feed={broker.address}")
+        if scenario.backup:
+            cluster.backup.mkdir()
+            options.append(f"--backup={cluster.backup}")
         cluster.archive.mkdir()
         await cluster.up(*options)
         stack.push_async_callback(cluster.down)

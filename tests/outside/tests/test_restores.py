@@ -8,7 +8,7 @@ import unittest
 from outside.judge import examine_the_forgotten
 from outside.judge.restores import without_the_forgotten
 from outside.judge.verdicts import Verdicts
-from outside.record import NO_INTENT, Call, Entry, Fault, Intent, Record, Restore, digest
+from outside.record import NO_INTENT, Call, Entry, Fault, Intent, Record, Restore, after_erasure, digest
 
 from .story import CONFIRMED, REJECTED, STUCK, call, entry, honest_record, intent, read, view
 from .test_judge import judge
@@ -134,6 +134,15 @@ class RestoreTest(unittest.TestCase):
         self.assertEqual(set(), broken(came_back(45)))
         self.assertIn("P19", broken(came_back(40.2)))
 
+    def test_an_order_that_waited_for_the_backup_may_lose_nothing(self) -> None:
+        unheard = restored_record()
+        unheard.calls.append(ACCEPTED)
+        for promise, record in (("P2", unheard), ("P17", came_back(45))):
+            record.restores[0] = record.restores[0]._replace(source="backup")
+            self.assertEqual(set(), broken(record))
+            record.restores[0] = record.restores[0]._replace(source="backup-wait")
+            self.assertIn(promise, broken(record))
+
     def test_the_key_of_an_order_that_came_back_makes_no_second_one(self) -> None:
         record = came_back(45)
         record.calls.append(call("place", 57, LATE._replace(id="twin"), intent=3))
@@ -182,6 +191,20 @@ class RestoreTest(unittest.TestCase):
             record.calls.append(read(51, "slow", **RETRACED | {"version": version, "replays": 2}))
             stories = judge(without_the_forgotten(record)).stories["P6"]
             self.assertTrue(any("went back across a restore" in story for story in stories))
+
+    def test_no_shipment_may_be_forgotten(self) -> None:
+        record = restored_record()
+        record.calls.append(read(48, "slow", **RETRACED | {"version": 10, "shipments": ("Post JD1",)}))
+        self.assertEqual({"D20"}, broken(record))
+
+    def test_a_forgotten_answer_tells_which_body_an_erased_order_had(self) -> None:
+        for left, expected in ((digest(after_erasure(intent(3).body)), set()), (0, {"P19"})):
+            record = came_back(45)
+            audit = next(each for each in record.calls if each.kind == "audit")
+            audit.views[0] = audit.views[0]._replace(erased=True, digest=left)
+            record.calls[-1] = call("erase", 57, status=202, customer="ada")
+            record.calls.append(call("cancel", 46, order="late", status=0))
+            self.assertEqual(expected, broken(record) - {"D21"})  # Ada's other orders still show their addresses
 
     def test_no_cancellation_may_be_forgotten(self) -> None:
         record = restored_record()

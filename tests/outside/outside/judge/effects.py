@@ -195,7 +195,8 @@ def no_stock_is_lost(record: Record, verdicts: Verdicts) -> None:
 
 
 def restores_meet_every_ending(evidence: Evidence, verdicts: Verdicts) -> None:
-    for restore in evidence.record.restores:
+    """A continuous backup forgets too little for that."""
+    for restore in (restore for restore in evidence.record.restores if restore.source == "copy"):
         endings = set()
         for order in evidence.orders.values():
             endings |= {entry.result for entry in order.entries if forgotten([restore], entry.at, entry.at)}

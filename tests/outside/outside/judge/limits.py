@@ -17,5 +17,6 @@ MOVE_LIMIT_S = 60
 TWINS_LIMIT_S = 30  # for one of two processes with one number to stop, with time for the second to start
 LEAST_MARGIN_S, MOST_MARGIN_S = 3, 3600  # a tenth of a hold's life is left unused, within these bounds
 DATE_ERROR_S = 2  # the provider's clock is read from a header that has whole seconds
+BACKUP_LAG_S = 2  # the most that a restore from the continuous backup may forget
 NOTE_WAIT_S = 2  # after which a cancellation that no provider has noted gets 503
 RETURN_S = 12  # for a gate to open once its provider is back, or a call that hangs to time out

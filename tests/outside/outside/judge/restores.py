@@ -27,6 +27,7 @@ def without_the_forgotten(record: Record) -> Record:
     returned = _returned(record, newer)
     intents = {intent.number: intent for intent in record.intents}
     mended = [_with_baskets(call, returned, intents) for call in record.calls if call.order not in lost]
+    _number_the_erased(mended)
     calls, broken_walks = [], set()
     for call in mended:
         if call.walk in broken_walks or forgotten(record.restores, call.start, call.end):
@@ -37,7 +38,7 @@ def without_the_forgotten(record: Record) -> Record:
     return replace(
         record,
         calls=calls,
-        probes=[*record.probes, *_judge_the_forgotten(record.restores, mended, lost)],
+        probes=[*record.probes, *_judge_the_forgotten(record.restores, mended, lost), *_judge_the_waited_for(record)],
         ledger=[entry for entry in record.ledger if entry.order not in lost],
         letters=[letter for letter in record.letters if not forgotten(record.restores, letter.start, letter.end)],
         returned=set(returned),
@@ -72,6 +73,9 @@ def _judge_the_forgotten(restores: list[Restore], calls: list[Call], lost: set[s
             yield Probe("P6", rose, f"its version went back across a restore: {was}, then {later[0]}")
             same = all((view.total, view.accepted_at) == (was.total, was.accepted_at) for view in later)
             yield Probe("P19", same, f"it came back with another total or time: {was}, then {later[0]}")
+            if was.shipments:
+                kept = all(set(was.shipments) <= set(view.shipments) for view in later)
+                yield Probe("D20", kept, f"a restore lost a shipment: {was}, then {later[0]}")
             if was.status in FINAL:
                 changed = [view for view in later if not _has_ended_as(was, view)]
                 yield Probe("P6", not changed, f"it ended otherwise after a restore: {was}, then {changed[:1]}")
@@ -93,7 +97,20 @@ def _newer_than_a_copy(record: Record) -> set[str]:
     shown = ((view.id, call.end) for call in record.calls for view in call.views)
     for order, at in (*shown, *((entry.order, entry.received) for entry in record.ledger)):
         first[order] = min(at, first.get(order, math.inf))
-    return {order for order, at in first.items() if forgotten(record.restores, at, at)}
+    return {order for order, at in first.items() if forgotten(record.restores, at, at)} - _waited_for(record)
+
+
+def _waited_for(record: Record) -> set[str]:
+    """Orders whose 202 said that the backup had them."""
+    restores = [restore for restore in record.restores if restore.source == "backup-wait"]
+    placings = (call for call in record.calls if call.kind == "place" and forgotten(restores, call.start, call.end))
+    return {view.id for call in placings for view in call.views if view.intent != NO_INTENT}
+
+
+def _judge_the_waited_for(record: Record) -> Iterator[Probe]:
+    if audited := {view.id for call in record.calls if call.kind == "audit" for view in call.views}:
+        for order in _waited_for(record):
+            yield Probe("P2", order in audited, f"a restore lost {order}, whose 202 had waited for the backup")
 
 
 def _lost_unheard(record: Record, newer: set[str]) -> set[str]:
@@ -114,6 +131,13 @@ def _returned(record: Record, newer: set[str]) -> dict[str, Intent]:
     traces = [(entry.order, by_card.get(mark(entry.contents))) for entry in record.ledger]
     traces += [(view.id, by_number.get(view.intent)) for view in views]
     return {order: intent for order, intent in traces if intent and order in bare}
+
+
+def _number_the_erased(calls: list[Call]) -> None:
+    """Only a forgotten answer may have shown which body an erased order had."""
+    numbers = {view.id: view.intent for call in calls for view in call.views if view.intent != NO_INTENT}
+    for call in calls:
+        call.views[:] = (v._replace(intent=numbers.get(v.id, NO_INTENT)) if v.erased else v for v in call.views)
 
 
 def _with_baskets(call: Call, returned: dict[str, Intent], intents: dict[int, Intent]) -> Call:

@@ -85,7 +85,8 @@ def tally_the_lookups(evidence: Evidence, verdicts: Verdicts) -> None:
 def few_calls_are_repeated(record: Record, verdicts: Verdicts) -> None:
     """With sound providers, only a call in flight at a node fault needs a look-up: well under two seconds of orders."""
     for fault in record.faults:
-        if fault.on_nodes and fault.end < min(verdicts.tallies["first provider fault"]):
+        recovered = any(fault.start < restore.recovering_at < fault.end for restore in record.restores)
+        if fault.on_nodes and not recovered and fault.end < min(verdicts.tallies["first provider fault"]):
             share = 1 if fault.struck is None else len(fault.struck) / len(record.setup.shard_ends)
             count = verdicts.tallies["lookups"][fault.name, fault.start]
             verdicts.expect("P23", count <= 2 * record.setup.rate * share, "many calls were looked up", count, fault)
