@@ -157,5 +157,6 @@ Each bug that was fixed has its story in [bugs](bugs/).
 - [Verifying in parts](verifying-in-parts.md)
 - [Measuring clocks instead of guessing them](clocks.md)
 - [Following the manual, and keeping old data](following-the-manual.md)
+- [A manual of a third of the length](short-manual.md)
 - [Tests that changed with the system](changed-tests.md)
 - [Running CI in lanes](ci.md)
