@@ -80,6 +80,8 @@ The seeds had passed 500 times before someone who had not written the code tried
 Three nodes, a load and both simulators shared seven cores, at 4,000 orders a second. Six shards became 24 in 13 s. The slowest accept took 631 ms, no request needed a second try, and `verify` passed.
 A second run, at 1,500 a second with an archive and a backup, killed a node in a split, grew to nine nodes, which split by themselves, and was restored from the backup. The slowest accept took 655 ms, and `verify` passed.
 
+In a third, payment went down just as a split of the only shard began, and all three nodes were killed. The shard then took all 14,000 orders, split once payment was back, and `verify` passed.
+
 Of the seeds whose services share a group, seven in ten ask for splits during their storm, with power cuts and copies aimed at the steps.
 
 ## Not tried
