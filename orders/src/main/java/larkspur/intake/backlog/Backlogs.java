@@ -234,9 +234,11 @@ public final class Backlogs {
         long share = Math.max(half.whole().partOf(clusterLimit), whole.getShare());
         child.setShare(share / 2);
         parent.setShare(share - share / 2);
-        // The half that has more orders than its share borrows from the other.
-        long parentsSpare = parent.getShare() + whole.getNetBorrowed() - used(tx, parent.build());
-        child.setNetBorrowed(Math.max(used(tx, child.build()) - child.getShare(), Math.min(0, parentsSpare)));
+        // The half that has more moving orders than its share borrows from the other. Stuck and finishing ones don't
+        // count here, since
+        // they may be past the allowance, and would take what the other half's moving orders still use.
+        long parentsSpare = parent.getShare() + whole.getNetBorrowed() - moving(parent.build());
+        child.setNetBorrowed(Math.max(moving(child.build()) - child.getShare(), Math.min(0, parentsSpare)));
         parent.setNetBorrowed(whole.getNetBorrowed() - child.getNetBorrowed());
         Tables.TOTALS.set(tx, (half.isChild() ? child : parent).build());
     }
