@@ -30,7 +30,8 @@ A plain key beside it made a second order. `ClientKeysTest` has the clocks and t
 
 The first version took the window that is set now. A second reading found that raising `--key-window` from a day to 30 then made every forgotten key of the last 30 days look new, and its repeat made a second order.
 The epoch's row now keeps the window of its last drop. That is enough for earlier drops too, since a drop comes at least its own window after the one before.
-A shard of 0.3.0 has no such record until its next drop, so raise the window only once it has had one.
+A shard of 0.3.0 has no such record until its next drop. It first took the present window, and the changelog said not to raise that for a while, which left the second charge to whoever skipped the line.
+It now takes the time since its last drop, which holds for any window. Storing the window at the upgrade would miss one that is raised in that very start, and an age of zero would refuse new keys wherever `--archive-after` is under an hour.
 
 Text that only looks like a UUIDv7 is the other edge. A hash that is written as a UUID, without its version's bits, matches one time in 64, and 0.64% of those hold a time in the past.
 So about one such key in 10,000 is refused although it is new. A lower bound on the time would only thin that out, and would let a key from a clock that was never set be charged twice. The manual names the case.

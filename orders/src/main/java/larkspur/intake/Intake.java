@@ -27,7 +27,6 @@ import larkspur.intake.operator.ActionLog;
 import larkspur.intake.operator.BulkJobs;
 import larkspur.intake.operator.Erasures;
 import larkspur.intake.operator.OrderActions;
-import larkspur.intake.orders.DatedKeys;
 import larkspur.intake.orders.DeadLetters;
 import larkspur.intake.orders.KeyEpochs;
 import larkspur.intake.orders.OrderRecovery;
@@ -93,7 +92,7 @@ public final class Intake implements RequestHandler<Request, Reply> {
         this.loans = new Loans(backlogs);
 
         this.onShortage = onShortage;
-        this.storefront = new Storefront(backlogs, shortOfDisk, feed, new DatedKeys(() -> this.keyWindow), checks);
+        this.storefront = new Storefront(backlogs, shortOfDisk, feed, checks);
 
         this.jobs = new BulkJobs(backlogs);
         this.chores = new ArchiveRequests();

@@ -216,6 +216,24 @@ class ClientKeysTest {
     }
 
     @Test
+    void aDatedKeyThatTheEarlierReleaseForgotMakesNoSecondOrderUnderALongerWindow() {
+        String key = datedKey(bench.wallMillis, 1);
+        archive(finish(key));
+        passDays(3);
+        EPOCH.set(
+                bench.intake,
+                EPOCH.get(bench.intake).toBuilder().clearDroppedStamp().clearDroppedAgeMillis().build());
+
+        bench.intakeRules.setLimits(10_000, Duration.ofDays(30));
+
+        for (int day = 0; day < 70; day++) {
+            assertThat(bench.place("ada", key, "tok").getRefusal()).isEqualTo(Refusal.KEY_EXPIRED);
+            passDays(1);
+            archive(finish(datedKey(bench.wallMillis, 2)));
+        }
+    }
+
+    @Test
     void aKeyThatMayOnlyRepeatFindsItsOrderAndMakesNone() {
         PlaceOrder.Builder order = PlaceOrder.newBuilder().setCustomer("ada").setIdempotencyKey("zoé");
         assertThat(bench.ask(Request.newBuilder().setPlace(order.setRepeatOnly(true)))

@@ -1,35 +1,30 @@
 package larkspur.intake.orders;
 
 import java.time.Duration;
-import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import larkspur.spi.Transaction;
 
 /** Idempotency keys that hold the time of their making, as a UUIDv7 does. That time tells a forgotten key from a new one. */
-public final class DatedKeys {
+final class DatedKeys {
     private static final Pattern UUID_V7 =
             Pattern.compile("\\p{XDigit}{8}-\\p{XDigit}{4}-7\\p{XDigit}{3}-[89abAB]\\p{XDigit}{3}-\\p{XDigit}{12}");
     /** How far the clock that dated a key may have been ahead of the leader's that accepted it. */
     private static final Duration CLOCK_LEAD = Duration.ofHours(1);
 
-    private final Supplier<Duration> keyWindow;
-
-    public DatedKeys(Supplier<Duration> keyWindow) {
-        this.keyWindow = keyWindow;
-    }
+    private DatedKeys() {}
 
     /**
      * Whether a key that the shard doesn't know is no younger than one that it has dropped. It must also be older than the window of
      * that drop, or stamps from a clock that was once far ahead would make every new key look forgotten.
      */
-    boolean mayBeForgotten(Transaction tx, String key) {
+    static boolean mayBeForgotten(Transaction tx, String key) {
         long droppedStamp = KeyEpochs.droppedStamp(tx);
         if (droppedStamp == 0) {
             return false;
         }
         long newestMillis = Math.min(
                 Stamps.millis(droppedStamp) + CLOCK_LEAD.toMillis(),
-                tx.wallMillis() - KeyEpochs.droppedAgeMillis(tx, keyWindow.get()));
+                tx.wallMillis() - KeyEpochs.droppedAgeMillis(tx));
         return UUID_V7.matcher(key).matches() && millisOf(key) <= newestMillis;
     }
 

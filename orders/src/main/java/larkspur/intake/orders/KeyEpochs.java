@@ -103,10 +103,10 @@ public final class KeyEpochs {
                 : Tables.CATALOG.get(tx).getNewestStamp();
     }
 
-    /** No key that has been dropped is younger. Where an earlier release kept no record, the window is taken to be unchanged. */
-    static long droppedAgeMillis(Transaction tx, Duration window) {
+    /** No key that has been dropped is younger. An earlier release did not record its window, so only the time since its last drop counts. */
+    static long droppedAgeMillis(Transaction tx) {
         KeyEpoch epoch = Tables.KEY_EPOCH.get(tx);
-        return epoch.hasDroppedAgeMillis() ? epoch.getDroppedAgeMillis() : window.toMillis();
+        return epoch.hasDroppedAgeMillis() ? epoch.getDroppedAgeMillis() : tx.elapsedMillis() - epoch.getBeganElapsedMillis();
     }
 
     public static void divide(Transaction tx, Half half) {

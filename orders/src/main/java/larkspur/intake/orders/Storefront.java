@@ -38,7 +38,6 @@ public final class Storefront {
     private final Backlogs backlogs;
     private final IntPredicate shortOfDisk;
     private final IntFunction<FeedMode> feed;
-    private final DatedKeys datedKeys;
     private final StockChecks checks;
     private final PackedBasket baskets = new PackedBasket();
 
@@ -46,10 +45,8 @@ public final class Storefront {
             Backlogs backlogs,
             IntPredicate shortOfDisk,
             IntFunction<FeedMode> feed,
-            DatedKeys datedKeys,
             StockChecks checks) {
         this.checks = checks;
-        this.datedKeys = datedKeys;
         this.backlogs = backlogs;
         this.shortOfDisk = shortOfDisk;
         this.feed = feed;
@@ -74,7 +71,7 @@ public final class Storefront {
         if (request.getRepeatOnly()) {
             return refuse(Refusal.NOT_A_REPEAT);
         }
-        if (datedKeys.mayBeForgotten(tx, request.getIdempotencyKey())) {
+        if (DatedKeys.mayBeForgotten(tx, request.getIdempotencyKey())) {
             return refuse(Refusal.KEY_EXPIRED);
         }
 
