@@ -71,6 +71,8 @@ It takes two recoveries. So every version is *shown* in the present range, and n
 
 The feed used to read its topic back after every restart of all nodes, to learn what consumers had been told. That took a Kafka consumer, a bookmark, notes for each order that could leak, and a guess whenever the topic had lost records.
 Now a recovered order's numbers jump to 2^30 plus the timeline times 2^19, which is above 0.3.0's own jumps until 2054. The price is that an event can be told twice after a restore, so an event that happens once has an id from its type.
+An event that an earlier release stored keeps its number as its id, since that release may have sent it just before it stopped. The changelog first said to let the feed drain, which a killed cluster can't. New events carry a flag of two bytes.
+One number in the outbox's header would be smaller, but would miss the events that are set aside.
 
 ## What can't be recovered
 

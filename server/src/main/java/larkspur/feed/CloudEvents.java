@@ -91,7 +91,7 @@ final class CloudEvents {
             return name(event.getKind()) + "."
                     + HexFormat.of().toHexDigits(event.getShipment().getKeyDigest());
         }
-        return REPEATABLE.contains(event.getKind()) ? Integer.toString(event.getSequence()) : name(event.getKind());
+        return event.getIdByKind() && !REPEATABLE.contains(event.getKind()) ? name(event.getKind()) : Integer.toString(event.getSequence());
     }
 
     private static void writeDetails(JsonGenerator json, FeedEvent event) {

@@ -70,9 +70,17 @@ class CloudEventsTest {
                 .contains("\"id\":\"" + ORDER.id() + ".4\"");
     }
 
+    @Test
+    void anEventThatAnEarlierReleaseStoredKeepsTheIdUnderWhichThatMayHaveSentIt() {
+        assertThat(CloudEvents.write(event(Kind.ORDER_CONFIRMED, 4).clearIdByKind().build()))
+                .asString(UTF_8)
+                .contains("\"id\":\"" + ORDER.id() + ".4\"");
+    }
+
     private static FeedEvent.Builder event(Kind kind, int sequence) {
         return FeedEvent.newBuilder()
                 .setKind(kind)
+                .setIdByKind(true)
                 .setOrder(ORDER.key())
                 .setSequence(sequence)
                 .setVersion(sequence)

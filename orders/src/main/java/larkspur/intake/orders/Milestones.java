@@ -124,6 +124,6 @@ final class Milestones {
     }
 
     private static FeedEvent.Builder event(Kind kind) {
-        return FeedEvent.newBuilder().setKind(kind);
+        return FeedEvent.newBuilder().setKind(kind).setIdByKind(true);
     }
 }
