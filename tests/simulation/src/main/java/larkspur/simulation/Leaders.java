@@ -92,6 +92,7 @@ final class Leaders {
     private final Map<GroupId, Term> newest = new HashMap<>();
     private final Map<GroupId, Assignment> assignments = new HashMap<>();
     private final SortedSet<Long> leaderlessMicros = new TreeSet<>();
+    private final Map<Integer, Long> firstForkMicros = new HashMap<>();
     private final Map<GroupId, IntConsumer> awaitedWrites = new HashMap<>();
 
     Leaders(
@@ -119,6 +120,11 @@ final class Leaders {
     /** With those that have been split off, and that the map may not have yet. */
     int shards() {
         return newest.keySet().stream().mapToInt(group -> group.shard() + 1).reduce(mappedShards.getAsInt(), Math::max);
+    }
+
+    /** The most shards that the cluster has had by this time. */
+    int mostShardsBy(long micros) {
+        return plan.shards() + (int) firstForkMicros.values().stream().filter(forked -> forked <= micros).count();
     }
 
     /** Gives the task each leader that has just taken a step of a split, before that step has left it. */
@@ -190,6 +196,7 @@ final class Leaders {
             @Override
             public void fork(int shard) {
                 super.fork(shard);
+                firstForkMicros.putIfAbsent(shard, story.micros());
                 story.tell(group + " forks shard " + shard + " on node " + node);
                 story.count("forks begun", 1);
                 onSplitStep.accept(node);

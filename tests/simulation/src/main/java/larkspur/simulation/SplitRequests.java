@@ -57,11 +57,6 @@ final class SplitRequests {
         crashed.stream().filter(world.fleet::isInService).forEach(world.fleet::startIfDead);
     }
 
-    /** That the cluster has had at any time. */
-    int mostShards() {
-        return Math.max(wanted, world.fleet.leaders().shards());
-    }
-
     private void ask() {
         world.clients.operate("POST", "/v1/shards/split", "{\"to\":" + wanted + "}", answer -> {
             if (answer != null) {

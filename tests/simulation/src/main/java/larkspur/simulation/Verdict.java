@@ -68,20 +68,21 @@ final class Verdict {
         return failures;
     }
 
-    /** Each refusal has a floor of its own, so one in a bad second lowers that of no other. */
+    /** Each refusal has a floor of its own, so neither a bad second nor a later split lowers that of another. */
     private Stream<Finding> earlyRefusals(Evidence evidence) {
-        int shards = world.splits.mostShards();
-        long whole = world.fleet.backlogLimit() / world.plan.shards() * world.plan.shards();
-        long share = Math.max(1, new ShardMap(world.plan.shards(), shards).smallestPartOf(whole));
-        Predicate<Exchange> whileLeaderless =
-                refusal -> shards > 1 && world.fleet.leaders().wasAShardOutOfReach(refusal.getAnsweredMicros());
-        return Stream.concat(
-                evidence.judgeRefusals(whileLeaderless.negate(), terms(new Terms.BacklogLimit(share, 0))).stream(),
-                evidence
-                        .judgeRefusals(
-                                whileLeaderless,
-                                terms(new Terms.BacklogLimit(Math.ceilDiv(share, LEAST_PART_OF_A_SHARE), 0)))
-                        .stream());
+        return evidence.history().stream()
+                .filter(answer -> answer.getProblem().equals("backlog_full"))
+                .map(this::floorOf)
+                .distinct()
+                .flatMap(floor -> evidence.judgeRefusals(refusal -> floorOf(refusal) == floor, terms(new Terms.BacklogLimit(floor, 0))).stream());
+    }
+
+    private long floorOf(Exchange refusal) {
+        Leaders leaders = world.fleet.leaders();
+        int founded = world.plan.shards();
+        int shards = leaders.mostShardsBy(refusal.getAnsweredMicros());
+        long share = Math.max(1, new ShardMap(founded, shards).smallestPartOf(world.fleet.backlogLimit() / founded * founded));
+        return shards > 1 && leaders.wasAShardOutOfReach(refusal.getAnsweredMicros()) ? Math.ceilDiv(share, LEAST_PART_OF_A_SHARE) : share;
     }
 
     /** The second limit: one cluster may book an order whose hold the other has voided in cancelling it. */

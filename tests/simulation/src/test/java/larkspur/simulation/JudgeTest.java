@@ -3,12 +3,19 @@ package larkspur.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.ByteString;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
+import larkspur.engine.v1.StoredFence;
 import larkspur.load.v1.Exchange;
 import larkspur.load.v1.SeenOrder;
+import larkspur.platform.Loop;
+import larkspur.replication.Store;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -109,6 +116,55 @@ class JudgeTest {
         Shop.run(plan, Plant.NONE, refusedInAnElection);
         assertThatThrownBy(() -> Shop.run(plan, Plant.NONE, refusedInAnElection.andThen(JudgeTest::inventARefusal)))
                 .hasMessageContaining("FAILED:\n- P8");
+    }
+
+    @Test
+    void aSplitLowersTheFloorOnlyOfLaterRefusals() {
+        Plan plan = Plan.scripted(
+                List.of("", "", ""), 1, 40, Duration.ofMinutes(15), Duration.ofSeconds(1), Plan.SMALL_LOG, 20);
+        Consumer<Shop> fillAQuarter = shop -> {
+            shop.fail("refuse authorize");
+            shop.place(12);
+        };
+        Consumer<Shop> split = shop -> {
+            shop.splitTo(4);
+            shop.idle(5);
+        };
+        Consumer<Shop> refuse = fillAQuarter.andThen(JudgeTest::inventARefusal).andThen(Shop::heal);
+
+        Shop.run(plan, Plant.NONE, split.andThen(refuse));
+        assertThatThrownBy(() -> Shop.run(plan, Plant.NONE, refuse.andThen(split)))
+                .hasMessageContaining("FAILED:\n- P8");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void neitherHalfOfARecoveredShardMayCloseWithoutANewCause(int half) {
+        Map<Integer, Store> halves = new HashMap<>();
+        Plant keepingStores = new Plant() {
+            @Override
+            public Store store(Store store, Loop loop) {
+                return new SameStore(store) {
+                    @Override
+                    public void put(ByteString key, ByteString value) {
+                        super.put(key, value);
+                        StoredFence fence = Closures.fenceIn(store);
+                        halves.put(fence == null || fence.getName().isEmpty() ? 0 : 1, store);
+                    }
+                };
+            }
+        };
+
+        assertThatThrownBy(() -> Shop.run(SMALL, keepingStores, shop -> {
+                    shop.restore(shop.world.backups.take());
+                    shop.splitTo(2);
+                    shop.idle(5);
+                    Store store = Objects.requireNonNull(halves.get(half));
+                    StoredFence fence = Objects.requireNonNull(Closures.fenceIn(store));
+                    store.put(Closures.FENCE, fence.toBuilder().setClosedReason("planted").build().toByteString());
+                    shop.idle(5);
+                }))
+                .hasMessageContaining(half + " closed, though nothing had been rolled back: planted");
     }
 
     private static void forgetAnAnswer(Shop shop, UnaryOperator<SeenOrder.Builder> change) {
