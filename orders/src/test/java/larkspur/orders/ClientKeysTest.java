@@ -222,7 +222,10 @@ class ClientKeysTest {
         passDays(3);
         EPOCH.set(
                 bench.intake,
-                EPOCH.get(bench.intake).toBuilder().clearDroppedStamp().clearDroppedAgeMillis().build());
+                EPOCH.get(bench.intake).toBuilder()
+                        .clearDroppedStamp()
+                        .clearDroppedAgeMillis()
+                        .build());
 
         bench.intakeRules.setLimits(10_000, Duration.ofDays(30));
 

@@ -91,7 +91,9 @@ final class CloudEvents {
             return name(event.getKind()) + "."
                     + HexFormat.of().toHexDigits(event.getShipment().getKeyDigest());
         }
-        return event.getIdByKind() && !REPEATABLE.contains(event.getKind()) ? name(event.getKind()) : Integer.toString(event.getSequence());
+        return event.getIdByKind() && !REPEATABLE.contains(event.getKind())
+                ? name(event.getKind())
+                : Integer.toString(event.getSequence());
     }
 
     private static void writeDetails(JsonGenerator json, FeedEvent event) {

@@ -72,7 +72,8 @@ class CloudEventsTest {
 
     @Test
     void anEventThatAnEarlierReleaseStoredKeepsTheIdUnderWhichThatMayHaveSentIt() {
-        assertThat(CloudEvents.write(event(Kind.ORDER_CONFIRMED, 4).clearIdByKind().build()))
+        assertThat(CloudEvents.write(
+                        event(Kind.ORDER_CONFIRMED, 4).clearIdByKind().build()))
                 .asString(UTF_8)
                 .contains("\"id\":\"" + ORDER.id() + ".4\"");
     }

@@ -23,8 +23,7 @@ final class DatedKeys {
             return false;
         }
         long newestMillis = Math.min(
-                Stamps.millis(droppedStamp) + CLOCK_LEAD.toMillis(),
-                tx.wallMillis() - KeyEpochs.droppedAgeMillis(tx));
+                Stamps.millis(droppedStamp) + CLOCK_LEAD.toMillis(), tx.wallMillis() - KeyEpochs.droppedAgeMillis(tx));
         return UUID_V7.matcher(key).matches() && millisOf(key) <= newestMillis;
     }
 

@@ -106,7 +106,9 @@ public final class KeyEpochs {
     /** No key that has been dropped is younger. An earlier release did not record its window, so only the time since its last drop counts. */
     static long droppedAgeMillis(Transaction tx) {
         KeyEpoch epoch = Tables.KEY_EPOCH.get(tx);
-        return epoch.hasDroppedAgeMillis() ? epoch.getDroppedAgeMillis() : tx.elapsedMillis() - epoch.getBeganElapsedMillis();
+        return epoch.hasDroppedAgeMillis()
+                ? epoch.getDroppedAgeMillis()
+                : tx.elapsedMillis() - epoch.getBeganElapsedMillis();
     }
 
     public static void divide(Transaction tx, Half half) {

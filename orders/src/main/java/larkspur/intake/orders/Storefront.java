@@ -41,11 +41,7 @@ public final class Storefront {
     private final StockChecks checks;
     private final PackedBasket baskets = new PackedBasket();
 
-    public Storefront(
-            Backlogs backlogs,
-            IntPredicate shortOfDisk,
-            IntFunction<FeedMode> feed,
-            StockChecks checks) {
+    public Storefront(Backlogs backlogs, IntPredicate shortOfDisk, IntFunction<FeedMode> feed, StockChecks checks) {
         this.checks = checks;
         this.backlogs = backlogs;
         this.shortOfDisk = shortOfDisk;

@@ -124,7 +124,10 @@ final class Leaders {
 
     /** The most shards that the cluster has had by this time. */
     int mostShardsBy(long micros) {
-        return plan.shards() + (int) firstForkMicros.values().stream().filter(forked -> forked <= micros).count();
+        return plan.shards()
+                + (int) firstForkMicros.values().stream()
+                        .filter(forked -> forked <= micros)
+                        .count();
     }
 
     /** Gives the task each leader that has just taken a step of a split, before that step has left it. */

@@ -10,7 +10,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 import larkspur.events.v1.Address;
 import larkspur.load.history.OrderJson;
@@ -74,15 +73,22 @@ final class Verdict {
                 .filter(answer -> answer.getProblem().equals("backlog_full"))
                 .map(this::floorOf)
                 .distinct()
-                .flatMap(floor -> evidence.judgeRefusals(refusal -> floorOf(refusal) == floor, terms(new Terms.BacklogLimit(floor, 0))).stream());
+                .flatMap(
+                        floor -> evidence
+                                .judgeRefusals(
+                                        refusal -> floorOf(refusal) == floor, terms(new Terms.BacklogLimit(floor, 0)))
+                                .stream());
     }
 
     private long floorOf(Exchange refusal) {
         Leaders leaders = world.fleet.leaders();
         int founded = world.plan.shards();
         int shards = leaders.mostShardsBy(refusal.getAnsweredMicros());
-        long share = Math.max(1, new ShardMap(founded, shards).smallestPartOf(world.fleet.backlogLimit() / founded * founded));
-        return shards > 1 && leaders.wasAShardOutOfReach(refusal.getAnsweredMicros()) ? Math.ceilDiv(share, LEAST_PART_OF_A_SHARE) : share;
+        long share = Math.max(
+                1, new ShardMap(founded, shards).smallestPartOf(world.fleet.backlogLimit() / founded * founded));
+        return shards > 1 && leaders.wasAShardOutOfReach(refusal.getAnsweredMicros())
+                ? Math.ceilDiv(share, LEAST_PART_OF_A_SHARE)
+                : share;
     }
 
     /** The second limit: one cluster may book an order whose hold the other has voided in cancelling it. */

@@ -11,10 +11,12 @@ import java.util.function.Function;
 import larkspur.load.v1.Exchange;
 import larkspur.load.v1.SeenOrder;
 import larkspur.simulators.Provider;
+import larkspur.testkit.KnownFailure;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The four limits of recovery. Each test runs once just inside the promise, and once just beyond it. */
 class BeyondARestoreTest {
@@ -197,25 +199,34 @@ class BeyondARestoreTest {
         });
     }
 
-    /** Nodes whose memory is resumed go on under their old fence, which the planted bug stands for. */
-    @ParameterizedTest
-    @ValueSource(booleans = {true, false})
-    void nodesThatGoBackInTimeChargeAKeyOnceOnlyIfTheyAreRestarted(boolean restarted) {
-        List<String> executed =
-                outcome(SMALL, restarted ? Plant.NONE : RecoveryBugs.NO_FENCE_AFTER_A_COLD_START, shop -> {
-                    Backups.Copy copy = shop.world.backups.take();
-                    Exchange.Builder request = shop.world.shoppers.newOrder(Fleet.POISONED_CUSTOMER);
-                    shop.ask(request);
-                    shop.awaitRest();
+    @Test
+    void nodesThatAreRestartedOnOldFoldersChargeAKeyOnce() {
+        assertThat(executedForAKeyAcrossARollback(Plant.NONE)).containsOnlyOnce("capture");
+    }
 
-                    shop.world.backups.rollBack(copy, () -> {});
-                    shop.awaitRecovery();
-                    shop.ask(request);
-                    shop.awaitRest();
-                    return shop.executed();
-                });
+    /** The planted bug stands for the snapshots. */
+    @Test
+    @ExpectedToFail(value = "They go on under their old fence", withExceptions = KnownFailure.class)
+    void nodesThatAreResumedFromSnapshotsOfTheirMemoryChargeAKeyOnce() {
+        List<String> executed = executedForAKeyAcrossARollback(RecoveryBugs.NO_FENCE_AFTER_A_COLD_START);
 
-        assertThat(executed).filteredOn("capture"::equals).hasSize(restarted ? 1 : 2);
+        assertThat(executed).filteredOn("capture"::equals).hasSizeBetween(1, 2);
+        KnownFailure.of(() -> assertThat(executed).containsOnlyOnce("capture"));
+    }
+
+    private static List<String> executedForAKeyAcrossARollback(Plant plant) {
+        return outcome(SMALL, plant, shop -> {
+            Backups.Copy copy = shop.world.backups.take();
+            Exchange.Builder request = shop.world.shoppers.newOrder(Fleet.POISONED_CUSTOMER);
+            shop.ask(request);
+            shop.awaitRest();
+
+            shop.world.backups.rollBack(copy, () -> {});
+            shop.awaitRecovery();
+            shop.ask(request);
+            shop.awaitRest();
+            return shop.executed();
+        });
     }
 
     /** Plays a script without judging the run. One that breaks down throws no assertion's error. */

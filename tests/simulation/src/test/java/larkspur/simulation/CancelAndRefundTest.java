@@ -10,6 +10,7 @@ import java.util.List;
 import larkspur.load.v1.SeenOrder;
 import larkspur.load.v1.SeenRefund;
 import larkspur.platform.Loop;
+import larkspur.testkit.KnownFailure;
 import larkspur.testkit.SimulatedNetwork.Conditions;
 import larkspur.transport.HttpClient;
 import larkspur.transport.HttpResponse;
@@ -17,6 +18,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Orders that change after checkout, through outages and restores. */
 class CancelAndRefundTest {
@@ -37,6 +39,28 @@ class CancelAndRefundTest {
             assertThat(shop.executed()).doesNotContain(operation, "capture");
             assertThat(shop.read(order).getHold()).isEqualTo("none");
         });
+    }
+
+    @Test
+    @ExpectedToFail(value = "Intake hears of the provider's note by an event", withExceptions = KnownFailure.class)
+    void anOrderOnWhoseEventsIntakeThrowsCanBeCancelled() {
+        int status = Shop.outcome(plan(false), Plant.NONE, shop -> {
+            shop.world.fleet.poison().failEvents("intake", true);
+            SeenOrder order = shop.ask(shop.world.shoppers.newOrder(Fleet.POISONED_CUSTOMER))
+                    .getOrders(0);
+            shop.idle(15);
+            shop.intervene("cancel", order);
+            shop.idle(60);
+            int answered = shop.intervene("cancel", order).getHttpStatus();
+
+            shop.world.fleet.poison().failEvents("intake", false);
+            shop.idle(60);
+            assertThat(shop.read(order).getStatus()).isEqualTo("cancelled");
+            return answered;
+        });
+
+        assertThat(status).isIn(202, 503);
+        KnownFailure.of(() -> assertThat(status).isEqualTo(202));
     }
 
     /** The first order's call has failed and waits for a retry. The last one's has never been tried, since the gate is shut by then. */

@@ -14,6 +14,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 import larkspur.directory.GroupPlacements;
 import larkspur.load.v1.Exchange;
 import larkspur.load.v1.SeenOrder;
@@ -25,12 +26,14 @@ import larkspur.simulators.Provider;
 import larkspur.simulators.v1.Call;
 import larkspur.storage.Merges;
 import larkspur.storage.SortedEngine;
+import larkspur.testkit.KnownFailure;
 import larkspur.testkit.SimulatedDisk;
 import larkspur.transport.HttpClient;
 import larkspur.transport.HttpResponse;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A backlog of large orders on disks that have less room than finishing it writes, with the real engine's files and merges. */
 class FullDiskTest {
@@ -202,23 +205,61 @@ class FullDiskTest {
         assertThat(soundOrdersHeldUpByBadScouts(seed)).isZero();
     }
 
+    /** The orders that have reached the warehouse when it returns are the bad ones. */
+    @Test
+    @ExpectedToFail(
+            value = "Without a health check, no order goes ahead until one is stuck",
+            withExceptions = KnownFailure.class)
+    void badOrdersThatTakeAllTheRoomHoldUpNoOtherWithoutAHealthCheck() {
+        healthChecks = false;
+        long heldUp = soundOrdersHeldUpByBadOnesThatTakeAllTheRoom();
+        KnownFailure.of(() -> assertThat(heldUp).isZero());
+    }
+
+    @Test
+    void badOrdersThatTakeAllTheRoomHoldUpNoOther() {
+        assertThat(soundOrdersHeldUpByBadOnesThatTakeAllTheRoom()).isZero();
+    }
+
+    private int soundOrdersHeldUpByBadOnesThatTakeAllTheRoom() {
+        return Shop.outcome(plan(NODES.size(), Duration.ofMinutes(15)), realEngine, shop -> {
+            placeBacklogOfOwnSkus(shop);
+            refuseAtTheWarehouseOnAShortDisk(shop);
+            shop.idle(20);
+            List<String> faults = refusalsOf(authorizations(shop).stream());
+            shop.world.providers.put(Provider.WAREHOUSE, "faults", faults.toString());
+            shop.idle(90);
+            int heldUp = ORDERS - authorizations(shop).size();
+            shop.heal();
+            shop.idle(90);
+            awaitSettled(shop);
+            return heldUp;
+        });
+    }
+
+    private static void placeBacklogOfOwnSkus(Shop shop) {
+        shop.world.providers.put(Provider.PAYMENT, "settings", "{'capacity':1}");
+        placeBacklog(
+                shop,
+                order -> order.getPlaceBuilder()
+                        .getContentsBuilder()
+                        .getLinesBuilder(0)
+                        .setSku(ownSku(order.getCustomer())));
+    }
+
+    private static List<String> refusalsOf(Stream<Call> calls) {
+        return calls.map(call -> "{'fault':'refuse','match':'" + ownSku(call.getCustomer()) + "'}")
+                .toList();
+    }
+
     private long soundOrdersHeldUpByBadScouts(long seed) {
         return BeyondARestoreTest.outcome(seed, plan(NODES.size(), Duration.ofMinutes(2)), realEngine, shop -> {
-            shop.world.providers.put(Provider.PAYMENT, "settings", "{'capacity':1}");
-            placeBacklog(
-                    shop,
-                    order -> order.getPlaceBuilder()
-                            .getContentsBuilder()
-                            .getLinesBuilder(0)
-                            .setSku(ownSku(order.getCustomer())));
+            placeBacklogOfOwnSkus(shop);
             refuseAtTheWarehouseOnAShortDisk(shop);
             shop.idle(140);
             int before = authorizations(shop).size();
             shop.idle(25);
-            List<String> faults = authorizations(shop).stream()
-                    .skip(before)
-                    .map(call -> "{'fault':'refuse','match':'" + ownSku(call.getCustomer()) + "'}")
-                    .toList();
+            List<String> faults = refusalsOf(authorizations(shop).stream().skip(before));
             assertThat(faults).hasSizeBetween(1, 6);
             shop.world.providers.put(Provider.WAREHOUSE, "faults", faults.toString());
             shop.idle(45);

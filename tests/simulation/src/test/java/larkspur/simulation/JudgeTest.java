@@ -161,7 +161,9 @@ class JudgeTest {
                     shop.idle(5);
                     Store store = Objects.requireNonNull(halves.get(half));
                     StoredFence fence = Objects.requireNonNull(Closures.fenceIn(store));
-                    store.put(Closures.FENCE, fence.toBuilder().setClosedReason("planted").build().toByteString());
+                    store.put(
+                            Closures.FENCE,
+                            fence.toBuilder().setClosedReason("planted").build().toByteString());
                     shop.idle(5);
                 }))
                 .hasMessageContaining(half + " closed, though nothing had been rolled back: planted");
