@@ -365,3 +365,15 @@ An unfinished order's status and counts can go back. A cancellation can get 503 
 
 With the dismissals' excuse gone, one of 700 seeds from 1500000 failed, and that was the simulation's own fault: a restart that was still due started the nodes while a restore had them down, and their disks were replaced under them.
 Those seeds answered only 9 dismissals with 202, so dismissals rest mostly on `RenewalTest`.
+
+## The checkers after shard splits
+
+A model that wrote none of these read the changes from a33903a9 to edaf9b77 in the files below, and ran what it tightened.
+
+| Change | Verdict | Why |
+|---|---|---|
+| `Verdict`: a refusal's floor was the smallest share that the whole run had, or had asked for | **Tightened** | Seven in ten seeds with shared groups ask for splits, so a refusal from before any split needed only a half to an eighth of its share. Each now goes by the forks before it. `JudgeTest` plants such a refusal, which the old judge passed |
+| `Closures` goes by ranges of buckets | Accepted, with a test added | A recovery uses up the cause for every later half of its range. `JudgeTest` plants a closing in each half |
+| `Leaders` forgets a dead child's term, and passes over groups beyond the shards' count | Accepted | It forgets only at a restore, and a child that the map has must still be led |
+| `Layout` waits for splits | Accepted, with a caveat | It asks for more. But it reads the wanted number from the map, so only `SplitTest` would notice a directory that forgot a request |
+| Both `Recoveries`, and `Gatherer` | Accepted | They find a customer's shard by the split map. The calls that `Gatherer` leaves out are of `check-provider`'s made-up orders |
