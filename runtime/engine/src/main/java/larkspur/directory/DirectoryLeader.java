@@ -171,7 +171,7 @@ final class DirectoryLeader implements Store.Leader {
 
     private void reviewSplits() {
         lastHeartbeats.keySet().removeIf(node -> !isPresent(node));
-        ledger.put(Splits.next(atlas, lastHeartbeats));
+        ledger.put(Splits.next(atlas, lastHeartbeats, !planIsOld && !planning));
     }
 
     /** Answers with the refusal, or an empty one, once this node's map shows the command and the moves that follow from it. */

@@ -40,7 +40,7 @@ final class Splits {
     /** What has been asked for, or more if some nodes would have no shard to lead. All shards are then of one size. */
     static int wanted(ClusterMap map) {
         ShardMap shards = map.shardMap();
-        int asked = Math.max(shards.count(), map.splitting().getWanted());
+        int asked = asked(map);
         int nodes = map.activeNodes();
         if (nodes <= Math.max(asked, Math.min(map.founding().founders().size(), FEW_FOUNDERS))) {
             return asked;
@@ -56,9 +56,13 @@ final class Splits {
      * The row that the map should have now.
      *
      * @param heard the last heartbeat of each node that is present
+     * @param planned whether the groups' targets take all of the map's nodes into account
      */
-    static Splitting next(ClusterMap map, Map<Integer, Heartbeat> heard) {
-        int wanted = wanted(map);
+    static Splitting next(ClusterMap map, Map<Integer, Heartbeat> heard, boolean planned) {
+        // Nodes are added because the old ones are busy, and more shards would make those busier until they had moved.
+        boolean placed = planned
+                && map.berths().stream().allMatch(group -> GroupPlacements.isOnTarget(group) && !group.getUnfinished());
+        int wanted = placed ? wanted(map) : asked(map);
         if (wanted == map.shardMap().count()) {
             return Splitting.getDefaultInstance();
         }
@@ -77,6 +81,10 @@ final class Splits {
                 .setWaitsFor(hold.or(() -> firstOf(heard, Heartbeat::getSplitWaitsFor))
                         .orElse(""))
                 .build();
+    }
+
+    private static int asked(ClusterMap map) {
+        return Math.max(map.shardMap().count(), map.splitting().getWanted());
     }
 
     private static Optional<String> firstOf(Map<Integer, Heartbeat> heard, Function<Heartbeat, String> words) {

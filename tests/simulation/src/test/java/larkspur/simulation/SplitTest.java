@@ -236,6 +236,28 @@ class SplitTest {
     }
 
     @Test
+    void newNodesRelieveTheOldOnesBeforeTheClusterSplitsByItself() {
+        Shop.run(shop -> {
+            List<Long> votingNodes = new ArrayList<>();
+            shop.world
+                    .fleet
+                    .leaders()
+                    .onSplitStep(_ -> votingNodes.add(shop.world.fleet.newestMap().berths().stream()
+                            .flatMap(group -> group.getRecorded().getVotersList().stream())
+                            .distinct()
+                            .count()));
+            shop.sell(1);
+            for (int added = 0; added < 3; added++) {
+                shop.world.caretaker.addLike(shop.world.fleet.profile(0));
+            }
+            shop.sell(3);
+
+            shop.awaitShards(12);
+            assertThat(votingNodes).isNotEmpty().containsOnly(6L);
+        });
+    }
+
+    @Test
     void aClusterWithServiceNodesRefusesByName() {
         Shop.run(Shop.apart(Duration.ofSeconds(5)), Plant.NONE, shop -> {
             shop.awaitNodes();
