@@ -1,5 +1,6 @@
 package larkspur.intake;
 
+import larkspur.intake.tables.Tables;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.protobuf.ByteString;
@@ -236,13 +237,14 @@ public final class Intake implements RequestHandler<Request, Reply> {
             case START_JOB -> BulkJobs.start(tx, request);
             case STOP_JOB -> BulkJobs.stop(tx, request.getStopJob());
             case READ_JOBS -> BulkJobs.read(tx, request.getReadJobs(), request.getOlderJobsList());
-            case READ_ACTIONS -> Reply.newBuilder().setActions(ActionLog.latest(tx, request.getReadActions()));
+            case READ_ACTIONS -> Reply.newBuilder().setActions(ActionLog.latestBefore(tx, request.hasBeforeAction() ? request.getBeforeAction() : Long.MAX_VALUE, request.getReadActions()));
             case READ_BACKLOG ->
                 Reply.newBuilder()
                         .setBacklog(storefront
                                 .withRefusals(tx, backlogs.report(tx))
                                 .setDeadLetters(DeadLetters.count(tx, DeadLetterFilter.getDefaultInstance())))
                         .setOldestPendingMillis(PendingAges.oldestMillis(tx))
+.setLacksArchive(!hasArchive && Tables.CATALOG.get(tx).getEdition() > 0)
                         .setFeedBacklog(FeedOutbox.backlog(tx));
             case TAKE_COUNTS -> Reply.newBuilder().setCounts(Backlogs.takeUncounted(tx, request.getTakeCounts()));
             case READ_FEED -> {

@@ -1,5 +1,9 @@
 package larkspur.api;
 
+import larkspur.platform.Buckets;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import java.util.stream.IntStream;
+import java.util.Optional;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -13,8 +17,14 @@ import tools.jackson.core.JsonGenerator;
 
 /** The record of what operators did. */
 final class ActionEndpoints {
-    /** An action on orders, or a change of settings. */
-    private record Listed(long sequence, Consumer<JsonGenerator> fields) {}
+    /**
+     * An action on orders, or a change of settings.
+     *
+     * @param job equal for all shards' records of one start or stop of a job
+     */
+    private record Listed(long sequence, long source, Optional<Long> job, Consumer<JsonGenerator> fields) {}
+
+    private static final Comparator<Listed> NEWEST_FIRST = Comparator.comparingLong(Listed::sequence).thenComparingLong(Listed::source).reversed();
 
     private final Shards shards;
     private final Cluster cluster;
@@ -26,33 +36,49 @@ final class ActionEndpoints {
 
     Runnable list(Call call) {
         int limit = call.query().limit();
-        List<Action> kept = new ArrayList<>();
-        return () -> shards.askAll(
-                Request.newBuilder().setReadActions(limit),
-                (_, reply) -> {
-                    kept.addAll(reply.getActions().getActionsList());
-                    List<Action> latest = latest(kept, limit);
-                    kept.clear();
-                    kept.addAll(latest);
-                },
-                heard -> call.ok(json -> {
-                    Json.objects(
-                            json, "actions", withSettings(kept, limit), (out, listed) -> listed.fields.accept(out));
-                    Json.numbers(json, "unanswered_shards", heard.unanswered());
-                }));
+        ActionCursor cursor = ActionCursor.parse(call.query().text("cursor"));
+        return () -> {
+            List<Listed> kept = new ArrayList<>(changesAfter(cursor));
+            shards.askAll(
+                    shard -> Request.newBuilder()
+                            .setReadActions(limit + 1 + cursor.jobs().size())
+                            .setBeforeAction(cursor.boundFor(shard))
+                            .build(),
+                    (shard, reply) -> {
+                        reply.getActions().getActionsList().forEach(action -> kept.add(listed(shard, action)));
+                        keepLatest(kept, cursor, limit + 1);
+                    },
+                    _ -> {},
+                    heard -> call.ok(json -> {
+                        List<Listed> page = kept.stream().sorted(NEWEST_FIRST).limit(limit).toList();
+                        Json.objects(json, "actions", page, (out, listed) -> listed.fields.accept(out));
+                        Json.text(json, "next_cursor", kept.size() > limit ? after(cursor, page).text() : "");
+                        Json.numbers(json, "unanswered_shards", heard.unanswered());
+                    }));
+        };
     }
 
-    private List<Listed> withSettings(List<Action> actions, int limit) {
-        return Stream.concat(
-                        actions.stream()
-                                .map(action -> new Listed(
-                                        action.getSequence(),
-                                        json -> write(json, action, Json.name(action.getVerb())))),
-                        cluster.settingsAccess().changes().stream()
-                                .map(change -> new Listed(change.atMillis(), json -> writeChange(json, change))))
-                .sorted(Comparator.comparingLong(Listed::sequence).reversed())
-                .limit(limit)
+    private List<Listed> changesAfter(ActionCursor cursor) {
+        List<SettingsAccess.Change> changes = cluster.settingsAccess().changes();
+        return IntStream.range(0, changes.size())
+                .mapToObj(index -> new Listed(changes.get(index).atMillis(), (long) Short.MIN_VALUE + index, Optional.empty(), json -> writeChange(json, changes.get(index))))
+                .filter(change -> change.sequence < cursor.boundFor(change.source))
                 .toList();
+    }
+
+    private static Listed listed(int shard, Action action) {
+        String verb = Json.name(action.getVerb());
+        Optional<Long> job = action.hasJob()
+                ? Optional.of((long) Buckets.hashOf((verb + action.getJob().getId()).getBytes(UTF_8)))
+                : Optional.empty();
+        return new Listed(action.getSequence(), shard, job, json -> write(json, action, verb));
+    }
+
+    private static ActionCursor after(ActionCursor cursor, List<Listed> page) {
+        return new ActionCursor(
+                page.getLast().sequence,
+                page.getLast().source,
+                Stream.concat(cursor.jobs().stream(), page.stream().flatMap(listed -> listed.job.stream())).toList());
     }
 
     private static void writeChange(JsonGenerator json, SettingsAccess.Change change) {
@@ -61,18 +87,15 @@ final class ActionEndpoints {
     }
 
     /** Every shard records the start and the stop of a job, each at its own time. They are shown once. */
-    private static List<Action> latest(List<Action> all, int limit) {
-        Set<Action> shown = new HashSet<>();
-        return all.stream()
-                .sorted(Comparator.comparingLong(Action::getSequence).reversed())
-                .filter(action -> !action.hasJob()
-                        || shown.add(action.toBuilder()
-                                .clearAt()
-                                .clearSequence()
-                                .clearDisplacedJob()
-                                .build()))
-                .limit(limit)
+    private static void keepLatest(List<Listed> actions, ActionCursor cursor, int most) {
+        Set<Long> shown = new HashSet<>(cursor.jobs());
+        List<Listed> latest = actions.stream()
+                .sorted(NEWEST_FIRST)
+                .filter(action -> action.job.map(shown::add).orElse(true))
+                .limit(most)
                 .toList();
+        actions.clear();
+        actions.addAll(latest);
     }
 
     private static void write(JsonGenerator json, Action action, String verb) {

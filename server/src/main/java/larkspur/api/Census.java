@@ -32,6 +32,7 @@ final class Census {
     private final FeedSum feed = new FeedSum();
     private Shards.@Nullable Heard shardsHeard;
     private long oldestPendingMillis;
+    private int shardsWithoutArchive;
     private boolean nodesEnded;
     private boolean shardsEnded;
 
@@ -55,6 +56,7 @@ final class Census {
                     (_, reply) -> {
                         add(reply.getBacklog());
                         oldestPendingMillis = Math.max(oldestPendingMillis, reply.getOldestPendingMillis());
+shardsWithoutArchive += reply.getLacksArchive() ? 1 : 0;
                         feed.add(reply.getFeedBacklog());
                     },
                     heard -> {
@@ -112,6 +114,7 @@ final class Census {
         if (shardsHeard != null) {
             Json.object(json, "backlog", shardsHeard, this::writeBacklog);
             json.writeNumberProperty("oldest_pending_ms", oldestPendingMillis);
+json.writeNumberProperty("shards_without_archive", shardsWithoutArchive);
             Json.object(json, "feed", feed, FeedSum::write);
             map.writeMoves(json);
         }
@@ -131,6 +134,7 @@ final class Census {
         Json.objects(json, "gates", report.getGatesList(), Census::writeGate);
         FenceTrouble.write(json, report);
         Json.text(json, "feed_trouble", report.getFeedTrouble());
+Json.text(json, "archive_trouble", report.getArchiveTrouble());
         Json.object(json, "backup", report.getBackup(), Census::writeBackup);
         Json.object(json, "release", report.getRelease(), Census::writeRelease);
         Json.text(json, "version_mismatch", report.getVersionMismatch());

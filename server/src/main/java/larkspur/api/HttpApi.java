@@ -103,7 +103,7 @@ public final class HttpApi implements HttpHandler {
                 get("/v1/dead-letters", OPERATOR, letters::list, "service", "reason", "limit", "cursor"),
                 get("/v1/dead-letters/causes", OPERATOR, letters::causes, "service", "reason"),
                 get("/v1/dead-letters/{id}", OPERATOR, letters::read),
-                get("/v1/actions", OPERATOR, new ActionEndpoints(shards, cluster)::list, "limit"),
+                get("/v1/actions", OPERATOR, new ActionEndpoints(shards, cluster)::list, "limit", "cursor"),
                 get("/v1/cluster", OPERATOR, nodes::status, "cursor"),
                 get("/v1/nodes", OPERATOR, fleet::list),
                 post("/v1/nodes/{id}/drain", OPERATOR, fleet.acting(Topology.Action.DRAIN)),

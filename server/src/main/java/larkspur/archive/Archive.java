@@ -72,6 +72,7 @@ public final class Archive {
     private @Nullable Reader reader;
 
     private Supplier<Status> status;
+    private List<StoreWorker> workers;
 
     /** Until the settings name a store it does nothing, but to say that any archived order is unavailable. */
     public Archive(
@@ -93,6 +94,7 @@ public final class Archive {
         this.rate = new ReadRate(loop);
         this.reads = new StoreWorker(loop, setup.readers(), "Archived orders can't be read");
         this.writes = new StoreWorker(loop, setup.writers(), "Orders stay on the nodes, since archiving fails");
+this.workers = List.of(reads);
         this.status = () -> new Status(false, 0, 0, reads.failures());
         network.listen(Network.Topic.ARCHIVE, (_, _) -> {});
     }
@@ -155,6 +157,7 @@ public final class Archive {
         loop.execute(scrubber::rest);
         StoreWorker erasures = new StoreWorker(loop, setup.writers(), "Erased data stays in the archive");
         loop.execute(new ErasureSweeper(loop, random, intakes, vault, labels, erasures, eraseWithin)::rest);
+workers = List.of(writes, reads, checks, erasures);
         status = () -> new Status(
                 labels.usable().isPresent(),
                 archivist.archived(),
@@ -169,6 +172,11 @@ public final class Archive {
 
     public Status status() {
         return status.get();
+    }
+
+    /** What has failed in the last minute, or "". */
+    public String trouble() {
+        return workers.stream().flatMap(worker -> worker.recentTrouble().stream()).findFirst().orElse("");
     }
 
     /** Passes on a reply that has a look-up, with what it needs from the archive. */

@@ -214,7 +214,7 @@ public record Node(
         reports.add(live::report);
         reports.add(report -> report.setRelease(Releases.CURRENT)
                 .setVersionMismatch(world.network().versionMismatch().orElse("")));
-        reports.add(report -> report.setBackup(backup.status()));
+        reports.add(report -> report.setBackup(backup.status()).setArchiveTrouble(archive.trouble()));
         reports.add(new FenceReport(saga)::addTo);
         Cluster cluster = new ClusterView(
                 own.id(),

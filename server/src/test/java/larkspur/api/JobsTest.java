@@ -1,5 +1,6 @@
 package larkspur.api;
 
+import tools.jackson.databind.node.ObjectNode;
 import static larkspur.api.Rig.OPERATOR;
 import static larkspur.api.Rig.assertInvalid;
 import static larkspur.api.Rig.assertProblem;
@@ -202,7 +203,9 @@ class JobsTest {
                                 .setOrder(OrderName.newBuilder()
                                         .setCustomer("c" + shard)
                                         .setId("o1")))));
-        assertThat(json(rig.get("/v1/actions?limit=2"))).isEqualTo(json("""
+        ObjectNode page = (ObjectNode) json(rig.get("/v1/actions?limit=2"));
+assertThat(page.remove("next_cursor").isString()).isTrue();
+assertThat((JsonNode) page).isEqualTo(json("""
                 {"actions": [
                   {"at": "1970-01-01T00:00:02.001Z", "verb": "replay", "customer": null, "order": null, "job": "replay_1",
                    "filter": {"service": null, "reason": null}},

@@ -21,7 +21,7 @@ public final class ActionLog {
 
     /** Returns the action's sequence number, which is above any that it came with. */
     static long record(Transaction tx, Action.Builder action) {
-        long before = latest(tx, 1).getActionsList().stream()
+        long before = latestBefore(tx, Long.MAX_VALUE, 1).getActionsList().stream()
                 .mapToLong(Action::getSequence)
                 .reduce(action.getSequence(), Math::max);
         action.setSequence(Math.max(before + 1, tx.wallMillis()));
@@ -67,14 +67,33 @@ public final class ActionLog {
         return Optional.ofNullable(Tables.ACTIONS.get(tx, keyOfDisplaced(id))).map(Action::getDisplacedPart);
     }
 
-    public static Actions.Builder latest(Transaction tx, int limit) {
+    /** The latest of those whose sequence numbers are below the bound. */
+    public static Actions.Builder latestBefore(Transaction tx, long bound, int limit) {
         Actions.Builder actions = Actions.newBuilder();
-        Tables.ACTIONS.scan(
-                tx,
-                ByteString.EMPTY,
-                Bytes.after(UNLISTED),
-                (_, action) -> actions.addActions(withSequence(action)).getActionsCount() < limit);
+        ByteString from = bound == Long.MAX_VALUE ? Bytes.after(UNLISTED) : newestFirst(lastNumberBefore(tx, bound));
+        Tables.ACTIONS.scan(tx, ByteString.EMPTY, from, (_, stored) -> {
+            Action action = withSequence(stored);
+            // The times that earlier releases stored may be out of order.
+            if (action.getSequence() < bound) {
+                actions.addActions(action);
+            }
+            return actions.getActionsCount() < limit;
+        });
         return actions;
+    }
+
+    /** A binary search, since sequence numbers rise with the shard's own. An action that is no longer kept reads as sequence 0. */
+    private static long lastNumberBefore(Transaction tx, long bound) {
+        long low = 0;
+        for (long high = Tables.ACTION_COUNT.get(tx).getValue(); low < high; ) {
+            long middle = Math.ceilDiv(low + high, 2);
+            if (withSequence(Tables.ACTIONS.getOrEmpty(tx, newestFirst(middle))).getSequence() < bound) {
+                low = middle;
+            } else {
+                high = middle - 1;
+            }
+        }
+        return low;
     }
 
     /** Earlier releases stored only the time. */

@@ -271,6 +271,30 @@ class OperatorActionsTest {
         return paths;
     }
 
+    @Test
+    void pagesOfActionsHaveEachOnceAndReachAChangeOfSettingsBehindManyErasures() {
+        world.<JsonNode>insist("a setting", then -> world.clients.operate("PATCH", "/v1/settings", "{\"erase_within\": \"1h\"}", then));
+        post("/v1/replays", "{}", "job");
+        IntStream.range(0, 120)
+                .mapToObj(number -> new HeldRequest(world, via, posting("/v1/customers/c" + number + "/erase", "", "k")).arrive())
+                .toList()
+                .forEach(erasure -> assertThat(erasure.awaitResponse(LONG).status()).isEqualTo(202));
+
+        for (int limit : List.of(1, 7, 100)) {
+            List<JsonNode> actions = new ArrayList<>();
+            String cursor = "";
+            do {
+                JsonNode page = get("/v1/actions?limit=" + limit + "&cursor=" + cursor);
+                page.path("actions").forEach(actions::add);
+                cursor = page.path("next_cursor").stringValue("");
+            } while (!cursor.isEmpty());
+
+            assertThat(actions).hasSize(122).doesNotHaveDuplicates();
+            assertThat(actions.subList(120, 122)).map(action -> action.get("verb").asString()).containsExactlyInAnyOrder("replay", "set");
+        }
+        assertThat(get("/v1/actions?cursor=12").toString()).contains("invalid_request", "cursor");
+    }
+
     private static String customerIn(int shard) {
         return IntStream.range(0, 1000)
                 .mapToObj(number -> "c" + number)
