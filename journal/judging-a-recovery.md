@@ -52,6 +52,9 @@ Most early failures were the judge's own.
 - It knew the cause of a dead letter by its error, which a recovery replaces when it files the letter anew.
 - Its regions each sold the whole stock, since real ones share it through the first region.
 - It counted a late call as the cost of a power cut, because such a call enters the ledger only when it executes.
+- It let an order lose its key only if it had had no effect, since two orders of one key meet at one provider's fence. They don't if the key is sent with a free basket to one history and a priced one to the other.
+  In seed 8711509 the cluster booked the free order while the twin authorized the other, and recovery kept the first and voided the second. Only asking both providers before every first call could stop that hold, and a
+  power cut in an outage of the warehouse would then stop all authorizations. So such a rival may have had one hold or reservation, if that was undone.
 
 ## Proving the judge
 

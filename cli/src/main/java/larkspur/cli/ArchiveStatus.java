@@ -8,9 +8,14 @@ import tools.jackson.databind.JsonNode;
 record ArchiveStatus(JsonNode cluster) {
     void print(PrintWriter out) {
         long without = cluster.path("shards_without_archive").asLong(0);
-        List<JsonNode> failing = cluster.path("nodes").valueStream().filter(node -> node.hasNonNull("archive_trouble")).toList();
+        List<JsonNode> failing = cluster.path("nodes")
+                .valueStream()
+                .filter(node -> node.hasNonNull("archive_trouble"))
+                .toList();
         if (without > 0) {
-            out.printf("The archive is missing: %,d of the shards have orders there, and the settings name none. Run `larkspur settings archive=PLACE`.%n", without);
+            out.printf(
+                    "The archive is missing: %,d of the shards have orders there, and the settings name none. Run `larkspur settings archive=PLACE`.%n",
+                    without);
         } else if (!failing.isEmpty()) {
             out.printf(
                     "The archive has failed in the last minute on node %s: %s%n",

@@ -120,7 +120,7 @@ final class StatusCommand implements Callable<Integer> {
                 sums.path("dead_letters").asLong(0) == 0 ? "" : " (see `larkspur dead-letters causes`)");
         describeRefusals(cluster, sums, out);
         new FeedStatus(cluster).print(out);
-new ArchiveStatus(cluster).print(out);
+        new ArchiveStatus(cluster).print(out);
         new BackupStatus(cluster).print(out);
     }
 

@@ -1,6 +1,5 @@
 package larkspur.intake;
 
-import larkspur.intake.tables.Tables;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.protobuf.ByteString;
@@ -39,6 +38,7 @@ import larkspur.intake.orders.StockChecks;
 import larkspur.intake.orders.StoredOrder;
 import larkspur.intake.orders.Storefront;
 import larkspur.intake.orders.Withholding;
+import larkspur.intake.tables.Tables;
 import larkspur.intake.v1.DeadLetterFilter;
 import larkspur.intake.v1.Refusal;
 import larkspur.intake.v1.Reply;
@@ -237,14 +237,19 @@ public final class Intake implements RequestHandler<Request, Reply> {
             case START_JOB -> BulkJobs.start(tx, request);
             case STOP_JOB -> BulkJobs.stop(tx, request.getStopJob());
             case READ_JOBS -> BulkJobs.read(tx, request.getReadJobs(), request.getOlderJobsList());
-            case READ_ACTIONS -> Reply.newBuilder().setActions(ActionLog.latestBefore(tx, request.hasBeforeAction() ? request.getBeforeAction() : Long.MAX_VALUE, request.getReadActions()));
+            case READ_ACTIONS ->
+                Reply.newBuilder()
+                        .setActions(ActionLog.latestBefore(
+                                tx,
+                                request.hasBeforeAction() ? request.getBeforeAction() : Long.MAX_VALUE,
+                                request.getReadActions()));
             case READ_BACKLOG ->
                 Reply.newBuilder()
                         .setBacklog(storefront
                                 .withRefusals(tx, backlogs.report(tx))
                                 .setDeadLetters(DeadLetters.count(tx, DeadLetterFilter.getDefaultInstance())))
                         .setOldestPendingMillis(PendingAges.oldestMillis(tx))
-.setLacksArchive(!hasArchive && Tables.CATALOG.get(tx).getEdition() > 0)
+                        .setLacksArchive(!hasArchive && Tables.CATALOG.get(tx).getEdition() > 0)
                         .setFeedBacklog(FeedOutbox.backlog(tx));
             case TAKE_COUNTS -> Reply.newBuilder().setCounts(Backlogs.takeUncounted(tx, request.getTakeCounts()));
             case READ_FEED -> {

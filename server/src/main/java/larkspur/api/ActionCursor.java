@@ -36,6 +36,8 @@ record ActionCursor(long sequence, long source, List<Long> jobs) {
     }
 
     String text() {
-        return Stream.concat(Stream.of(sequence, source), jobs.stream()).map(String::valueOf).collect(Collectors.joining("_"));
+        return Stream.concat(Stream.of(sequence, source), jobs.stream())
+                .map(String::valueOf)
+                .collect(Collectors.joining("_"));
     }
 }

@@ -1,18 +1,19 @@
 package larkspur.api;
 
-import larkspur.platform.Buckets;
 import static java.nio.charset.StandardCharsets.UTF_8;
-import java.util.stream.IntStream;
-import java.util.Optional;
+
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import larkspur.intake.v1.Action;
 import larkspur.intake.v1.Request;
+import larkspur.platform.Buckets;
 import tools.jackson.core.JsonGenerator;
 
 /** The record of what operators did. */
@@ -24,7 +25,9 @@ final class ActionEndpoints {
      */
     private record Listed(long sequence, long source, Optional<Long> job, Consumer<JsonGenerator> fields) {}
 
-    private static final Comparator<Listed> NEWEST_FIRST = Comparator.comparingLong(Listed::sequence).thenComparingLong(Listed::source).reversed();
+    private static final Comparator<Listed> NEWEST_FIRST = Comparator.comparingLong(Listed::sequence)
+            .thenComparingLong(Listed::source)
+            .reversed();
 
     private final Shards shards;
     private final Cluster cluster;
@@ -50,9 +53,13 @@ final class ActionEndpoints {
                     },
                     _ -> {},
                     heard -> call.ok(json -> {
-                        List<Listed> page = kept.stream().sorted(NEWEST_FIRST).limit(limit).toList();
+                        List<Listed> page =
+                                kept.stream().sorted(NEWEST_FIRST).limit(limit).toList();
                         Json.objects(json, "actions", page, (out, listed) -> listed.fields.accept(out));
-                        Json.text(json, "next_cursor", kept.size() > limit ? after(cursor, page).text() : "");
+                        Json.text(
+                                json,
+                                "next_cursor",
+                                kept.size() > limit ? after(cursor, page).text() : "");
                         Json.numbers(json, "unanswered_shards", heard.unanswered());
                     }));
         };
@@ -61,7 +68,11 @@ final class ActionEndpoints {
     private List<Listed> changesAfter(ActionCursor cursor) {
         List<SettingsAccess.Change> changes = cluster.settingsAccess().changes();
         return IntStream.range(0, changes.size())
-                .mapToObj(index -> new Listed(changes.get(index).atMillis(), (long) Short.MIN_VALUE + index, Optional.empty(), json -> writeChange(json, changes.get(index))))
+                .mapToObj(index -> new Listed(
+                        changes.get(index).atMillis(),
+                        (long) Short.MIN_VALUE + index,
+                        Optional.empty(),
+                        json -> writeChange(json, changes.get(index))))
                 .filter(change -> change.sequence < cursor.boundFor(change.source))
                 .toList();
     }
@@ -78,7 +89,8 @@ final class ActionEndpoints {
         return new ActionCursor(
                 page.getLast().sequence,
                 page.getLast().source,
-                Stream.concat(cursor.jobs().stream(), page.stream().flatMap(listed -> listed.job.stream())).toList());
+                Stream.concat(cursor.jobs().stream(), page.stream().flatMap(listed -> listed.job.stream()))
+                        .toList());
     }
 
     private static void writeChange(JsonGenerator json, SettingsAccess.Change change) {

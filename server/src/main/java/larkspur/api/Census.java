@@ -56,7 +56,7 @@ final class Census {
                     (_, reply) -> {
                         add(reply.getBacklog());
                         oldestPendingMillis = Math.max(oldestPendingMillis, reply.getOldestPendingMillis());
-shardsWithoutArchive += reply.getLacksArchive() ? 1 : 0;
+                        shardsWithoutArchive += reply.getLacksArchive() ? 1 : 0;
                         feed.add(reply.getFeedBacklog());
                     },
                     heard -> {
@@ -114,7 +114,7 @@ shardsWithoutArchive += reply.getLacksArchive() ? 1 : 0;
         if (shardsHeard != null) {
             Json.object(json, "backlog", shardsHeard, this::writeBacklog);
             json.writeNumberProperty("oldest_pending_ms", oldestPendingMillis);
-json.writeNumberProperty("shards_without_archive", shardsWithoutArchive);
+            json.writeNumberProperty("shards_without_archive", shardsWithoutArchive);
             Json.object(json, "feed", feed, FeedSum::write);
             map.writeMoves(json);
         }
@@ -134,7 +134,7 @@ json.writeNumberProperty("shards_without_archive", shardsWithoutArchive);
         Json.objects(json, "gates", report.getGatesList(), Census::writeGate);
         FenceTrouble.write(json, report);
         Json.text(json, "feed_trouble", report.getFeedTrouble());
-Json.text(json, "archive_trouble", report.getArchiveTrouble());
+        Json.text(json, "archive_trouble", report.getArchiveTrouble());
         Json.object(json, "backup", report.getBackup(), Census::writeBackup);
         Json.object(json, "release", report.getRelease(), Census::writeRelease);
         Json.text(json, "version_mismatch", report.getVersionMismatch());

@@ -94,7 +94,7 @@ public final class Archive {
         this.rate = new ReadRate(loop);
         this.reads = new StoreWorker(loop, setup.readers(), "Archived orders can't be read");
         this.writes = new StoreWorker(loop, setup.writers(), "Orders stay on the nodes, since archiving fails");
-this.workers = List.of(reads);
+        this.workers = List.of(reads);
         this.status = () -> new Status(false, 0, 0, reads.failures());
         network.listen(Network.Topic.ARCHIVE, (_, _) -> {});
     }
@@ -157,7 +157,7 @@ this.workers = List.of(reads);
         loop.execute(scrubber::rest);
         StoreWorker erasures = new StoreWorker(loop, setup.writers(), "Erased data stays in the archive");
         loop.execute(new ErasureSweeper(loop, random, intakes, vault, labels, erasures, eraseWithin)::rest);
-workers = List.of(writes, reads, checks, erasures);
+        workers = List.of(writes, reads, checks, erasures);
         status = () -> new Status(
                 labels.usable().isPresent(),
                 archivist.archived(),
@@ -176,7 +176,10 @@ workers = List.of(writes, reads, checks, erasures);
 
     /** What has failed in the last minute, or "". */
     public String trouble() {
-        return workers.stream().flatMap(worker -> worker.recentTrouble().stream()).findFirst().orElse("");
+        return workers.stream()
+                .flatMap(worker -> worker.recentTrouble().stream())
+                .findFirst()
+                .orElse("");
     }
 
     /** Passes on a reply that has a look-up, with what it needs from the archive. */

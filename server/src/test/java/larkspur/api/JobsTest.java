@@ -1,6 +1,5 @@
 package larkspur.api;
 
-import tools.jackson.databind.node.ObjectNode;
 import static larkspur.api.Rig.OPERATOR;
 import static larkspur.api.Rig.assertInvalid;
 import static larkspur.api.Rig.assertProblem;
@@ -26,6 +25,7 @@ import larkspur.transport.HttpResponse;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
 
 class JobsTest {
     private static final Headers KEYED = OPERATOR.with("idempotency-key", "incident-7");
@@ -204,8 +204,8 @@ class JobsTest {
                                         .setCustomer("c" + shard)
                                         .setId("o1")))));
         ObjectNode page = (ObjectNode) json(rig.get("/v1/actions?limit=2"));
-assertThat(page.remove("next_cursor").isString()).isTrue();
-assertThat((JsonNode) page).isEqualTo(json("""
+        assertThat(page.remove("next_cursor").isString()).isTrue();
+        assertThat((JsonNode) page).isEqualTo(json("""
                 {"actions": [
                   {"at": "1970-01-01T00:00:02.001Z", "verb": "replay", "customer": null, "order": null, "job": "replay_1",
                    "filter": {"service": null, "reason": null}},

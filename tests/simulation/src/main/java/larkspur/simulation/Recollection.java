@@ -132,7 +132,7 @@ final class Recollection {
 
     /**
      * Each history can make an order of one key. Recovery gives the key to one of them, and calls the others off. Those must never
-     * have had an effect, and once one history is left, no answer to the key may name them.
+     * have had an effect that a fence could stop, and once one history is left, no answer to the key may name them.
      */
     private Set<String> displaced(List<Exchange> audit) {
         Set<String> kept = ids(shown(answers.stream()
@@ -141,7 +141,10 @@ final class Recollection {
                 .filter(order -> !Set.of("cancelled", "rejected").contains(order.getStatus()))));
         calls.stream()
                 .filter(call -> call.getExecuted() && FORWARD.contains(call.getOperation()))
-                .forEach(call -> kept.add(call.getOrder()));
+                .map(Call::getOrder)
+                .distinct()
+                .filter(order -> !(hasRivalAtTheOtherProvider(order) && hasOnlyUndoneItsFirstStep(order)))
+                .forEach(kept::add);
         Set<String> known = ids(shown(answers.stream().filter(forks::isCurrent)));
         known.addAll(heardOrders());
         return known.stream()
@@ -154,6 +157,32 @@ final class Recollection {
                 .flatMap(ofOneKey -> ofOneKey.stream().skip(1))
                 .filter(order -> !kept.contains(order))
                 .collect(toSet());
+    }
+
+    /**
+     * A free order begins at the warehouse, and any other at payment. So if a key was sent with both kinds of content, neither provider has heard
+     * of the rival, and each takes one history's first step. A booking needs both fences.
+     */
+    private boolean hasRivalAtTheOtherProvider(String order) {
+        return !forks.unannounced().isEmpty()
+                && requests.containsKey(order)
+                && requests.keySet().stream()
+                        .anyMatch(other -> keyOf(other).equals(keyOf(order)) && isFree(other) != isFree(order));
+    }
+
+    private boolean hasOnlyUndoneItsFirstStep(String order) {
+        return calls.stream()
+                .filter(call -> call.getOrder().equals(order) && call.getExecuted())
+                .map(Call::getResult)
+                .toList()
+                .equals(isFree(order) ? List.of("reserved", "released") : List.of("authorized", "voided"));
+    }
+
+    private boolean isFree(String order) {
+        return Requests.total(requests.getOrDefault(order, Exchange.getDefaultInstance())
+                        .getPlace()
+                        .getContents())
+                == 0;
     }
 
     /** The closing of a key and a void are stored too, but alone they show only that the order's call never arrived. */

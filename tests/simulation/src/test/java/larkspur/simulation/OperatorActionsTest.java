@@ -273,12 +273,16 @@ class OperatorActionsTest {
 
     @Test
     void pagesOfActionsHaveEachOnceAndReachAChangeOfSettingsBehindManyErasures() {
-        world.<JsonNode>insist("a setting", then -> world.clients.operate("PATCH", "/v1/settings", "{\"erase_within\": \"1h\"}", then));
+        world.<JsonNode>insist(
+                "a setting",
+                then -> world.clients.operate("PATCH", "/v1/settings", "{\"erase_within\": \"1h\"}", then));
         post("/v1/replays", "{}", "job");
         IntStream.range(0, 120)
-                .mapToObj(number -> new HeldRequest(world, via, posting("/v1/customers/c" + number + "/erase", "", "k")).arrive())
+                .mapToObj(number ->
+                        new HeldRequest(world, via, posting("/v1/customers/c" + number + "/erase", "", "k")).arrive())
                 .toList()
-                .forEach(erasure -> assertThat(erasure.awaitResponse(LONG).status()).isEqualTo(202));
+                .forEach(erasure ->
+                        assertThat(erasure.awaitResponse(LONG).status()).isEqualTo(202));
 
         for (int limit : List.of(1, 7, 100)) {
             List<JsonNode> actions = new ArrayList<>();
@@ -290,7 +294,9 @@ class OperatorActionsTest {
             } while (!cursor.isEmpty());
 
             assertThat(actions).hasSize(122).doesNotHaveDuplicates();
-            assertThat(actions.subList(120, 122)).map(action -> action.get("verb").asString()).containsExactlyInAnyOrder("replay", "set");
+            assertThat(actions.subList(120, 122))
+                    .map(action -> action.get("verb").asString())
+                    .containsExactlyInAnyOrder("replay", "set");
         }
         assertThat(get("/v1/actions?cursor=12").toString()).contains("invalid_request", "cursor");
     }
