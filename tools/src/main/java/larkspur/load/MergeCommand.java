@@ -44,6 +44,12 @@ final class MergeCommand implements Callable<Integer> {
             description = "Where to write the figures of each second. Default: ${DEFAULT-VALUE}.")
     private Path series;
 
+    @Option(names = "--from", paramLabel = "SECOND", description = "Leaves out so many seconds at the start.")
+    private int from;
+
+    @Option(names = "--until", paramLabel = "SECOND", description = "Leaves out all after so many seconds.")
+    private int until = Integer.MAX_VALUE;
+
     @Override
     public Integer call() {
         PrintWriter err = command.commandLine().getErr();
@@ -52,7 +58,7 @@ final class MergeCommand implements Callable<Integer> {
             for (Path part : partsOfLatest(beginnings())) {
                 results.read(part);
             }
-            return results.summary(series).report(command.commandLine().getOut(), err);
+            return results.summary(series, from, until).report(command.commandLine().getOut(), err);
         } catch (LoadException e) {
             err.println(e.getMessage());
         } catch (IOException | UncheckedIOException e) {

@@ -46,15 +46,24 @@ final class Results {
 
     /** Also writes the series. */
     Summary summary(Path seriesFile) throws IOException {
+        return summary(seriesFile, 0, Integer.MAX_VALUE);
+    }
+
+    /** Counts only what happened from one second of the sale until before another. */
+    Summary summary(Path seriesFile, int from, int until) throws IOException {
         Measure.Beginning sale = beginnings.getFirst();
+        long offerEnd = Math.min(until, Math.ceilDiv(sale.getDurationMicros(), 1_000_000));
+        if (from < 0 || from >= offerEnd) {
+            throw new LoadException("--from must be a second from 0 to before the end, which is at " + offerEnd);
+        }
         Map<Kind, WorstMinute> minutes = new EnumMap<>(Kind.class);
         for (Kind kind : Kind.values()) {
-            minutes.put(kind, new WorstMinute(kind, Math.ceilDiv(sale.getDurationMicros(), 1_000_000)));
+            minutes.put(kind, new WorstMinute(kind, from, offerEnd));
         }
         Tally whole = new Tally();
         List<SlowRequest> slowest = new ArrayList<>();
         try (Series series = new Series(seriesFile)) {
-            for (int number = 0; !seconds.isEmpty() && number <= seconds.lastKey(); number++) {
+            for (int number = from; !seconds.isEmpty() && number <= seconds.lastKey() && number < until; number++) {
                 Tally second = new Tally();
                 for (ByteString stored : seconds.getOrDefault(number, List.of())) {
                     second.add(Tally.of(StoredTally.parseFrom(stored)));
@@ -67,6 +76,7 @@ final class Results {
         }
         Map<String, Summary.Latency> latency = new TreeMap<>();
         minutes.forEach((kind, minute) -> latency.put(kind.word(), minute.summary(whole)));
+        long settlingMicros = whole.lastFinalMicros() - from * 1_000_000L;
         return new Summary(
                 whole.get(Tally.ACCEPTED),
                 whole.get(Tally.SETTLED),
@@ -85,8 +95,8 @@ final class Results {
                 whole.byWord(Tally.REFUSED),
                 whole.byWord(Tally.FAILED_TRY),
                 whole.byWord(Tally.STATUS),
-                whole.lastFinalMicros() > 0
-                        ? Math.round(1e7 * whole.get(Tally.SETTLED) / whole.lastFinalMicros()) / 10.0
+                settlingMicros > 0
+                        ? Math.round(1e7 * whole.get(Tally.SETTLED) / settlingMicros) / 10.0
                         : 0,
                 sale.getOverheadSampled(),
                 whole.get(Tally.OVERHEAD_MISSED),

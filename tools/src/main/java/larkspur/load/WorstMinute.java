@@ -21,7 +21,8 @@ final class WorstMinute {
     private int worstFrom;
     private long worstMicros;
 
-    WorstMinute(Kind kind, long offerSeconds) {
+    WorstMinute(Kind kind, int from, long offerSeconds) {
+        this.from = from;
         this.kind = kind;
         this.offerSeconds = offerSeconds;
         this.window = new Tally().latency(kind);

@@ -27,7 +27,7 @@ class MeasuresTest {
 
     @Test
     void aBadMinuteShowsThoughTheWholeRunAndTheClocksMinutesHideIt() {
-        WorstMinute minute = new WorstMinute(Tally.Kind.ACCEPT, 600);
+        WorstMinute minute = new WorstMinute(Tally.Kind.ACCEPT, 0, 600);
         Tally whole = new Tally();
         for (int second = 0; second < 604; second++) {
             Tally tally = new Tally();
