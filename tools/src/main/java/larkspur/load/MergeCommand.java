@@ -58,7 +58,8 @@ final class MergeCommand implements Callable<Integer> {
             for (Path part : partsOfLatest(beginnings())) {
                 results.read(part);
             }
-            return results.summary(series, from, until).report(command.commandLine().getOut(), err);
+            return results.summary(series, from, until)
+                    .report(command.commandLine().getOut(), err);
         } catch (LoadException e) {
             err.println(e.getMessage());
         } catch (IOException | UncheckedIOException e) {

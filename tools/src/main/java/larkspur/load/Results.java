@@ -95,9 +95,7 @@ final class Results {
                 whole.byWord(Tally.REFUSED),
                 whole.byWord(Tally.FAILED_TRY),
                 whole.byWord(Tally.STATUS),
-                settlingMicros > 0
-                        ? Math.round(1e7 * whole.get(Tally.SETTLED) / settlingMicros) / 10.0
-                        : 0,
+                settlingMicros > 0 ? Math.round(1e7 * whole.get(Tally.SETTLED) / settlingMicros) / 10.0 : 0,
                 sale.getOverheadSampled(),
                 whole.get(Tally.OVERHEAD_MISSED),
                 latency,

@@ -263,7 +263,11 @@ class LoadTest {
         Map.of("--until=1", 100, "--from=1", 300).forEach((span, offered) -> {
             out.getBuffer().setLength(0);
             assertThat(merge(span, dir.toString())).isZero();
-            assertThat(JsonMapper.shared().readTree(out.toString()).get("offered").asInt()).isEqualTo(offered);
+            assertThat(JsonMapper.shared()
+                            .readTree(out.toString())
+                            .get("offered")
+                            .asInt())
+                    .isEqualTo(offered);
         });
 
         assertThat(merge(parts.get(0).run().history(), parts.get(2).run().history()))
