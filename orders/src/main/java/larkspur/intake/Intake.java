@@ -69,7 +69,7 @@ public final class Intake implements RequestHandler<Request, Reply> {
     private final Storefront storefront;
 
     private final BulkJobs jobs;
-    private final ArchiveRequests chores;
+    private final ArchiveRequests archiveRequests;
     private final Optional<Recoverable> recovery = Optional.of(new OrderRecovery());
     private Duration keyWindow;
     private boolean hasArchive;
@@ -96,7 +96,7 @@ public final class Intake implements RequestHandler<Request, Reply> {
         this.storefront = new Storefront(backlogs, shortOfDisk, feed, checks);
 
         this.jobs = new BulkJobs(backlogs);
-        this.chores = new ArchiveRequests();
+        this.archiveRequests = new ArchiveRequests();
         this.keyWindow = keyWindow;
     }
 
@@ -257,7 +257,7 @@ public final class Intake implements RequestHandler<Request, Reply> {
                 yield Reply.newBuilder().setFeedPage(FeedOutbox.read(tx, request.getReadFeed()));
             }
             case RECOVER -> Reply.newBuilder().setRecovery(RecoveryRow.answer(tx, request.getRecover()));
-            case CHORE -> chores.answer(tx, request.getChore());
+            case CHORE -> archiveRequests.answer(tx, request.getChore());
             case BORROW -> Reply.newBuilder().setLoan(loans.lend(tx, request.getBorrow()));
             case TAKE_LOAN -> {
                 loans.take(tx, request.getTakeLoan());

@@ -130,7 +130,7 @@ class ClientKeysTest {
         bench.stock.publish(new Message(
                 bench.stock.subject(keyOf(order)), 0, new FollowUpParked(Step.STOCK, Reason.PROVIDER_REFUSED, "400")));
         bench.deliverAll();
-        assertThat(chore(ArchiveRequest.newBuilder()
+        assertThat(archiveRequest(ArchiveRequest.newBuilder()
                                 .setRestore(Restore.newBuilder().setEdition(1).setCopy(copy)))
                         .getDone())
                 .isTrue();
@@ -319,14 +319,15 @@ class ClientKeysTest {
     @Test
     void anOrderInASlotIsNotReleasedOnTheStrengthOfItsOldRow() {
         Order order = finish("key");
-        Gathered gathered = chore(ArchiveRequest.newBuilder()
+        Gathered gathered = archiveRequest(ArchiveRequest.newBuilder()
                         .setGather(Gather.newBuilder().setFrom(keyOf(order))))
                 .getGathered();
         bench.intake.holdInSlots();
         bench.stock.publish(new Message(
                 bench.stock.subject(keyOf(order)), 0, new FollowUpParked(Step.STOCK, Reason.PROVIDER_REFUSED, "400")));
         bench.deliverAll();
-        chore(ArchiveRequest.newBuilder().setRelease(Copies.newBuilder().addCopies(gathered.getCopies(0))));
+        archiveRequest(
+                ArchiveRequest.newBuilder().setRelease(Copies.newBuilder().addCopies(gathered.getCopies(0))));
 
         assertThat(ORDERS.get(bench.intake, keyOf(order))).isNotNull();
         assertThat(rowsOf('k')).isOne();
@@ -358,20 +359,20 @@ class ClientKeysTest {
     }
 
     private Copy archive(Order order, Duration usualAge) {
-        Gathered gathered = chore(ArchiveRequest.newBuilder()
+        Gathered gathered = archiveRequest(ArchiveRequest.newBuilder()
                         .setGather(Gather.newBuilder().setFrom(keyOf(order))))
                 .getGathered();
-        chore(ArchiveRequest.newBuilder()
+        archiveRequest(ArchiveRequest.newBuilder()
                 .setShelve(Shelve.newBuilder().setEdition(gathered.getEdition()).setNewestStamp(Long.MAX_VALUE)));
-        chore(ArchiveRequest.newBuilder()
+        archiveRequest(ArchiveRequest.newBuilder()
                 .setRelease(
                         Copies.newBuilder().addCopies(gathered.getCopies(0)).setUsualAgeMillis(usualAge.toMillis())));
         assertThat(ORDERS.get(bench.intake, keyOf(order))).isNull();
         return gathered.getCopies(0);
     }
 
-    private ArchiveResult chore(ArchiveRequest.Builder chore) {
-        return bench.ask(Request.newBuilder().setChore(chore)).getChore();
+    private ArchiveResult archiveRequest(ArchiveRequest.Builder archiveRequest) {
+        return bench.ask(Request.newBuilder().setChore(archiveRequest)).getChore();
     }
 
     private void assertLeadsToArchive(String key, Order order) {

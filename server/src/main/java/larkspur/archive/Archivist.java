@@ -276,10 +276,10 @@ final class Archivist {
             });
         }
 
-        private void ask(ArchiveRequest.Builder chore, Consumer<ArchiveResult> then) {
+        private void ask(ArchiveRequest.Builder archiveRequest, Consumer<ArchiveResult> then) {
             intakes.ask(
                     sweep.shard,
-                    chore,
+                    archiveRequest,
                     reply -> reply.ifPresentOrElse(answer -> then.accept(answer.getChore()), this::giveUp));
         }
 

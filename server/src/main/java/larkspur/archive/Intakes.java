@@ -34,6 +34,6 @@ public interface Intakes {
     /** Whether a disk that holds the shard is filling. */
     boolean isPressed(int shard);
 
-    /** Calls back once: with a reply that is committed and current, or with nothing if the chore may or may not be done. */
-    void ask(int shard, ArchiveRequest.Builder chore, Consumer<Optional<Reply>> then);
+    /** Calls back once: with a reply that is committed and current, or with nothing if the request may or may not be done. */
+    void ask(int shard, ArchiveRequest.Builder archiveRequest, Consumer<Optional<Reply>> then);
 }

@@ -60,8 +60,8 @@ record IntakesView(
     }
 
     @Override
-    public void ask(int shard, ArchiveRequest.Builder chore, Consumer<Optional<Reply>> then) {
-        ask(shard, Request.newBuilder().setChore(chore), then);
+    public void ask(int shard, ArchiveRequest.Builder archiveRequest, Consumer<Optional<Reply>> then) {
+        ask(shard, Request.newBuilder().setChore(archiveRequest), then);
     }
 
     @Override

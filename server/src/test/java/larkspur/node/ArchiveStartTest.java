@@ -95,6 +95,6 @@ class ArchiveStartTest {
         }
 
         @Override
-        public void ask(int shard, ArchiveRequest.Builder chore, Consumer<Optional<Reply>> then) {}
+        public void ask(int shard, ArchiveRequest.Builder archiveRequest, Consumer<Optional<Reply>> then) {}
     }
 }

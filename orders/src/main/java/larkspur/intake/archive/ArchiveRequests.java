@@ -30,35 +30,37 @@ public final class ArchiveRequests {
     /** A scan also steps over rows that have been deleted, so it covers no more buckets than have had this many orders. */
     private static final long MOST_EVER_STORED = 16_384;
 
-    public Reply.Builder answer(Transaction tx, ArchiveRequest chore) {
+    public Reply.Builder answer(Transaction tx, ArchiveRequest archiveRequest) {
         Reply.Builder reply = Reply.newBuilder();
         ArchiveResult.Builder result = ArchiveResult.newBuilder();
         return reply.setChore(
-                switch (chore.getKindCase()) {
+                switch (archiveRequest.getKindCase()) {
                     case READ_LABEL -> result.setLabel(ArchiveCatalog.label(tx));
-                    case SIGHT -> result.setLabel(ArchiveCatalog.sight(tx, chore.getSight()));
+                    case SIGHT -> result.setLabel(ArchiveCatalog.sight(tx, archiveRequest.getSight()));
                     case GATHER ->
                         LostOrders.awaitSearch(tx)
                                 ? result.setUnsearched(ArchiveLookups.everything(tx))
-                                : result.setGathered(gather(tx, chore.getGather()));
-                    case REATTACH -> result.setDone(LostOrders.reattach(tx, chore.getReattach()));
-                    case SHELVE -> result.setDone(ArchiveCatalog.shelve(tx, chore.getShelve()));
+                                : result.setGathered(gather(tx, archiveRequest.getGather()));
+                    case REATTACH -> result.setDone(LostOrders.reattach(tx, archiveRequest.getReattach()));
+                    case SHELVE -> result.setDone(ArchiveCatalog.shelve(tx, archiveRequest.getShelve()));
                     case RELEASE -> {
-                        release(tx, chore.getRelease());
+                        release(tx, archiveRequest.getRelease());
                         yield result.setDone(true);
                     }
                     case FIND_WANTED -> {
-                        ArchivedOrderEvents.firstWanted(tx, chore.getFindWanted())
+                        ArchivedOrderEvents.firstWanted(tx, archiveRequest.getFindWanted())
                                 .ifPresent(reply::setLookup);
                         yield result.setDone(true);
                     }
                     case FIND_SLICE -> {
-                        ArchiveLookups.sliceWith(tx, chore.getFindSlice()).ifPresent(reply::setLookup);
+                        ArchiveLookups.sliceWith(tx, archiveRequest.getFindSlice())
+                                .ifPresent(reply::setLookup);
                         yield result.setDone(true);
                     }
-                    case SWEEP -> result.setSweep(ErasureQueue.answer(tx, chore.getSweep()));
-                    case MAY_WRITE -> result.setDone(ErasureQueue.hasNoSweepBegunSince(tx, chore.getMayWrite()));
-                    case RESTORE -> result.setDone(ArchivedOrderEvents.restore(tx, chore.getRestore()));
+                    case SWEEP -> result.setSweep(ErasureQueue.answer(tx, archiveRequest.getSweep()));
+                    case MAY_WRITE ->
+                        result.setDone(ErasureQueue.hasNoSweepBegunSince(tx, archiveRequest.getMayWrite()));
+                    case RESTORE -> result.setDone(ArchivedOrderEvents.restore(tx, archiveRequest.getRestore()));
                     case KIND_NOT_SET -> throw new IllegalArgumentException("a chore that this version doesn't know");
                 });
     }
