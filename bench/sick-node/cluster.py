@@ -110,6 +110,10 @@ class Cluster:
             slow = {"LD_PRELOAD": str(self.folder / "slow_disk"), "SLOW_DISK": str(self.disk.path)} if node == SICK else {}
             self.nodes[node] = self.spawn(f"node-{node}", (self.enter if slow else []) + command, self.options.node_cores[node], **slow)
 
+    def join_node(self):
+        self.spawn("node-3", [self.options.larkspur, "node", "--join", self.url(0), "--url", self.url(3),
+                              "--data-dir", self.folder / "node-3", "--cluster-secret", self.secret], self.options.node_cores[3])
+
     def ask(self, url, put=None):
         """The answer's text, or None if there was no good one."""
         headers = {"Authorization": "Bearer " + self.operator_key, "Content-Type": "application/json"}

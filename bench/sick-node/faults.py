@@ -123,6 +123,13 @@ def rolling(cluster):
 
 
 @contextmanager
+def joined(cluster):
+    """A fourth node warms up and joins. It needs a fourth of --node-cores. Give it 80 s."""
+    cluster.join_node()
+    yield
+
+
+@contextmanager
 def surge(_):
     """The load rises to --surge-rate."""
     yield
@@ -135,4 +142,4 @@ def blackout(cluster):
     yield
 
 
-FAULTS = {fault.__name__: fault for fault in (none, stolen, in_turn, starved, disk, link, crowded, outage, frozen, killed, absent, rolling, surge, blackout)}
+FAULTS = {fault.__name__: fault for fault in (none, stolen, in_turn, starved, disk, link, crowded, outage, frozen, killed, absent, rolling, joined, surge, blackout)}

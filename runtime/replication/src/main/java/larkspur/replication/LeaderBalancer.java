@@ -11,7 +11,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.stream.Stream;
+import java.util.function.IntPredicate;
 import larkspur.platform.Loop;
 import larkspur.replication.v1.LoadReport;
 import org.slf4j.Logger;
@@ -61,12 +61,14 @@ final class LeaderBalancer {
     private final Rest rest;
     private int inherited;
     private long mayGiveAt;
+    private long mayInheritAt;
 
     LeaderBalancer(Machine machine, NodeLoads loads) {
         this.self = machine.node();
         this.loop = machine.loop();
         this.loads = loads;
         this.mayGiveAt = loop.nanoTime();
+        this.mayInheritAt = mayGiveAt;
         this.rest = new Rest(loop);
     }
 
@@ -81,7 +83,7 @@ final class LeaderBalancer {
             inherited += replica.leads() && replica.group().assignment().rank(self) > 0 ? 1 : 0;
         }
         peers.remove(self);
-        loads.report(work, !rest.isOver(1), peers);
+        loads.report(work, !rest.isOver(1) || loop.nanoTime() - mayInheritAt < 0, peers);
         if (inherited > inheritedBefore) {
             giveNothingFor(SETTLING);
         } else if (peers.stream().noneMatch(node -> asHeir(node).isPresent())) {
@@ -93,33 +95,49 @@ final class LeaderBalancer {
 
     /**
      * Whether this node has room to lead the group, and is likely to be well. It tries sooner for a leader that has been overloaded for
-     * seconds. A leader that is to leave the group is never kept waiting.
+     * seconds, and at once for a busy one that leads most of their groups. A leader that is to leave the group is never kept waiting.
      */
-    boolean mayTakeBack(Replica replica) {
+    boolean mayTakeBack(Replica replica, Collection<Replica> replicas) {
         Stores.Leadership leader = replica.leadership();
         if (leader == null || !replica.group().assignment().target().contains(leader.node())) {
             return true;
         }
         LoadReport own = loads.own();
         LoadReport leaders = loads.of(leader.node()).orElse(own);
+        double busyAfter = own.getBusyShare() + costOf(replica, leaders);
+        LeaderCounts counts = LeaderCounts.of(replicas);
+        boolean hasRoom = counts.isUnderHalf(self, 0)
+                ? busyAfter <= Math.max(AT_EASE, leaders.getBusyShare())
+                : busyAfter <= AT_EASE && replica.group().assignment().rank(self) == 0;
+        if (!hasRoom) {
+            return false;
+        }
         boolean needed = leaders.getBestMillis() >= GRAVE_MILLIS && NodeLoads.isFarSlower(leaders, own);
-        return (needed ? rest.isOver(0.25) : rest.isOver(1) && !losesMoreCpu(own, leaders))
-                && own.getBusyShare() + costOf(replica, leaders) <= Math.max(AT_EASE, leaders.getBusyShare());
+        boolean piled = leaders.getBusyShare() > AT_EASE
+                && NodeLoads.delayMillis(own) <= NodeLoads.SLOW_MILLIS
+                && counts.sharedWith(leader.node()).isPiledOn(leader.node(), self);
+        return (needed && rest.isOver(0.25)) || ((piled || rest.isOver(1)) && !losesMoreCpu(own, leaders));
     }
 
-    /** This node has asked for a group back. */
+    /** This node has asked for a group back. Its reports show that work only later, so it takes no other's groups meanwhile. */
     void noteInvitation() {
         rest.noteTry();
+        mayInheritAt = loop.nanoTime() + SETTLING.toNanos();
     }
 
-    /** A peer that rests may be worse off once it leads. That is worth the risk only if the trouble here is grave, and is not load. */
+    /** A peer that rests may be worse off once it leads. That is worth the risk only if the trouble here is plainly not load. */
     private Optional<LoadReport> asHeir(int node) {
         LoadReport own = loads.own();
-        boolean sick = NodeLoads.delayMillis(own) >= GRAVE_MILLIS && own.getBusyShare() <= AT_EASE;
         return loads.of(node)
                 .filter(peer -> NodeLoads.isFarSlower(own, peer))
                 .filter(peer -> !isBetterWaitedOut(own, peer))
-                .filter(peer -> sick || !(peer.getResting() || losesMoreCpu(peer, own)));
+                .filter(peer -> isSickBeside(peer) || !(peer.getResting() || losesMoreCpu(peer, own)));
+    }
+
+    /** Whether this node is gravely slow with time to spare, or its host takes its core. */
+    private boolean isSickBeside(LoadReport peer) {
+        LoadReport own = loads.own();
+        return (NodeLoads.delayMillis(own) >= GRAVE_MILLIS && own.getBusyShare() <= AT_EASE) || losesMoreCpu(own, peer);
     }
 
     /** Near their capacity, each node in turn is a little slow for a moment. A hand-over would then overload its heir, and that one the next. */
@@ -145,21 +163,21 @@ final class LeaderBalancer {
                 .filter(replica -> replica.leads() && replica.rate().bytesPerSecond() > 0)
                 .sorted(Comparator.comparingLong(replica -> replica.rate().bytesPerSecond()))
                 .toList();
-        long usualBytes = replicas.stream()
-                .mapToLong(replica -> replica.rate().lastingBytesPerSecond())
-                .sorted()
-                .toArray()[replicas.size() / 2];
+        long usualBytes = LeaderCounts.usualLastingBytes(replicas);
+        LeaderCounts counts = LeaderCounts.of(replicas);
         // Half may be enough for a node that is only a little slow.
         int most = delayMillis >= GRAVE_MILLIS ? led.size() : Math.ceilDiv(led.size(), 2);
         Map<Integer, Double> added = new HashMap<>();
         Map<Integer, Integer> taken = new HashMap<>();
+        IntPredicate underHalf = node -> counts.sharedWith(node).isUnderHalf(node, taken.getOrDefault(node, 0));
+        Comparator<Integer> fullLast = Comparator.comparing(node -> !underHalf.test(node));
         int given = 0;
         for (Replica replica : led) {
-            for (int node : replica.possibleHeirs()) {
+            for (int node : replica.possibleHeirs().stream().sorted(fullLast).toList()) {
                 LoadReport peer = asHeir(node).orElse(null);
                 if (peer != null
                         && given < most
-                        && (!mayBeLoad(peer) || hasLessThanHalf(node, taken.getOrDefault(node, 0), replicas))
+                        && (isSickBeside(peer) || underHalf.test(node))
                         && !isTheTrouble(replica, usualBytes, peer)
                         && peer.getBusyShare() + added.getOrDefault(node, 0.0) + costOf(replica, peer)
                                 <= mostBusy(peer)) {
@@ -188,18 +206,6 @@ final class LeaderBalancer {
     /** An overloaded node sheds orders, so its groups look far lighter than they will be on their heir. */
     private boolean mayBeLoad(LoadReport peer) {
         return loads.own().getBusyShare() > AT_EASE && !losesMoreCpu(loads.own(), peer);
-    }
-
-    /** Whether a peer that takes so many more still leads less of the groups that the two share than it would if this node died. */
-    private static boolean hasLessThanHalf(int peer, int more, Collection<Replica> replicas) {
-        List<Replica> shared = replicas.stream()
-                .filter(replica -> replica.group().members().getVotersList().contains(peer))
-                .toList();
-        long led = shared.stream()
-                .flatMap(replica -> Stream.ofNullable(replica.leadership()))
-                .filter(leader -> leader.node() == peer)
-                .count();
-        return 2 * (led + more) < shared.size();
     }
 
     /** A peer that is slow itself may have room only because it is shedding orders. */

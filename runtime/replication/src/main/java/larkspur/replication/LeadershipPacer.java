@@ -41,7 +41,7 @@ final class LeadershipPacer {
     void onPulse(Collection<Replica> replicas) {
         List<Replica> due = replicas.stream()
                 .filter(Replica::needsTurn)
-                .filter(balancer::mayTakeBack)
+                .filter(replica -> balancer.mayTakeBack(replica, replicas))
                 .toList();
         queue.retainAll(due);
         queue.addAll(due);

@@ -51,6 +51,7 @@ class SickNodeTest {
     private boolean reportsAreLost;
     private int reportsStillReach = -1;
     private boolean stolen;
+    private final int[] mostLed = new int[3];
     private int terms;
     private long slowestNanos;
 
@@ -198,6 +199,56 @@ class SickNodeTest {
     }
 
     @Test
+    void theGroupsOfTwoNodesThatAreSlowInTurnDoNotAllEndOnTheThird() {
+        restNodeOne();
+
+        cluster.process(0).loop().load().setStolenShare(0.35);
+        set(Sickness.STOLEN_CORE, true);
+
+        assertThat(mostLedBy(2, 6)).isEqualTo(6);
+        assertThat(led()).containsExactly(0, 6, 6);
+    }
+
+    @Test
+    void aNodeThatIsOnlyALittleSlowLeavesNoPeerWithMoreThanHalf() {
+        restNodeOne();
+
+        cluster.delaySyncs(0, Duration.ofMillis(40));
+
+        assertThat(mostLedBy(2, 6)).isEqualTo(6);
+    }
+
+    @Test
+    void aRestingNodeTakesItsGroupsBackFromABusyPeerThatLeadsMost() {
+        restNodeOne();
+        cluster.delaySyncs(1, Duration.ofMillis(80));
+        set(Sickness.SLOW_DISK, true);
+        run(3);
+        assertThat(led()).containsExactly(0, 0, 12);
+
+        cluster.delaySyncs(1, Duration.ZERO);
+        cluster.process(2).setSaturated(true);
+        run(4);
+
+        assertThat(led()).containsExactly(0, 4, 8);
+    }
+
+    @Test
+    void twoOverloadedPeersDoNotBothFillANodeThatHasJustWarmedUp() {
+        costOfNodeOnesWrites = WRITE_COST.dividedBy(4);
+        cluster.stores(1).setWarmingUp(true);
+        run(10);
+        cluster.process(0).setSaturated(true);
+        cluster.process(2).setSaturated(true);
+        run(3);
+
+        cluster.stores(1).setWarmingUp(false);
+
+        assertThat(mostLedBy(1, 1)).as("in its first second").isLessThanOrEqualTo(3);
+        assertThat(mostLedBy(1, 3)).isEqualTo(4);
+    }
+
+    @Test
     void aStallMovesNothing() {
         cluster.process(0).spend(Duration.ofMillis(500));
         run(10);
@@ -219,6 +270,23 @@ class SickNodeTest {
         run(10);
         assertThat(run(30)).isLessThan(LIMIT);
         assertThat(led()).containsExactly(0, 4, 8);
+    }
+
+    /** Node 1 gives its groups away and is well again. The writes are so cheap that one node could lead all groups. */
+    private void restNodeOne() {
+        costOfNodeOnesWrites = WRITE_COST.dividedBy(3);
+        costOfOtherWrites = costOfNodeOnesWrites;
+        cluster.delaySyncs(1, Duration.ofMillis(80));
+        run(2);
+        cluster.delaySyncs(1, Duration.ZERO);
+        run(7);
+        assertThat(led()).containsExactly(6, 0, 6);
+    }
+
+    private int mostLedBy(int node, int seconds) {
+        mostLed[node] = led().get(node);
+        run(seconds);
+        return mostLed[node];
     }
 
     private Machine losingReports(Machine machine) {
@@ -287,6 +355,7 @@ class SickNodeTest {
             this.group = group;
             this.store = store;
             leaders.set(group, process.node());
+            mostLed[process.node()] = Math.max(mostLed[process.node()], led().get(process.node()));
             terms++;
             process.loop().execute(() -> write(process.loop().nanoTime()));
         }
