@@ -35,6 +35,7 @@ Each bug that was fixed has its story in [bugs](bugs/).
 - [Settling orders under overload](overload.md)
 - [One measure of a node's load](load-monitor.md)
 - [Work leaves a sick or hot node](leaving-a-sick-node.md)
+- [What a hand-over costs, and when it pays](cost-of-a-hand-over.md)
 - [Draining a backlog beside a sale](draining-beside-a-sale.md)
 - [Telling other systems about orders](feed.md)
 - [Getting finished orders off the nodes](archive.md)
@@ -50,6 +51,7 @@ Each bug that was fixed has its story in [bugs](bugs/).
 
 - [Every start is gated](start-gate.md)
 - [The providers tell a restore from a power cut](fences.md)
+- [Two rollbacks that fences don't see](unseen-rollbacks.md)
 - [Fences on the wire: the simulators, the nodes' client and the commands](fence-protocol.md)
 - [Recovering a shard, and the upgrade](recovery.md)
 - [Where the cases for old data live](old-data.md)

@@ -71,16 +71,4 @@ Three nodes with 24 shards, and the simulators, on three shared cores:
 
 ## Two rollbacks that fences don't see
 
-A fence is checked against history only when it is installed, which a cold start asks for. Two rollbacks come with no cold start, and each can charge a card twice. Both could be fixed, and neither is.
-
-- All nodes are resumed from snapshots of their memory, and go on under a fence that is still current. `BeyondARestoreTest` has an expected failure for it.
-- An adapter's database is restored with its table of fences, against the manual. Its look-ups then deny calls that executed. Only the model shows this one, as `WANT_SILENT_ADAPTER_RESTORE`.
-
-The options were compared by argument, and none was modelled.
-
-| Option | Why it is not built |
-|---|---|
-| The adapter refuses a position below its highest | Calls overtake each other, so sound ones would be refused. A resumed group also passes that position again by writing |
-| A node treats a jump of its clock as a cold start | A resumed guest's clock can stand where it stood until it is set, and a call leaves at once |
-| A node compares positions whenever it opens a connection, since a snapshot's connections are dead | It needs no change to adapters. But a proxy hides new connections, and over HTTP/1.1 each call in flight has its own |
-| Each call names the highest position that its sender had sent before, and the highest that was answered. The adapter refuses it if its own highest is above the first or below the second | This sees both rollbacks at the first call. It costs each call a read of the index, and an overtaken call a refusal and a retry. Every adapter, the model and `check-provider` would have to change, and it was thought of too late for that in 0.4.0 |
+Nodes that are resumed from snapshots of their memory, and an adapter that is restored with its fences, can each charge a card twice. [They have their own entry](unseen-rollbacks.md).
