@@ -56,6 +56,7 @@ Each bug that was fixed has its story in [bugs](bugs/).
 - [Recovering a shard, and the upgrade](recovery.md)
 - [Where the cases for old data live](old-data.md)
 - [A continuous backup](continuous-backup.md)
+- [A restore brings the settings back](restoring-settings.md)
 - [Rolling upgrades, by one cluster version](rolling-upgrades.md)
 - [The feed and the archive as settings, and what they cost outside](live-feed-and-archive.md)
 - [Changing a setting without a restart](changing-settings.md)

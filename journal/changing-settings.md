@@ -9,7 +9,7 @@ the checks of a starting node on the whole. It also lists a new backup store fir
 Without that number, two changes that are each sound could together be unsound, such as turning the backup off and its wait on. A late copy of a command could also undo a later change.
 
 A founder that restarts with its old option doesn't undo the change, because the vote counts only an edit made since the setting last changed. `status` names such nodes until their config is
-brought into line. We kept that warning, since a cluster that is restored from its backup starts from the config.
+brought into line. We kept that warning, since a cluster that is restored from its backup takes [the backup's own settings](restoring-settings.md) from the config.
 
 `{"backup": null}` once got 200 and left the backup on, since the API reads an optional null as absent. JSON Merge Patch would have it turn the backup off. But a generated client may send null
 for every field that its caller left unset, and would then end the backup while raising a limit. So null is refused by name. A bucket's options without a bucket were dropped as silently, and are refused too.

@@ -84,4 +84,4 @@ The price is that a sweep can cancel a sound upload, also one of another shard o
 each of the archive's faults, and restores a backup from before two erasures. Half of the seeds erase, all purge and sweep with a time of one minute, and each ends by searching every row for the erased addresses.
 
 Two more cases of `ErasureTest` hold a writer up across a sweep, before its upload begins and after it has been cleared, and read the whole archive after every write. The first failed on the design with reports, and the second fails if the
-sweep cancels nothing. `FileEraserTest` does the same to a sweeper, and `ObjectStoreTest` shows that a folder and SeaweedFS refuse a cancelled upload.
+sweep cancels nothing. `FileEraserTest` does the same to a sweeper, and `ObjectStoreTest` shows that a folder and SeaweedFS refuse a cancelled upload. `ErasureIT` also erases in both halves of a split whose archive is on SeaweedFS, and reads every object.

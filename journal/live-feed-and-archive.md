@@ -12,7 +12,7 @@ They are now [settings of the cluster](changing-settings.md).
 
 The operator's key can now set Kafka's properties, and `config.providers` can read any file of a node, such as the cluster's secret. So the API refuses that one.
 
-A backup still has no settings. With them, a copy that was restored for a rehearsal would attach itself to the real topic, archive and backup.
+A backup at first had no settings, since a copy that was restored for a rehearsal would attach itself to the real topic, archive and backup. [It now has them](restoring-settings.md).
 
 ## The archive's check
 

@@ -81,12 +81,7 @@ final class RestoreCommand implements Callable<Integer> {
         String nextStep = "Now run `larkspur up --dir %s`, and then `larkspur recover --dir %1$s`.".formatted(dir);
         if (backup.isAsked()) {
             boolean isNew = ClusterFile.read(dir).isEmpty();
-            report(
-                    backup.intoCluster(dir),
-                    isNew
-                            ? nextStep
-                                    + " The cluster has new API keys, and no options: give `up` any --archive, --feed and --backup again."
-                            : nextStep);
+            report(backup.intoCluster(dir), isNew ? nextStep + " The cluster has new API keys." : nextStep);
         } else {
             ClusterFile cluster = ClusterFile.require(dir);
             mark(

@@ -20,6 +20,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import larkspur.backup.Restore;
 import larkspur.directory.Founding;
+import larkspur.node.BackedUpSettings;
 import larkspur.node.BackupBucketOptions;
 import larkspur.node.FolderRestore;
 import larkspur.platform.Folders;
@@ -78,10 +79,16 @@ final class RestoreFromBackup {
             description = "Which cluster to restore, if the store has the backups of several.")
     private @Nullable String lineage;
 
+    @Option(
+            names = "--detached",
+            description = "Leave the archive and the feed out of the restored settings, as a rehearsal must.")
+    private boolean detached;
+
     private final Set<String> skipped = new ConcurrentSkipListSet<>();
 
     /**
      * @param reached by shard, the time of day up to which it is back
+     * @param settings what the restored cluster is attached to, in words
      * @param backup whether the restored cluster will be backed up, in words
      */
     record Result(
@@ -89,6 +96,7 @@ final class RestoreFromBackup {
             int shards,
             SortedMap<Integer, Instant> reached,
             List<String> skipped,
+            String settings,
             String backup) {
         void print(PrintWriter out) {
             skipped.forEach(damage -> out.println("Skipped: " + damage));
@@ -104,13 +112,14 @@ final class RestoreFromBackup {
                             .max(Instant::compareTo)
                             .map(Instant::toString)
                             .orElse("-"));
-            out.println("Nothing that was changed with `larkspur settings` is restored. " + backup);
+            out.println(settings);
+            out.println(backup);
         }
     }
 
     boolean isAsked() {
-        if (from == null && (before != null || skipDamaged || lineage != null)) {
-            throw new IllegalArgumentException("--before, --skip-damaged and --lineage need --from");
+        if (from == null && (before != null || skipDamaged || lineage != null || detached)) {
+            throw new IllegalArgumentException("--before, --skip-damaged, --lineage and --detached need --from");
         }
         return from != null;
     }
@@ -126,12 +135,14 @@ final class RestoreFromBackup {
         }
         FolderRestore restore = open(clusterSecret, Map.of());
         Founding founding = restore.founding(founders, split(requireNonNullElse(serviceNodes, "")));
-        SortedMap<Integer, Instant> reached = restore.into(founding, Map.of(id, dataDir), clusterSecret);
+        SortedMap<Integer, Instant> reached =
+                restore.into(founding, settingsOf(restore), Map.of(id, dataDir), clusterSecret);
         return new Result(
                 List.of(dataDir.toString()),
                 restore.shards(),
                 reached,
                 List.copyOf(skipped),
+                describe(settingsOf(restore)),
                 "The restored cluster has no backup unless its founders are started with --backup.");
     }
 
@@ -166,6 +177,7 @@ final class RestoreFromBackup {
             try {
                 SortedMap<Integer, Instant> reached = restore.into(
                         founding,
+                        settingsOf(restore),
                         IntStream.range(0, founders)
                                 .boxed()
                                 .collect(Collectors.toMap(
@@ -184,11 +196,24 @@ final class RestoreFromBackup {
                         restore.shards(),
                         reached,
                         List.copyOf(skipped),
+                        describe(settingsOf(restore)),
                         describeBackup(options.getOrDefault("--backup", "")));
             } finally {
                 Disks.delete(draft);
             }
         }
+    }
+
+    private BackedUpSettings settingsOf(FolderRestore restore) {
+        return detached ? restore.settings().detached() : restore.settings();
+    }
+
+    private static String describe(BackedUpSettings settings) {
+        String archive = settings.archive().isEmpty() ? "no archive" : "the archive " + settings.archive();
+        String feed = settings.feed().isEmpty() ? "no feed" : "the feed " + settings.feed();
+        boolean attached = !settings.archive().isEmpty() || !settings.feed().isEmpty();
+        return "Its settings are back, with %s and %s.%s"
+                .formatted(archive, feed, attached ? " For a rehearsal, restore with --detached instead." : "");
     }
 
     private static String describeBackup(String place) {

@@ -60,13 +60,13 @@ class ArchiveIT {
     private JsonNode archiveAnOrder(TestCluster cluster) {
         Storefront shop = cluster.storefront(0);
         JsonNode order = shop.awaitField(shop.place("ada", Basket.PLAIN), "charge", "charged");
-        await().atMost(Run.PATIENCE).until(() -> archived(cluster));
+        await().atMost(Run.PATIENCE).until(() -> hasArchived(cluster, 1));
         return order;
     }
 
-    private static boolean archived(TestCluster cluster) throws Exception {
+    static boolean hasArchived(TestCluster cluster, int orders) throws Exception {
         try (var metrics = cluster.url(0).resolve("/metrics").toURL().openStream()) {
-            return new String(metrics.readAllBytes(), UTF_8).contains("larkspur_archive_orders_total 1.0");
+            return new String(metrics.readAllBytes(), UTF_8).contains("larkspur_archive_orders_total " + orders + ".0");
         }
     }
 

@@ -76,6 +76,36 @@ class BackupIT {
         }
     }
 
+    @Test
+    void aRestoreBringsBackTheSettingsAndTheArchiveUnlessItIsDetached() throws Exception {
+        Path backup = elsewhere.resolve("backup");
+        Path archive = Files.createDirectory(elsewhere.resolve("archive"));
+        try (var cluster = TestCluster.up(
+                dir,
+                "--nodes=1",
+                "--shards=1",
+                "--warm-up=0s",
+                "--backup=" + backup,
+                "--backup-wait",
+                "--backlog-limit=777")) {
+            cluster.run("settings", "archive=" + archive, "archive-after=1s", "backlog-limit=888")
+                    .succeeded();
+            List<JsonNode> orders = place(cluster, 0);
+            await().atMost(Run.PATIENCE).until(() -> ArchiveIT.hasArchived(cluster, orders.size()));
+            cluster.run("down").succeeded();
+
+            assertThat(cluster.run("restore", "--from=" + backup).succeeded().out())
+                    .contains("with the archive " + archive);
+            requireRecovered(cluster, orders);
+            assertThat(cluster.run("settings").succeeded().out()).contains(archive.toString(), "888");
+
+            cluster.run("down").succeeded();
+            cluster.run("restore", "--from=" + backup, "--detached").succeeded();
+            cluster.run("up").succeeded();
+            assertThat(cluster.run("status").out()).contains("The archive is missing");
+        }
+    }
+
     private void loseEveryDiskTwice(String store, Map<String, String> variables) throws Exception {
         try (var cluster =
                 TestCluster.up(dir, variables, "--shards=4", "--warm-up=0s", "--backup=" + store, "--backup-wait")) {

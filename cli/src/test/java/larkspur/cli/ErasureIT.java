@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.github.luben.zstd.ZstdInputStream;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -15,8 +16,13 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
+import larkspur.archive.Archive;
+import larkspur.archive.ObjectStore;
+import larkspur.archive.StoreAddress;
+import larkspur.platform.Buckets;
 import org.awaitility.core.ThrowingRunnable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfEnvironmentVariable;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
 
@@ -55,8 +61,7 @@ class ErasureIT {
                 assertThat(filesWith(ADAS)).anyMatch(name -> name.contains("/log/"));
             });
 
-            Storefront operator = new Storefront(
-                    cluster.url(1), cluster.file().path("operator_key").asString(), cluster.trust());
+            Storefront operator = operatorAt(cluster, 1);
             Storefront.body(storefront.post("/v1/customers/ada/erase", "any", ""), 403);
             Storefront.body(operator.post("/v1/customers/ada/erase", "any", ""), 202);
 
@@ -82,6 +87,51 @@ class ErasureIT {
                     .hasSameSizeAs(adas)
                     .allMatch(order -> order.path("ship_to").isNull());
         }
+    }
+
+    /** {@code server/with-seaweedfs} starts the store and sets the variables. */
+    @Test
+    @EnabledIfEnvironmentVariable(named = "S3_ENDPOINT", matches = ".+")
+    void bothHalvesOfASplitEraseFromTheObjectsThatTheyShareInABucket() throws Exception {
+        StoreAddress address = new StoreAddress(
+                "s3://" + System.getenv("S3_BUCKET") + "/erasure",
+                System.getenv("S3_ENDPOINT"),
+                "us-east-1",
+                System.getenv("S3_ACCESS_KEY"),
+                System.getenv("S3_SECRET_KEY"));
+        ObjectStore bucket = address.open();
+        try (var cluster = TestCluster.up(
+                dir, "--nodes=1", "--shards=1", "--warm-up=0s", "--erase-within=1m", "--archive-after=1s")) {
+            cluster.run(
+                            "settings",
+                            "archive=" + address.place(),
+                            "archive-endpoint=" + address.endpoint(),
+                            "archive-access-key=" + address.accessKey(),
+                            "archive-secret-key=" + address.secretKey())
+                    .succeeded();
+            Storefront storefront = cluster.storefront(0);
+            List<String> erased = List.of("c0", "ada", "cy", "dee", "eve");
+            assertThat(erased)
+                    .map(customer -> Buckets.shardOf(Buckets.of(customer), 2))
+                    .contains(0, 1);
+            erased.forEach(customer -> place(storefront, customer, "old", ADAS));
+            JsonNode bobs = place(storefront, "bob", "old", BOBS);
+            await().atMost(Run.PATIENCE).until(() -> ArchiveIT.hasArchived(cluster, erased.size() + 1));
+            assertThat(textOf(bucket)).contains(ADAS.getFirst());
+            cluster.run("shards", "split", "--to=2").succeeded();
+
+            Storefront operator = operatorAt(cluster, 0);
+            erased.forEach(
+                    customer -> Storefront.body(operator.post("/v1/customers/" + customer + "/erase", "any", ""), 202));
+
+            eventually(() -> assertThat(textOf(bucket)).doesNotContain(ADAS).contains(BOBS.getFirst()));
+            assertThat(storefront.read(bobs)).isEqualTo(bobs);
+        }
+    }
+
+    private static Storefront operatorAt(TestCluster cluster, int node) throws Exception {
+        return new Storefront(
+                cluster.url(node), cluster.file().path("operator_key").asString(), cluster.trust());
     }
 
     private static JsonNode place(Storefront storefront, String customer, String key, List<String> texts) {
@@ -115,9 +165,21 @@ class ErasureIT {
         return found;
     }
 
+    private static String textOf(ObjectStore archive) throws IOException {
+        StringBuilder text = new StringBuilder();
+        for (String name : archive.list(Archive.idsIn(archive).getFirst())) {
+            text.append(textOf(name, new ByteArrayInputStream(archive.read(name, 0, 1 << 20))));
+        }
+        return text.toString();
+    }
+
     private static String textOf(Path file) throws IOException {
-        try (InputStream stored = Files.newInputStream(file);
-                InputStream plain = file.toString().endsWith(".zst") ? new ZstdInputStream(stored) : stored) {
+        return textOf(file.toString(), Files.newInputStream(file));
+    }
+
+    private static String textOf(String name, InputStream stored) throws IOException {
+        try (stored;
+                InputStream plain = name.endsWith(".zst") ? new ZstdInputStream(stored) : stored) {
             return new String(plain.readAllBytes(), ISO_8859_1);
         }
     }

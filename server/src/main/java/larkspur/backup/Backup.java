@@ -22,6 +22,7 @@ import larkspur.archive.ObjectStore;
 import larkspur.archive.StoreAddress;
 import larkspur.archive.StoreWorker;
 import larkspur.backup.v1.ClusterShape;
+import larkspur.directory.v1.Settings;
 import larkspur.engine.routing.Placement;
 import larkspur.engine.transactions.BackupWait;
 import larkspur.engine.transactions.NodeContext;
@@ -69,6 +70,7 @@ public final class Backup {
     private final Setup setup;
     private final String secret;
     private final Supplier<ClusterShape> shape;
+    private final Supplier<Settings> clusterSettings;
     private final StoreWorker segments;
     private final StoreWorker bulk;
     private final AtomicInteger chains = new AtomicInteger();
@@ -81,12 +83,19 @@ public final class Backup {
     /** Null while there is no backup, or its store is being opened. */
     private @Nullable Destination destination;
 
-    public Backup(NodeContext world, Stores stores, Setup setup, String secret, Supplier<ClusterShape> shape) {
+    public Backup(
+            NodeContext world,
+            Stores stores,
+            Setup setup,
+            String secret,
+            Supplier<ClusterShape> shape,
+            Supplier<Settings> clusterSettings) {
         this.world = world;
         this.stores = stores;
         this.setup = setup;
         this.secret = secret;
         this.shape = shape;
+        this.clusterSettings = clusterSettings;
         this.segments = new StoreWorker(world.loop(), setup.segments(), "The backup is falling behind");
         this.bulk = new StoreWorker(world.loop(), setup.bulk(), "The backup may not be whole");
     }
@@ -220,6 +229,7 @@ public final class Backup {
                         address.place() + " " + address.endpoint(),
                         revision,
                         shape,
+                        clusterSettings,
                         () -> settings.keep(),
                         segments,
                         bulk,

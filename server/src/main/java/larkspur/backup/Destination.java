@@ -7,6 +7,7 @@ import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import larkspur.archive.StoreWorker;
 import larkspur.backup.v1.ClusterShape;
+import larkspur.directory.v1.Settings;
 import larkspur.platform.Loop;
 
 /**
@@ -14,6 +15,7 @@ import larkspur.platform.Loop;
  *
  * @param name tells the store from any other
  * @param revision of the setting that names the store
+ * @param settings those that a restored cluster begins with
  * @param segments for the work that a 202 may be waiting for
  * @param bulk for bases, checks and deletions
  */
@@ -25,6 +27,7 @@ record Destination(
         String name,
         int revision,
         Supplier<ClusterShape> shape,
+        Supplier<Settings> settings,
         Supplier<Duration> keep,
         StoreWorker segments,
         StoreWorker bulk,

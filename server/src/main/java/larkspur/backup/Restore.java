@@ -20,9 +20,11 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import larkspur.archive.ObjectStore;
+import larkspur.backup.v1.ChainState;
 import larkspur.backup.v1.ClusterShape;
 import larkspur.directory.Founding;
 import larkspur.directory.MapFile;
+import larkspur.directory.v1.Settings;
 import larkspur.platform.Disk;
 import larkspur.platform.Releases;
 import larkspur.platform.Seal;
@@ -63,6 +65,7 @@ public final class Restore {
 
     private final Choice choice;
     private final ClusterShape shape;
+    private final Settings settings;
     private final ShardMap shardMap;
     private final Map<GroupId, RestorePoint> points = new LinkedHashMap<>();
 
@@ -74,9 +77,11 @@ public final class Restore {
                 .filter(name -> name.endsWith("-0"))
                 .findFirst()
                 .orElseThrow(() -> new DamagedBackup(lineage + " has nothing of shard 0"));
-        this.shape = latest(new GroupFolder(files, lineage, new GroupId(first.substring(0, first.lastIndexOf('-')), 0)))
-                .state()
-                .getShape();
+        ChainState ofShard0 = latest(
+                        new GroupFolder(files, lineage, new GroupId(first.substring(0, first.lastIndexOf('-')), 0)))
+                .state();
+        this.shape = ofShard0.getShape();
+        this.settings = Settings.parseFrom(ofShard0.getSettings());
         ReadAhead<RestorePoint> ends = new ReadAhead<>(
                 readers, groupsOf(shape).stream().map(group -> () -> latest(new GroupFolder(files, lineage, group))));
         for (GroupId group : groupsOf(shape)) {
@@ -107,6 +112,13 @@ public final class Restore {
                     ? RestorePoint.latest(new GroupFolder(files, lineage, child).chains(), choice)
                     : Optional.empty();
             if (point.isEmpty() || !splits().canTake(point.get())) {
+                if (points.values().stream().anyMatch(other -> other.state().getStoredSplit() >= child.shard())) {
+                    choice.onDamage()
+                            .accept(
+                                    new DamagedBackup(
+                                            new GroupFolder(files, lineage, child).path()
+                                                    + " is missing or has no base. Without it, all since that shard was split off is lost"));
+                }
                 return map;
             }
             points.put(child, point.get());
@@ -149,6 +161,10 @@ public final class Restore {
                 .toList();
     }
 
+    public Settings settings() {
+        return settings;
+    }
+
     public ClusterShape shape() {
         return shape;
     }
@@ -157,11 +173,12 @@ public final class Restore {
      * Fills some or all of the founders' folders. None of them can be started until all of its stores are durable.
      *
      * @param founding of the backup's {@link #shape}
+     * @param kept all or some of the backup's {@link #settings}
      * @param workers each task restores a shard
      * @return by shard, the time of day up to which it is back. It has the shards that these folders hold
      */
     public SortedMap<Integer, Instant> into(
-            Founding founding, List<Folder> folders, Limits limits, Executor workers, Executor readers)
+            Founding founding, Settings kept, List<Folder> folders, Limits limits, Executor workers, Executor readers)
             throws IOException {
         Map<GroupId, List<Integer>> replicas = founding.replicas();
         Function<GroupId, List<Folder>> holders = group -> folders.stream()
@@ -197,7 +214,7 @@ public final class Restore {
             Map<GroupId, Position> held = new LinkedHashMap<>(ends);
             held.keySet().removeIf(group -> !holders.apply(group).contains(folder));
             RestoredStore.beginLog(folder.disk, limits, held);
-            MapFile.foundWithData(folder.disk, clusterId(founding), founding, points.keySet(), clusterVersion());
+            MapFile.foundWithData(folder.disk, clusterId(founding), founding, points.keySet(), clusterVersion(), kept);
         }
         return reached;
     }

@@ -1,5 +1,6 @@
 package larkspur.backup;
 
+import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -253,12 +254,13 @@ final class Shipper {
         chain = folder.chain(Chain.nameOf(fence, tail.end().term(), to.nextChainNumber()));
         nextSegment = 0;
         storedSplit = first.getStoredSplit();
-        write(chain, stamped(LogSegment.newBuilder(), first), coveredNanos);
+        write(chain, stamped(LogSegment.newBuilder(), first.setSettings(settings())), coveredNanos);
     }
 
     private void ship(Chain into) {
         LogSegment.Builder segment = LogSegment.newBuilder();
-        ChainState.Builder state = stored.toBuilder().setStoredSplit(storedSplit);
+        ChainState.Builder state =
+                stored.toBuilder().setStoredSplit(storedSplit).setSettings(settings());
         List<LogTail.Entry> entries = tail.take();
         for (LogTail.Entry entry : entries) {
             segment.addEntries(LogSegment.Entry.newBuilder()
@@ -280,6 +282,10 @@ final class Shipper {
         } else {
             write(into, stamped(segment, state), coveredThen);
         }
+    }
+
+    private ByteString settings() {
+        return group.id().shard() == 0 ? to.settings().get().toByteString() : ByteString.EMPTY;
     }
 
     private LogSegment stamped(LogSegment.Builder segment, ChainState.Builder state) {

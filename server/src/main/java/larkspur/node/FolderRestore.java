@@ -40,6 +40,10 @@ public final class FolderRestore {
         restore = new Restore(new BackupFiles(from.open(), clusterSecret), choice, readers);
     }
 
+    public BackedUpSettings settings() {
+        return new BackedUpSettings(restore.settings());
+    }
+
     /** How many shards come back, with those that splits have made. */
     public int shards() {
         return restore.shards();
@@ -74,7 +78,8 @@ public final class FolderRestore {
      * @param clusterSecret the one that the nodes will run with
      * @return see {@link Restore#into}
      */
-    public SortedMap<Integer, Instant> into(Founding founding, Map<Integer, Path> paths, String clusterSecret)
+    public SortedMap<Integer, Instant> into(
+            Founding founding, BackedUpSettings settings, Map<Integer, Path> paths, String clusterSecret)
             throws IOException {
         for (Path path : paths.values()) {
             if (DataFolder.hasId(path) || DataFolder.hasReplicas(path)) {
@@ -96,7 +101,8 @@ public final class FolderRestore {
                 folders.add(new Restore.Folder(
                         founder.getKey(), disks.getLast(), new SortedEngine(disks.getLast(), merges)));
             }
-            SortedMap<Integer, Instant> reached = restore.into(founding, folders, Limits.PRODUCTION, workers, readers);
+            SortedMap<Integer, Instant> reached =
+                    restore.into(founding, settings.row(), folders, Limits.PRODUCTION, workers, readers);
             done = true;
             return reached;
         } finally {

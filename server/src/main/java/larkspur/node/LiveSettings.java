@@ -82,7 +82,8 @@ public final class LiveSettings {
             options.add(
                     option.flag,
                     codec.encode(option, option.textIn(own.cluster())),
-                    own.given().contains(option));
+                    own.given().contains(option),
+                    own.leftOut().contains(option));
         }
         tuning = read();
         directory.onSettings(this::review);

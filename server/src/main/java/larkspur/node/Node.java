@@ -174,7 +174,8 @@ public record Node(
                 own.clusterSecret(),
                 () -> shape.toBuilder()
                         .setClusterVersion(directory.clusterVersion())
-                        .build());
+                        .build(),
+                () -> BackedUpSettings.of(directory.atlas()).row());
         live.follow(() -> backup.follow(live.backup(), live.revisionOf(ClusterOption.BACKUP)));
         Saga saga = new Saga(
                 own.poisonCustomer()

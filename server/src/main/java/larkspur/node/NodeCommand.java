@@ -233,7 +233,7 @@ public final class NodeCommand implements Callable<Integer> {
                     String.join(", ", unused));
         }
         Set<ClusterOption> given = EnumSet.allOf(ClusterOption.class);
-        given.removeIf(option -> !isGiven(option.flag));
+        given.removeAll(leftOut());
         return settings(
                 welcome.getNode(),
                 profile,
@@ -261,7 +261,14 @@ public final class NodeCommand implements Callable<Integer> {
                 clusterSecret,
                 Optional.ofNullable(poisonCustomer).filter(customer -> !customer.isEmpty()),
                 cluster,
-                given);
+                given,
+                leftOut());
+    }
+
+    private Set<ClusterOption> leftOut() {
+        Set<ClusterOption> options = EnumSet.allOf(ClusterOption.class);
+        options.removeIf(option -> isGiven(option.flag));
+        return options;
     }
 
     private String zone() {

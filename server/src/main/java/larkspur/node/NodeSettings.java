@@ -18,6 +18,7 @@ import larkspur.directory.v1.Profile;
  * @param listen the address to bind
  * @param poisonCustomer for drills: payment's handler throws on this customer's orders
  * @param given those of the cluster's options that this node has itself, and not only from the member that it joined
+ * @param leftOut those that no flag, variable or config file has set
  */
 public record NodeSettings(
         int id,
@@ -27,7 +28,8 @@ public record NodeSettings(
         String clusterSecret,
         Optional<String> poisonCustomer,
         ClusterSettings cluster,
-        Set<ClusterOption> given) {
+        Set<ClusterOption> given,
+        Set<ClusterOption> leftOut) {
 
     /** By default a node's peers reach it this far above its API's port. */
     public static final int PEER_PORT_OFFSET = 100;
@@ -53,7 +55,16 @@ public record NodeSettings(
             String clusterSecret,
             Optional<String> poisonCustomer,
             ClusterSettings cluster) {
-        this(id, profile, dataDir, listen, clusterSecret, poisonCustomer, cluster, EnumSet.allOf(ClusterOption.class));
+        this(
+                id,
+                profile,
+                dataDir,
+                listen,
+                clusterSecret,
+                poisonCustomer,
+                cluster,
+                EnumSet.allOf(ClusterOption.class),
+                Set.of());
     }
 
     /** The profile of one of the nodes that the cluster is created with. */

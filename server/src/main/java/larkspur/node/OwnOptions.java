@@ -38,14 +38,17 @@ final class OwnOptions {
         this.lastStart = seat();
     }
 
-    /** @param given false for a value that the node has only from the member that it joined */
-    void add(String name, Setting setting, boolean given) {
+    /**
+     * @param given false for a value that the node has only from the member that it joined
+     * @param isDefault whether it is a founder's value for an option that was left out
+     */
+    void add(String name, Setting setting, boolean given, boolean isDefault) {
         options.put(
                 name,
                 Option.newBuilder()
                         .setName(name)
                         .setSetting(setting)
-                        .setOrigin(given ? originOf(name, setting) : Origin.INHERITED)
+                        .setOrigin(given ? originOf(name, setting, isDefault) : Origin.INHERITED)
                         .build());
     }
 
@@ -98,9 +101,15 @@ final class OwnOptions {
         return open;
     }
 
-    private Origin originOf(String name, Setting setting) {
+    private Origin originOf(String name, Setting setting, boolean isDefault) {
         if (!lastStart.getDeclared()) {
-            return Origin.UNKNOWN;
+            // Neither the old config nor a lost one may undo what a restore has brought back.
+            List<Long> backedUp =
+                    settings().getOrDefault(name, Setting.getDefaultInstance()).getBackedUpDigestsList();
+            if (backedUp.isEmpty()) {
+                return Origin.UNKNOWN;
+            }
+            return isDefault || backedUp.contains(setting.getDigest()) ? Origin.KEPT : Origin.EDITED;
         }
         return has(lastStart, name, setting) ? Origin.KEPT : Origin.EDITED;
     }

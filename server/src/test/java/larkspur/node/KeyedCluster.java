@@ -206,7 +206,8 @@ final class KeyedCluster {
                         secret,
                         Optional.empty(),
                         settings,
-                        given),
+                        given,
+                        Set.of()),
                 new NodeContext(
                         number, process.loop(), process.ticker(), process.network(), wallClock, simulation.newRandom()),
                 stores,

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import larkspur.directory.v1.News;
+import larkspur.directory.v1.Settings;
 import larkspur.platform.Disk;
 import larkspur.platform.StorageFailure;
 import larkspur.replication.GroupId;
@@ -33,9 +34,20 @@ public final class MapFile {
 
     /** The same for a cluster whose groups have been restored. A group whose nodes all lack their data then stops, and does not begin empty. */
     public static void foundWithData(
-            Disk disk, String cluster, Founding founding, Collection<GroupId> groups, int clusterVersion) {
+            Disk disk,
+            String cluster,
+            Founding founding,
+            Collection<GroupId> groups,
+            int clusterVersion,
+            Settings settings) {
         News.Builder map = News.newBuilder().setCluster(cluster).setVersion(1);
-        map.getSettingsBuilder().setVersion(1).putByName(ClusterVersion.NAME, ClusterVersion.settingOf(clusterVersion));
+        settings.getByNameMap()
+                .forEach((name, setting) -> map.getSettingsBuilder()
+                        .putByName(name, setting.toBuilder().setVersion(1).build()));
+        map.getSettingsBuilder()
+                .addAllChanges(settings.getChangesList())
+                .setVersion(1)
+                .putByName(ClusterVersion.NAME, ClusterVersion.settingOf(clusterVersion));
         groups.stream()
                 .map(new ClusterMap(founding)::berth)
                 .forEach(berth -> map.addBerths(berth.toBuilder().setVersion(1).setStarted(true)));

@@ -56,17 +56,17 @@ final class Backups {
     Copy fromStore(Restore.Choice choice) throws IOException {
         SortedMap<Integer, SimulatedDisk> disks = new TreeMap<>();
         world.plan.founders().forEach(node -> disks.put(node, new SimulatedDisk(world.simulation.newRandom())));
-        SortedMap<Integer, Instant> reached = new Restore(
-                        new BackupFiles(world.backupStore, Fleet.CLUSTER_SECRET), choice, Runnable::run)
-                .into(
-                        fleet.founding(),
-                        disks.entrySet().stream()
-                                .map(disk -> new Restore.Folder(
-                                        disk.getKey(), disk.getValue(), new MemoryEngine(disk.getValue())))
-                                .toList(),
-                        world.plan.storage(),
-                        Runnable::run,
-                        Runnable::run);
+        Restore restore = new Restore(new BackupFiles(world.backupStore, Fleet.CLUSTER_SECRET), choice, Runnable::run);
+        SortedMap<Integer, Instant> reached = restore.into(
+                fleet.founding(),
+                restore.settings(),
+                disks.entrySet().stream()
+                        .map(disk ->
+                                new Restore.Folder(disk.getKey(), disk.getValue(), new MemoryEngine(disk.getValue())))
+                        .toList(),
+                world.plan.storage(),
+                Runnable::run,
+                Runnable::run);
         return new Copy(
                 reached.values().stream()
                         .mapToLong(time -> Fleet.trueMicros(Micros.of(time)))

@@ -403,9 +403,13 @@ class ArchiveTest {
             Map<String, byte[]> all = Map.copyOf(files);
             files.keySet().removeIf(name -> name.contains("/orders/"));
             assertUnavailable(shop, old);
+            assertThat(shop.get("/v1/cluster").findValuesAsString("archive_trouble"))
+                    .anyMatch(trouble -> trouble.endsWith(".zst is missing"));
             files.putAll(all);
 
             archiveAfter(shop, Optional.empty());
+            assertThat(shop.get("/v1/cluster").path("shards_without_archive").asInt())
+                    .isOne();
             assertUnavailable(shop, old);
             archiveAfter(shop, Optional.of(AGE));
         });

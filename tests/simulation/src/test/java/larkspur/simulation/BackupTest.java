@@ -430,6 +430,23 @@ class BackupTest {
     }
 
     @Test
+    void theLossOfAllFilesOfAShardThatWasSplitOffIsRefusedByName() {
+        run(Layout.TOGETHER, shop -> {
+            turnOn(shop, WEEK, false);
+            shop.splitTo(4);
+            shop.sell(5);
+            Map<String, byte[]> files = shop.world.backupStore.files();
+            Map<String, byte[]> all = Map.copyOf(files);
+            named(shop, "/orders-3/").forEach(files::remove);
+
+            assertThatThrownBy(() -> shop.world.backups.fromStore(Restore.Choice.LATEST))
+                    .hasMessageContaining("/orders-3 is missing");
+
+            files.putAll(all);
+        });
+    }
+
+    @Test
     void aSplitThatTheBackupLacksIsRestoredAsIfItHadNotHappened() {
         run(Layout.TOGETHER, shop -> {
             turnOn(shop, WEEK, false);
