@@ -2,16 +2,18 @@
 
 import math
 from bisect import bisect_left
+from collections import defaultdict
 from collections.abc import Iterable
 from itertools import pairwise
 
 from ..record import FINAL, Call, View, digest, total
-from .evidence import DECIDING_RESULTS, Evidence, Order, Sighting, group
+from .evidence import DECIDING_RESULTS, WAREHOUSE_CALLS, Evidence, Order, Sighting, group
 from .limits import NOTE_WAIT_S, RETURN_S, STALL_LIMIT_S, STATUS_LAG_S
 from .verdicts import Verdicts
 
 STEPS = {"payment": 0, "stock": 1, "shipping": 2, "done": 3}
 CHARGES = {"uncharged": 0, "charging": 1, "charged": 2, "failed": 2}
+PROVIDERS = ("payment", "warehouse")
 REFUSALS = ("backlog_full", "storage_full")
 DOCUMENTED = {
     "place": {(202, None), (422, "key_reused"), (503, "backlog_full"), (503, "storage_full")},
@@ -255,14 +257,32 @@ def answers_are_documented(evidence: Evidence, verdicts: Verdicts) -> None:
 def unavailable_has_a_cause(evidence: Evidence, verdicts: Verdicts) -> None:
     """This also times the return from a fault that left no majority."""
     causes = [fault for fault in evidence.record.faults if fault.on_nodes or fault.name == "archive away"]
-    troubles = sorted(entry.received for entry in evidence.record.ledger if entry.fault)
+    times: dict[tuple[str, bool], list[float]] = defaultdict(list)  # by provider, and whether it was at fault
+    for entry in sorted(evidence.record.ledger, key=lambda entry: entry.received):
+        if entry.operation != "lookup":
+            provider = "warehouse" if entry.operation in WAREHOUSE_CALLS else "payment"
+            times[provider, bool(entry.fault)].append(entry.received)
     for call in evidence.record.calls:
         if call.code == "unavailable":
             since = call.start - STALL_LIMIT_S
             caused = any(fault.start < call.end and since < fault.end for fault in causes)
-            troubled = bisect_left(troubles, call.start - RETURN_S) < bisect_left(troubles, call.end)
+            needed = _providers_needed(evidence, call, times["payment", False])
+            troubled = any(_any_between(times[provider, True], call.start - RETURN_S, call.end) for provider in needed)
             caused = caused or (troubled and _awaits_a_note(evidence, call))
             verdicts.expect("D5", caused, "unavailable with no fault to explain it", call)
+
+
+def _providers_needed(evidence: Evidence, call: Call, payment_served: list[float]) -> tuple[str, ...]:
+    """After a cold start a shipment also waits for payment, until that has served its shard once."""
+    if call.kind != "ship":
+        return ("payment",) if call.kind == "refund" else PROVIDERS
+    cold = (fault for fault in evidence.node_faults if not fault.leaves_majority and fault.start < call.end)
+    fenced = all(_any_between(payment_served, fault.end, call.start - RETURN_S) for fault in cold)
+    return ("warehouse",) if fenced else PROVIDERS
+
+
+def _any_between(times: list[float], start: float, end: float) -> bool:
+    return bisect_left(times, start) < bisect_left(times, end)
 
 
 def _awaits_a_note(evidence: Evidence, call: Call) -> bool:

@@ -14,6 +14,7 @@ K = TypeVar("K", bound=Hashable)
 
 CLOCK_SLACK_S = 0.002  # between the client's times and the ledgers', on one machine
 UNDO = {"authorize": "void", "reserve": "release", "book": "unbook"}
+WAREHOUSE_CALLS = ("check", "reserve", "release", "book", "unbook")
 DECIDING_RESULTS = ("declined", "out_of_stock", "undeliverable", "booked")
 
 
@@ -54,6 +55,12 @@ class Order:
     def first(self, *results: str) -> float:
         """When a provider first gave one of these results."""
         return min((entry.at for entry in self.entries if entry.result in results), default=math.inf)
+
+    def decided(self) -> float:
+        """When a provider decided its fate. A `check` is only advice, and an order goes on without a slow one."""
+        went_on = any(entry.operation in UNDO for entry in self.entries)
+        verdicts = (entry for entry in self.entries if not (went_on and entry.operation == "check"))
+        return min((entry.at for entry in verdicts if entry.result in DECIDING_RESULTS), default=math.inf)
 
     def is_free(self) -> bool:
         return self.intent is not None and total(self.intent.body) == 0

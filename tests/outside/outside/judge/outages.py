@@ -3,8 +3,8 @@
 import math
 from bisect import bisect_left, bisect_right
 
-from ..record import Record
-from .evidence import DECIDING_RESULTS, Evidence, Order, group
+from ..record import FINAL, Record
+from .evidence import WAREHOUSE_CALLS, Evidence, Order, group
 from .limits import KEPT_SHARE, LENDING_S, ROUNDS_S, SHORTEST_JITTER, STATUS_LAG_S
 from .verdicts import Verdicts, tally_name
 
@@ -42,7 +42,7 @@ def _entered_the_backlog(evidence: Evidence, order: Order) -> float:
 def _left_the_backlog(evidence: Evidence, order: Order) -> float:
     """When a provider decided its fate, or an operator asked for its cancellation."""
     cancelled = order.audited and order.audited.status == "cancelled"
-    return evidence.asked("cancel", order) if cancelled else order.first(*DECIDING_RESULTS)
+    return evidence.asked("cancel", order) if cancelled else order.decided()
 
 
 def backlog_has_its_limit(record: Record, verdicts: Verdicts) -> None:
@@ -91,11 +91,12 @@ def no_allowance_is_lost(record: Record, verdicts: Verdicts) -> None:
 
 
 def waiting_is_shown(evidence: Evidence, verdicts: Verdicts) -> None:
+    """An order may be found sold out or be cancelled meanwhile. Whether that is true is for `effects` to say."""
     budget_s = evidence.record.setup.budget_s
     for outage in evidence.record.periods("payment down"):
         for order in evidence.orders.values():
             for seen in order.sightings:
-                if order.is_free() or order.sent < outage.start or seen.end > outage.end:
+                if order.is_free() or seen.view.status in FINAL or order.sent < outage.start or seen.end > outage.end:
                     continue
                 least_s, most_s = seen.start - order.known - STATUS_LAG_S, seen.end - order.sent
                 if seen.view.status == "stuck":
@@ -113,7 +114,8 @@ def waiting_is_shown(evidence: Evidence, verdicts: Verdicts) -> None:
 
 def tally_the_calls(evidence: Evidence, verdicts: Verdicts) -> None:
     for outage in evidence.record.periods("payment down"):
-        times = (entry.received for entry in evidence.record.ledger if outage.start < entry.received < outage.end)
+        calls = (entry for entry in evidence.record.ledger if entry.operation not in WAREHOUSE_CALLS)
+        times = (entry.received for entry in calls if outage.start < entry.received < outage.end)
         verdicts.tallies[tally_name("calls", outage)].update(int(at - outage.start) for at in times)
 
 

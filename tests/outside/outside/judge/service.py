@@ -6,7 +6,7 @@ from itertools import pairwise
 
 from ..record import Call, Fault, Record
 from .answers import UNDECIDED
-from .evidence import DECIDING_RESULTS, Evidence, group
+from .evidence import Evidence, group
 from .limits import MOVING_P99_S, SETTLING_LIMIT_S, STALL_LIMIT_S, UNNOTICED_S, WAIT_LIMIT_S
 from .verdicts import Verdicts, percentile, tally_name
 
@@ -18,7 +18,7 @@ def poison_stays_put(evidence: Evidence, verdicts: Verdicts) -> None:
                 continue
             if order.intent.customer == evidence.record.setup.poison_customer or any(e.fault for e in order.entries):
                 continue
-            took_s = order.first(*DECIDING_RESULTS) - order.known
+            took_s = min([order.decided(), *(note.at for note in order.notes())]) - order.known
             never_stuck = all(seen.view.status != "stuck" and not seen.view.replays for seen in order.sightings)
             held = took_s < SETTLING_LIMIT_S and never_stuck
             verdicts.expect("P22", held, "a healthy order was held up", took_s, order.sightings[-1], *order.entries)
