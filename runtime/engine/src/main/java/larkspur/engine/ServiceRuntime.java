@@ -218,7 +218,7 @@ final class ServiceRuntime implements ServiceStore.Outputs {
         if (!store.isCurrent()) {
             return;
         }
-        store.fence().closeIfMarked();
+        store.fence().upkeep();
         dormancy = null;
         if (written) {
             written = false;

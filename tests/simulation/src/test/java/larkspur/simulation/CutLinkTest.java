@@ -32,7 +32,7 @@ class CutLinkTest {
         });
     }
 
-    private static int leaderOf(Shop shop, String service, List<Integer> nodes) {
+    static int leaderOf(Shop shop, String service, List<Integer> nodes) {
         return nodes.stream()
                 .filter(node -> shop.world.fleet.leaders().leads(node, shop.world.plan.groupOf(service, 0)))
                 .findFirst()

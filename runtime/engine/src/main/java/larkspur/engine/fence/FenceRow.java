@@ -54,9 +54,8 @@ final class FenceRow {
 
     /** A cold start ends a split. The rows may be a copy whose original has forked, and only the child's own fence can show that. */
     static StoredFence afterColdStart(StoredFence row) {
-        return row.hasSplit()
-                ? row.toBuilder().setRevoking(row.getSplit()).clearSplit().build()
-                : row;
+        StoredFence.Builder started = row.toBuilder().clearRequestsReleased();
+        return (row.hasSplit() ? started.setRevoking(row.getSplit()).clearSplit() : started).build();
     }
 
     /** The row of the half that goes on as the parent. */
@@ -73,6 +72,7 @@ final class FenceRow {
         StoredFence.Builder child = row.toBuilder()
                 .clearSplit()
                 .clearChildren()
+                .clearRequestsReleased()
                 .setBirthTerm(fork.getTerm())
                 .setBirthIndex(fork.getIndex())
                 .setName(row.getSplit().getChildName())

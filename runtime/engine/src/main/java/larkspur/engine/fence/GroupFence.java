@@ -264,6 +264,11 @@ public final class GroupFence {
     }
 
     /** Whether a request had better wait, since a provider may be about to show that the group's data is old. */
+    public boolean holdsRequests() {
+        return awaitsFirstAnswers() && !row.getRequestsReleased();
+    }
+
+    /** Whether this term has just begun, and a provider has neither answered nor failed a request for a fence. */
     public boolean awaitsFirstAnswers() {
         for (int index = 0; index < regions.size(); index++) {
             RegionFence region = regions.get(index);
@@ -332,8 +337,16 @@ public final class GroupFence {
         });
     }
 
-    /** Call it several times a second, since the mark may be on another node's folder. */
-    public void closeIfMarked() {
+    /** Call it several times a second. */
+    public void upkeep() {
+        closeIfMarked();
+        if ((!holdsAll || siblings.paused()) && !row.getRequestsReleased() && isOpen() && !hasJustBegun()) {
+            save(row.toBuilder().setRequestsReleased(true));
+        }
+    }
+
+    /** The mark may be on another node's folder, so news of it can come at any time. */
+    private void closeIfMarked() {
         if (lineage.restores() > row.getRestores()) {
             save(row.toBuilder().setRestores(lineage.restores()));
             close("its folders were marked by 'larkspur restore'");

@@ -177,7 +177,7 @@ public final class RequestServer<Q extends MessageLite, R extends MessageLite> {
                 requester.trouble(Trouble.FAILED);
             } else if (!store.fence().isOpen() && !service.isServedWhileClosed(request)) {
                 requester.trouble(Trouble.CLOSED);
-            } else if (store.fence().awaitsFirstAnswers() && loop.recentNanos() - cameNanos < GRACE.toNanos()) {
+            } else if (store.fence().holdsRequests() && loop.recentNanos() - cameNanos < GRACE.toNanos()) {
                 answerAfterAPause();
             } else if (!reader.isEmpty() && !rate.allows(reader)) {
                 requester.trouble(Trouble.OVERLOADED);
