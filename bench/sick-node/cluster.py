@@ -27,7 +27,7 @@ class Cluster:
     def __init__(self, options, folder):
         self.options, self.folder, self.children, self.nodes = options, folder, [], {}
         self.disk, self.link = Knob(folder / "disk"), Knob(folder / "link")
-        self.hosts, self.enter = ["127.0.0.1"] * 3, []
+        self.hosts, self.enter = ["127.0.0.1"] * 4, []
         self.secret, self.storefront_key, self.operator_key = (secrets.token_hex(24) for _ in range(3))
 
     def spawn(self, name, command, cores=None, **environment):
@@ -46,7 +46,7 @@ class Cluster:
         far = self.spawn("far", ["unshare", "--net", "sleep", "infinity"])
         self.spawn("link", [self.build("slow_link"), self.link.path])
         wait_for(lambda: (self.folder / "link.log").read_text())
-        self.hosts, self.enter = [NEAR, NEAR, FAR], ["nsenter", "--net", "--target", str(far.pid)]
+        self.hosts, self.enter = [NEAR, NEAR, FAR, NEAR], ["nsenter", "--net", "--target", str(far.pid)]
         subprocess.run(["ip", "link", "set", "far", "netns", str(far.pid)], check=True)
         for enter, device, own, other in ([], "near", NEAR, FAR), (self.enter, "far", FAR, NEAR):
             for words in f"addr add {own} peer {other} dev {device}", f"link set {device} mtu 9000 txqueuelen 10000 up", "link set lo up":
@@ -101,7 +101,7 @@ class Cluster:
         self.start_nodes(nodes)
 
     def start_nodes(self, nodes):
-        peers = ",".join(f"{host}:{self.options.port + 10 + node}" for node, host in enumerate(self.hosts))
+        peers = ",".join(f"{host}:{self.options.port + 10 + node}" for node, host in enumerate(self.hosts[:3]))
         for node in nodes:
             command = [self.options.larkspur, "node", "--id", node, "--data-dir", self.folder / f"node-{node}",
                        "--cluster-secret", self.secret, "--listen", self.hosts[node], "--allow-plaintext=true",
