@@ -4,9 +4,13 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Queue;
+import java.util.Set;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.IntUnaryOperator;
 
@@ -30,12 +34,13 @@ final class LeaderSpread {
      * A group's first node stays first unless that is uneven.
      *
      * @param totals the groups of all services that each node leads, to which it adds its own
+     * @param zones of the nodes that may swap replicas, where no order of the groups' nodes is even
      */
-    static LeaderSpread plan(List<List<Integer>> current, int[] totals) {
+    static LeaderSpread plan(List<List<Integer>> current, int[] totals, SortedMap<Integer, String> zones) {
         LeaderSpread spread = new LeaderSpread(current, totals);
         boolean moved;
         do {
-            moved = spread.even(node -> spread.ledBy(node).size());
+            moved = spread.even(node -> spread.ledBy(node).size()) || spread.swapReplicas(zones);
         } while (moved);
         return spread;
     }
@@ -80,18 +85,64 @@ final class LeaderSpread {
         return false;
     }
 
-    @SuppressWarnings("ReferenceEquality") // Groups on the same nodes are equal lists.
+    /**
+     * A node of a large zone holds so few replicas that no chain may reach it. It then trades places with a node of its zone that one
+     * does reach, which leaves every count of replicas as it was.
+     */
+    private boolean swapReplicas(SortedMap<Integer, String> zones) {
+        int share = Math.ceilDiv(groups.size(), Math.max(1, zones.size()));
+        List<Integer> spare = led.keySet().stream()
+                .filter(node -> zones.containsKey(node) && ledBy(node).size() < share)
+                .toList();
+        Queue<Integer> queue = new ArrayDeque<>(
+                led.keySet().stream().filter(node -> ledBy(node).size() > share).toList());
+        Set<Integer> reached = new HashSet<>(queue);
+        while (!queue.isEmpty()) {
+            for (List<Integer> group : ledBy(queue.remove())) {
+                for (int member : group) {
+                    if (spare.stream()
+                            .anyMatch(node -> Objects.equals(zones.get(node), zones.get(member)) && swap(group, member, node))) {
+                        return true;
+                    }
+                    if (reached.add(member)) {
+                        queue.add(member);
+                    }
+                }
+            }
+        }
+        return false;
+    }
+
+    /** The member takes a place in which the newcomer only followed. False if there is none. */
+    private boolean swap(List<Integer> group, int member, int newcomer) {
+        for (List<Integer> other : groups) {
+            if (other.indexOf(newcomer) > 0 && !other.contains(member)) {
+                other.set(other.indexOf(newcomer), member);
+                uncount(group);
+                group.set(group.indexOf(member), newcomer);
+                count(group);
+                return true;
+            }
+        }
+        return false;
+    }
+
     private void passAlong(Map<Integer, Pass> chain, int end) {
         Integer to = end;
         for (Pass pass = chain.get(to); pass != null; pass = chain.get(to)) {
             List<Integer> group = pass.group;
-            ledBy(pass.from).removeIf(other -> other == group);
+            uncount(group);
             group.remove(/* element */ to);
             group.addFirst(to);
-            totals[pass.from]--;
             count(group);
             to = pass.from;
         }
+    }
+
+    @SuppressWarnings("ReferenceEquality") // Groups on the same nodes are equal lists.
+    private void uncount(List<Integer> group) {
+        ledBy(group.getFirst()).removeIf(other -> other == group);
+        totals[group.getFirst()]--;
     }
 
     private void count(List<Integer> group) {

@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import larkspur.directory.v1.GroupPlacement;
 import larkspur.directory.v1.NodeRecord;
@@ -45,8 +46,11 @@ final class Planner {
                 .toList();
         exhaust(replicas, ReplicaSpread::evenTotals);
         int[] led = new int[held.length];
-        List<LeaderSpread> leaders = replicas.stream()
-                .map(spread -> LeaderSpread.plan(spread.groups(), led))
+        List<LeaderSpread> leaders = IntStream.range(0, services.size())
+                .mapToObj(service -> LeaderSpread.plan(
+                        replicas.get(service).groups(),
+                        led,
+                        shortOfDisk.isEmpty() && hot.isEmpty() ? zonesOfActive(atlas, services.get(service)) : new TreeMap<>()))
                 .toList();
         exhaust(leaders, LeaderSpread::evenTotals);
 
@@ -65,17 +69,22 @@ final class Planner {
         List<List<Integer>> targets = berths.stream()
                 .map(berth -> GroupPlacements.targetWithRoom(berth, shortOfDisk))
                 .toList();
-        SortedMap<Integer, String> zones = new TreeMap<>();
-        atlas.seats().stream()
-                .filter(seat -> seat.getState() == NodeRecord.State.ACTIVE
-                        && atlas.serves(seat, berths.getFirst().getService()))
-                .forEach(seat -> zones.put(seat.getNode(), seat.getProfile().getZone()));
+        SortedMap<Integer, String> zones = zonesOfActive(atlas, berths);
         boolean calm = shortOfDisk.isEmpty()
                 && hot.isEmpty()
                 && targets.stream()
                         .flatMap(List::stream)
                         .allMatch(node -> zones.containsKey(node) || atlas.stateOf(node) == NodeRecord.State.DRAINING);
         return calm && zones.size() % Founding.COPIES == 0 ? Trios.regroup(targets, zones) : targets;
+    }
+
+    private static SortedMap<Integer, String> zonesOfActive(ClusterMap atlas, List<GroupPlacement> berths) {
+        SortedMap<Integer, String> zones = new TreeMap<>();
+        atlas.seats().stream()
+                .filter(seat -> seat.getState() == NodeRecord.State.ACTIVE
+                        && atlas.serves(seat, berths.getFirst().getService()))
+                .forEach(seat -> zones.put(seat.getNode(), seat.getProfile().getZone()));
+        return zones;
     }
 
     /** A drain waits while the active nodes are too few for every copy. */
