@@ -358,7 +358,12 @@ final class Consensus {
         executor.skipLeaderTimeout();
         awaitsWinnerUntil = 0;
         raft.leader(null);
-        if (state.role() == RaftRole.FOLLOWER && state.leaderElectionQuorumSize() > 1) {
+        standIfLeaderless();
+    }
+
+    /** Begins a pre-vote without waiting for a timer. */
+    void standIfLeaderless() {
+        if (state.leader() == null && pulse.now() >= awaitsWinnerUntil && state.role() == RaftRole.FOLLOWER && state.leaderElectionQuorumSize() > 1) {
             raft.runPreVote();
         }
         run(false);

@@ -1,7 +1,9 @@
 package larkspur.replication;
 
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import larkspur.replication.v1.Fork;
 import larkspur.replication.v1.Membership;
 import larkspur.storage.GroupLog;
@@ -39,6 +41,7 @@ final class Forker {
 
     private final Host host;
     private final Siblings siblings;
+    private final Map<GroupId, Replica> waitingParents = new HashMap<>();
 
     Forker(Host host, Siblings siblings) {
         this.host = host;
@@ -66,7 +69,19 @@ final class Forker {
                     isFirst ? rows : null,
                     parent.gate().openedBefore(entry));
         }
-        return !atFork || siblings.committedIndex(child) > entry.index() || parent.hasCommittedWriteAfter(entry);
+        if (!atFork || siblings.committedIndex(child) > entry.index() || parent.hasCommittedWriteAfter(entry)) {
+            return true;
+        }
+        waitingParents.put(child, parent);
+        return false;
+    }
+
+    /** The group may have committed an entry. A parent that waits for that holds its shard's requests up, so it must not wait for a pulse. */
+    void wakeParentOf(GroupId child) {
+        Replica parent = waitingParents.isEmpty() ? null : waitingParents.remove(child);
+        if (parent != null) {
+            host.commit.include(parent);
+        }
     }
 
     /** @param source null if the parent has gone on, or the child has been here before */

@@ -285,6 +285,10 @@ final class Replica {
     void receive(int from, Answer answer) {
         if (gate.take(from, answer) && state instanceof Running running) {
             running.consensus().greet(from);
+            // A fork's timers all run out together, and any replica might then win.
+            if (gate.isNewborn() && group.assignment().rank(group.self()) == 0) {
+                running.consensus().standIfLeaderless();
+            }
         }
         tryOpenGate();
     }
@@ -521,6 +525,9 @@ final class Replica {
         if (state instanceof Leading leading) {
             leading.consensus.onSynced();
             advance();
+        } else if (fork != null) {
+            // The fork's checkpoint waits for the log.
+            host.commit.include(this);
         }
     }
 
@@ -530,6 +537,7 @@ final class Replica {
             return;
         }
         apply();
+        forker.wakeParentOf(group.id());
         if (fork != null && forker.advance(this, rows, fork)) {
             forkedShard = fork.getShard();
             fork = null;

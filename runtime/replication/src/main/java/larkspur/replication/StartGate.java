@@ -426,6 +426,10 @@ final class StartGate {
                 && endorsement.getTicketGiven() == peer.ticketHeld;
     }
 
+    boolean isNewborn() {
+        return newborn;
+    }
+
     boolean canBeHeardBy(int node) {
         return peer(node).ticketHeld != NO_TICKET;
     }

@@ -35,6 +35,19 @@ class SplitTest {
     }
 
     @Test
+    void aSplitWaitsForNoTimerOfRaft() {
+        Shop.run(shop -> {
+            shop.sell(1);
+            shop.askForShards(6);
+            List<Exchange> during = shop.sell(4);
+
+            assertThat(shop.get("/v1/topology").get("shards")).hasSize(6);
+            assertThat(during.stream().mapToLong(placing -> placing.getAnsweredMicros() - placing.getSentMicros()).max().orElseThrow())
+                    .isLessThan(50_000);
+        });
+    }
+
+    @Test
     void aBacklogAndItsDeadLettersAreDividedAndNoneIsCountedTwice() {
         Shop.run(shop -> {
             shop.fail("refuse reserve");
