@@ -35,6 +35,7 @@ Each bug that was fixed has its story in [bugs](bugs/).
 - [Settling orders under overload](overload.md)
 - [One measure of a node's load](load-monitor.md)
 - [Work leaves a sick or hot node](leaving-a-sick-node.md)
+- [Groups must not pile up on one node](piled-groups.md)
 - [What a hand-over costs, and when it pays](cost-of-a-hand-over.md)
 - [Draining a backlog beside a sale](draining-beside-a-sale.md)
 - [Telling other systems about orders](feed.md)
@@ -84,6 +85,7 @@ Each bug that was fixed has its story in [bugs](bugs/).
 - [Rows that are not in the page cache](uncached-reads.md)
 - [The directory proposes, and each group decides](directory.md)
 - [Splitting a shard while orders go on](splitting.md)
+- [A split waits for no timer](split-pause.md)
 - [Making faults and moves cheap](failover.md)
 
 ## The network, the API and the pages

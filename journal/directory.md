@@ -58,3 +58,8 @@ With two shards for each node, both spread a lost node's load over two others, s
 has no notion of a trio: it moves whole groups off full nodes, to the nodes that already share most. Growing from 3 to 12 nodes
 that way copies 54 replicas, the least possible, and ends in four trios. An ideal layout computed afresh was rejected because losing
 one node of 12 would have reshuffled healthy trios at the peak.
+
+## Leaders that no order of replicas can spread
+
+Seed 8719847 ended with one of twelve nodes leading two shards and another none. Eight nodes shared a zone, so one of them had a single replica, and no chain of hand-overs led to it. I first thought the judge too strict, but a random test of zones of
+unequal size met the case in its fifteenth run. The planner now swaps two replicas within a zone to open a chain, which costs two copies and leaves all counts of replicas alone. It does not while a group is hot or a disk is short.

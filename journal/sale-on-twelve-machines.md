@@ -124,6 +124,8 @@ whether the hosts, the shorter start or the newer code were to blame.
 | Payment is down for 90 s | Mostly under 50. Mostly 55 to 130 while the backlog drained | 0 |
 | One node is destroyed, late in that drain | 1,417, 680, 492, 2,097, and then about 55. Up to 469 in the 18 s of its repair | 0 |
 
+The 5,922 were not the returning node's doing, but that of [groups which had piled up](piled-groups.md) on another.
+
 The backlog took about 195 s to drain, where it had taken 95 in run 4. The drain's pace had been [capped](draining-beside-a-sale.md) in between, and here that bought no shorter accepts.
 
 ## Beside it, on one machine

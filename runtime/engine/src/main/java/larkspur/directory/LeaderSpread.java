@@ -101,7 +101,8 @@ final class LeaderSpread {
             for (List<Integer> group : ledBy(queue.remove())) {
                 for (int member : group) {
                     if (spare.stream()
-                            .anyMatch(node -> Objects.equals(zones.get(node), zones.get(member)) && swap(group, member, node))) {
+                            .anyMatch(node ->
+                                    Objects.equals(zones.get(node), zones.get(member)) && swap(group, member, node))) {
                         return true;
                     }
                     if (reached.add(member)) {

@@ -50,7 +50,9 @@ final class Planner {
                 .mapToObj(service -> LeaderSpread.plan(
                         replicas.get(service).groups(),
                         led,
-                        shortOfDisk.isEmpty() && hot.isEmpty() ? zonesOfActive(atlas, services.get(service)) : new TreeMap<>()))
+                        shortOfDisk.isEmpty() && hot.isEmpty()
+                                ? zonesOfActive(atlas, services.get(service))
+                                : new TreeMap<>()))
                 .toList();
         exhaust(leaders, LeaderSpread::evenTotals);
 

@@ -265,14 +265,16 @@ class PlannerTest {
     @Test
     void leadersEndEvenAndAtRestInZonesOfAnySize() {
         SplittableRandom random = new SplittableRandom(1);
-        IntFunction<String> zone = _ -> List.of("a", "a", "b", "b", "b", "b", "b", "c").get(random.nextInt(8));
+        IntFunction<String> zone =
+                _ -> List.of("a", "a", "b", "b", "b", "b", "b", "c").get(random.nextInt(8));
         for (int run = 0; run < 1000; run++) {
             ClusterMap atlas = founded(3, random.nextInt(4, 25));
             seat(atlas, 0, 3, NodeRecord.State.ACTIVE, zone);
             for (int nodes = 4; nodes <= 14; nodes++) {
                 seat(atlas, nodes - 1, nodes, NodeRecord.State.ACTIVE, zone);
                 settle(atlas);
-                List<Integer> leaders = targets(atlas).stream().map(List::getFirst).toList();
+                List<Integer> leaders =
+                        targets(atlas).stream().map(List::getFirst).toList();
                 int most = Math.ceilDiv(leaders.size(), nodes);
                 assertThat(leaders).as("run %d", run).allMatch(node -> Collections.frequency(leaders, node) <= most);
                 assertThat(settle(atlas)).isZero();

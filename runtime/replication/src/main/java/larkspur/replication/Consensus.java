@@ -363,7 +363,10 @@ final class Consensus {
 
     /** Begins a pre-vote without waiting for a timer. */
     void standIfLeaderless() {
-        if (state.leader() == null && pulse.now() >= awaitsWinnerUntil && state.role() == RaftRole.FOLLOWER && state.leaderElectionQuorumSize() > 1) {
+        if (state.leader() == null
+                && pulse.now() >= awaitsWinnerUntil
+                && state.role() == RaftRole.FOLLOWER
+                && state.leaderElectionQuorumSize() > 1) {
             raft.runPreVote();
         }
         run(false);

@@ -42,7 +42,10 @@ class SplitTest {
             List<Exchange> during = shop.sell(4);
 
             assertThat(shop.get("/v1/topology").get("shards")).hasSize(6);
-            assertThat(during.stream().mapToLong(placing -> placing.getAnsweredMicros() - placing.getSentMicros()).max().orElseThrow())
+            assertThat(during.stream()
+                            .mapToLong(placing -> placing.getAnsweredMicros() - placing.getSentMicros())
+                            .max()
+                            .orElseThrow())
                     .isLessThan(50_000);
         });
     }
