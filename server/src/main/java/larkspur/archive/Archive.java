@@ -51,7 +51,7 @@ public final class Archive {
     /**
      * Counts are since the node started.
      *
-     * @param usable whether the node finds the cluster's label in its vault, and another node has too
+     * @param usable whether the node finds the cluster's label in its object store, and another node has too
      */
     public record Status(boolean usable, long archived, long failedWrites, long failedReads) {}
 
@@ -65,7 +65,7 @@ public final class Archive {
     private final Intakes intakes;
     private final Setup setup;
     private final Supplier<Duration> eraseWithin;
-    private final MovableStore vault;
+    private final MovableStore objectStore;
     private ArchiveSettings settings = ArchiveSettings.NONE;
 
     /** Null until the settings first name a store. */
@@ -89,7 +89,7 @@ public final class Archive {
         this.intakes = intakes;
         this.setup = setup;
         this.eraseWithin = eraseWithin;
-        this.vault = new MovableStore(setup.open());
+        this.objectStore = new MovableStore(setup.open());
         this.budget = budget;
         this.rate = new ReadRate(loop);
         this.reads = new StoreWorker(loop, setup.readers(), "Archived orders can't be read");
@@ -103,7 +103,7 @@ public final class Archive {
     public void follow(ArchiveSettings next) {
         boolean moved = !next.store().equals(settings.store());
         settings = next;
-        vault.moveTo(next.store());
+        objectStore.moveTo(next.store());
         if (moved && next.isOn()) {
             makePrivate(next.store());
             if (reader == null) {
@@ -141,22 +141,28 @@ public final class Archive {
     }
 
     private void start() {
-        Labels labels = new Labels(loop, random, intakes, vault, writes);
+        Labels labels = new Labels(loop, random, intakes, objectStore, writes);
         StoreWorker sightings =
                 new StoreWorker(loop, setup.readers(), "This node can't find what another has just archived");
-        PeerReadCheck witnesses = new PeerReadCheck(loop, network, intakes, vault, labels, sightings);
+        PeerReadCheck witnesses = new PeerReadCheck(loop, network, intakes, objectStore, labels, sightings);
         Archivist archivist = new Archivist(
-                loop, random, intakes, vault, () -> settings.age(), setup.sizes(), labels, witnesses, writes);
-        reader = new Reader(loop, intakes::folderOf, new Finder(vault), reads);
+                loop, random, intakes, objectStore, () -> settings.age(), setup.sizes(), labels, witnesses, writes);
+        reader = new Reader(loop, intakes::folderOf, new Finder(objectStore), reads);
         ArchiveRecall restorer = new ArchiveRecall(loop, intakes, reader);
         loop.execute(() -> restorer.visitFrom(0));
         StoreWorker checks = new StoreWorker(
                 loop, setup.readers(), "A file of the archive fails its check, so its orders may not be read");
         Scrubber scrubber = new Scrubber(
-                loop, random, intakes, vault, labels, checks, setup.sizes().betweenChecks());
+                loop,
+                random,
+                intakes,
+                objectStore,
+                labels,
+                checks,
+                setup.sizes().betweenChecks());
         loop.execute(scrubber::rest);
         StoreWorker erasures = new StoreWorker(loop, setup.writers(), "Erased data stays in the archive");
-        loop.execute(new ErasureSweeper(loop, random, intakes, vault, labels, erasures, eraseWithin)::rest);
+        loop.execute(new ErasureSweeper(loop, random, intakes, objectStore, labels, erasures, eraseWithin)::rest);
         workers = List.of(writes, reads, checks, erasures);
         status = () -> new Status(
                 labels.usable().isPresent(),
@@ -165,9 +171,9 @@ public final class Archive {
                 reads.failures() + checks.failures());
     }
 
-    /** Blocks, and returns the ids of the archives that any clusters have begun in the vault. */
-    public static List<String> idsIn(ObjectStore vault) throws IOException {
-        return Labels.idsIn(vault);
+    /** Blocks, and returns the ids of the archives that any clusters have begun in the object store. */
+    public static List<String> idsIn(ObjectStore objectStore) throws IOException {
+        return Labels.idsIn(objectStore);
     }
 
     public Status status() {
@@ -238,7 +244,7 @@ public final class Archive {
         }
         writes.attempt(
                 () -> {
-                    if (vault.current() instanceof FolderObjectStore folder) {
+                    if (objectStore.current() instanceof FolderObjectStore folder) {
                         folder.makePrivate();
                     }
                 },

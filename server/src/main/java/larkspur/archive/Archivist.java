@@ -48,7 +48,7 @@ final class Archivist {
     private final Loop loop;
     private final RandomGenerator random;
     private final Intakes intakes;
-    private final ObjectStore vault;
+    private final ObjectStore objectStore;
     private final Supplier<Duration> usualAge;
     private final Sizes sizes;
     private final Labels labels;
@@ -62,7 +62,7 @@ final class Archivist {
             Loop loop,
             RandomGenerator random,
             Intakes intakes,
-            ObjectStore vault,
+            ObjectStore objectStore,
             Supplier<Duration> usualAge,
             Sizes sizes,
             Labels labels,
@@ -71,7 +71,7 @@ final class Archivist {
         this.loop = loop;
         this.random = random;
         this.intakes = intakes;
-        this.vault = vault;
+        this.objectStore = objectStore;
         this.usualAge = usualAge;
         this.sizes = sizes;
         this.labels = labels;
@@ -181,7 +181,7 @@ final class Archivist {
             sweep.complete = false;
             new LostOrderSearch(
                             intakes,
-                            vault,
+                            objectStore,
                             archiveWorker,
                             label,
                             sweep.shard,
@@ -196,14 +196,14 @@ final class Archivist {
          */
         private void begin() {
             Packer packer = new Packer(
-                    ShardFiles.orders(vault, archive, intakes.folderOf(sweep.shard)),
-                    ShardFiles.indexes(vault, archive, intakes.folderOf(sweep.shard)),
+                    ShardFiles.orders(objectStore, archive, intakes.folderOf(sweep.shard)),
+                    ShardFiles.indexes(objectStore, archive, intakes.folderOf(sweep.shard)),
                     sizes,
                     Bytes.of(random.nextLong(), random.nextLong()));
             archiveWorker.run(
                     () -> {
                         // On both sides of each step, since the folder may be unmounted or mounted at any moment.
-                        Labels.requireHome(vault, label);
+                        Labels.requireHome(objectStore, label);
                         return packer.begin(first.getSlice(), copies);
                     },
                     begun -> begun.ifPresentOrElse(upload -> askToWrite(packer, upload), this::giveUp));
@@ -222,9 +222,9 @@ final class Archivist {
         private void write(Packer packer, Packer.Begun begun) {
             archiveWorker.run(
                     () -> {
-                        Labels.requireHome(vault, label);
+                        Labels.requireHome(objectStore, label);
                         List<Slice> slices = packer.finish(begun);
-                        Labels.requireHome(vault, label);
+                        Labels.requireHome(objectStore, label);
                         Shelve.Builder shelve = Shelve.newBuilder()
                                 .setArchive(archive)
                                 .setEdition(first.getEdition())
@@ -243,7 +243,7 @@ final class Archivist {
                 if (found) {
                     shelve(written.shelve);
                 } else {
-                    archiveWorker.complain("other nodes don't find what this one has written to " + vault
+                    archiveWorker.complain("other nodes don't find what this one has written to " + objectStore
                             + ". Some node may see a copy of the archive, or their archive may be down");
                     giveUp();
                 }

@@ -27,7 +27,7 @@ record ErasureSweeper(
         Loop loop,
         RandomGenerator random,
         Intakes intakes,
-        ObjectStore vault,
+        ObjectStore objectStore,
         Labels labels,
         StoreWorker worker,
         Supplier<Duration> eraseWithin) {
@@ -81,9 +81,9 @@ record ErasureSweeper(
             this.label = label;
             this.sweep = sweep;
             this.folders = Stream.concat(Stream.of(label.getId()), sweep.getFormerArchivesList().stream())
-                    .map(id -> ShardFiles.orders(vault, id, intakes.folderOf(shard)))
+                    .map(id -> ShardFiles.orders(objectStore, id, intakes.folderOf(shard)))
                     .toList();
-            this.eraser = new FileEraser(sweep.getErasuresList(), () -> Labels.requireHome(vault, label));
+            this.eraser = new FileEraser(sweep.getErasuresList(), () -> Labels.requireHome(objectStore, label));
         }
 
         void start() {
@@ -92,14 +92,14 @@ record ErasureSweeper(
 
         private List<File> filesLeft() throws IOException {
             // On both sides, since a folder that is unmounted would seem to have no files.
-            Labels.requireHome(vault, label);
+            Labels.requireHome(objectStore, label);
             List<File> files = new ArrayList<>();
             for (ShardFiles folder : folders) {
                 // Before the list, so that each upload is either stopped or listed.
-                vault.cancelUploads(folder.folder());
+                objectStore.cancelUploads(folder.folder());
                 folder.list().forEach(name -> files.add(new File(folder, name)));
             }
-            Labels.requireHome(vault, label);
+            Labels.requireHome(objectStore, label);
             return files.stream()
                     .filter(file -> Bytes.compare(file.name, sweep.getLastFile()) > 0)
                     .sorted(Comparator.comparing(File::name, Bytes::compare))

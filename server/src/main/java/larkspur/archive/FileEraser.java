@@ -71,7 +71,7 @@ final class FileEraser {
                 if (replacement.isPresent()) {
                     delete(version, replacements, replacement.get());
                 }
-                replacements.vault().cancelUploads(replacements.folder());
+                replacements.objectStore().cancelUploads(replacements.folder());
                 return eraseFrom(orders, file, nonce.concat(version.name));
             }
         }
@@ -96,7 +96,7 @@ final class FileEraser {
     private static Optional<ByteString> write(Version old, ShardFiles replacements, byte[] bytes) throws IOException {
         ShardFiles.Pending replacement = replacements.begin(bytes);
         try {
-            var _ = replacements.vault().read(old.path, 0, 1);
+            var _ = replacements.objectStore().read(old.path, 0, 1);
         } catch (NoSuchFileException _) {
             replacement.cancel();
             return Optional.empty();
@@ -109,7 +109,7 @@ final class FileEraser {
         if (replacements.readIfIntact(replacement).isEmpty()) {
             throw new IOException(replacements.pathOf(replacement) + " is damaged");
         }
-        replacements.vault().delete(List.of(old.path));
+        replacements.objectStore().delete(List.of(old.path));
     }
 
     /** Sweepers that replace one file at once may know of different erasures, and each version must end up with them all. */

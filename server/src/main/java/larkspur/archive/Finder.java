@@ -27,14 +27,14 @@ final class Finder {
     /** About 50 KiB each. */
     private static final int REMEMBERED_BLOCKS = 512;
 
-    private final ObjectStore vault;
+    private final ObjectStore objectStore;
     private final OrderFiles orderFiles = new OrderFiles();
 
     /** Blocks above the leaves, the least recently used first. */
     private final LinkedHashMap<Place, List<Entry>> branches = new LinkedHashMap<>(REMEMBERED_BLOCKS, 0.75f, true);
 
-    Finder(ObjectStore vault) {
-        this.vault = vault;
+    Finder(ObjectStore objectStore) {
+        this.objectStore = objectStore;
     }
 
     /**
@@ -48,8 +48,8 @@ final class Finder {
 
     /** Blocks. Any thread may call it. Once it has an order, it asks before each further block whether to stop. */
     Found find(int shard, Lookup lookup, BooleanSupplier hurried) throws IOException {
-        ShardFiles orders = ShardFiles.orders(vault, lookup.getArchive(), shard);
-        ShardFiles indexes = ShardFiles.indexes(vault, lookup.getArchive(), shard);
+        ShardFiles orders = ShardFiles.orders(objectStore, lookup.getArchive(), shard);
+        ShardFiles indexes = ShardFiles.indexes(objectStore, lookup.getArchive(), shard);
         Map<Place, List<Entry>> blocks = new HashMap<>();
         List<Copy> found = new ArrayList<>();
         // The lookup's limit counts the order beyond the page.
@@ -85,11 +85,11 @@ final class Finder {
     /** Blocks. Any thread may call it. */
     ArchiveSearch.Step search(int shard, OrderSearch search, Lookup lookup, BooleanSupplier hurried)
             throws IOException {
-        ShardFiles.Source indexes = new ReadAhead(ShardFiles.indexes(vault, lookup.getArchive(), shard));
+        ShardFiles.Source indexes = new ReadAhead(ShardFiles.indexes(objectStore, lookup.getArchive(), shard));
         return new ArchiveSearch(
                         search,
                         lookup,
-                        ShardFiles.orders(vault, lookup.getArchive(), shard),
+                        ShardFiles.orders(objectStore, lookup.getArchive(), shard),
                         orderFiles,
                         place -> read(indexes, place))
                 .run(hurried);

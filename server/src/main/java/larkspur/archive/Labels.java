@@ -16,8 +16,8 @@ import larkspur.intake.v1.Label;
 import larkspur.platform.Loop;
 
 /**
- * Makes sure that this node's vault is the cluster's archive. One node writes a label with a random id, and no order is archived
- * until a second node has found it. From then on a vault without that label, such as an empty mount point, is not written to.
+ * Makes sure that this node's object store is the cluster's archive. One node writes a label with a random id, and no order is archived
+ * until a second node has found it. From then on an object store without that label, such as an empty mount point, is not written to.
  *
  * <p>A copy of the archive has the label too, so the cluster also records the archive's <i>home</i>, which is the identity of the
  * label's file. Another place becomes the home only when an operator puts a file there whose name announces the move.
@@ -36,17 +36,17 @@ final class Labels {
     private final Loop loop;
     private final RandomGenerator random;
     private final Intakes intakes;
-    private final MovableStore vault;
+    private final MovableStore objectStore;
     private final StoreWorker archiveWorker;
     private Label label = Label.getDefaultInstance();
     private long askedNanos;
     private boolean found;
 
-    Labels(Loop loop, RandomGenerator random, Intakes intakes, MovableStore vault, StoreWorker archiveWorker) {
+    Labels(Loop loop, RandomGenerator random, Intakes intakes, MovableStore objectStore, StoreWorker archiveWorker) {
         this.loop = loop;
         this.random = random;
         this.intakes = intakes;
-        this.vault = vault;
+        this.objectStore = objectStore;
         this.archiveWorker = archiveWorker;
         loop.execute(this::look);
     }
@@ -56,17 +56,17 @@ final class Labels {
         return found && label.getHomes() > 0 ? Optional.of(label) : Optional.empty();
     }
 
-    /** Blocks, and throws unless the vault has the label and is its home. */
-    static void requireHome(ObjectStore vault, Label label) throws IOException {
-        String home = vault.identityOf(pathOf(require(vault, label.getId())));
+    /** Blocks, and throws unless the object store has the label and is its home. */
+    static void requireHome(ObjectStore objectStore, Label label) throws IOException {
+        String home = objectStore.identityOf(pathOf(require(objectStore, label.getId())));
         if (!home.equals(label.getHome())) {
-            throw copyInPlaceOf(vault, label, home);
+            throw copyInPlaceOf(objectStore, label, home);
         }
     }
 
     /** A folder with an id for its name counts even if its label has been lost. */
-    static List<String> idsIn(ObjectStore vault) throws IOException {
-        return vault.children("").stream()
+    static List<String> idsIn(ObjectStore objectStore) throws IOException {
+        return objectStore.children("").stream()
                 .filter(name -> name.matches("[0-9a-f]{16}"))
                 .sorted()
                 .toList();
@@ -81,7 +81,7 @@ final class Labels {
     }
 
     private void look() {
-        if (!vault.isNamed()) {
+        if (!objectStore.isNamed()) {
             found = false;
             loop.schedule(PERIOD, this::look);
             return;
@@ -113,9 +113,9 @@ final class Labels {
                 () -> known.getSettled()
                         ? withHome(known)
                         : sighting.setId(
-                                        mayWrite && !has(vault, known.getId())
+                                        mayWrite && !has(objectStore, known.getId())
                                                 ? write(fresh)
-                                                : require(vault, known.getId()))
+                                                : require(objectStore, known.getId()))
                                 .build(),
                 seen -> {
                     found = known.getSettled() && seen.filter(known::equals).isPresent();
@@ -139,27 +139,27 @@ final class Labels {
         });
     }
 
-    /** Blocks, and returns the label with this vault as its home. Throws if it has another, and no move is announced. */
+    /** Blocks, and returns the label with this object store as its home. Throws if it has another, and no move is announced. */
     private Label withHome(Label known) throws IOException {
-        String home = vault.identityOf(pathOf(require(vault, known.getId())));
+        String home = objectStore.identityOf(pathOf(require(objectStore, known.getId())));
         if (home.equals(known.getHome())) {
             return known;
         }
         if (known.getHomes() > 0) {
             try {
-                var _ = vault.read(announcementOf(known, home), 0, 1);
+                var _ = objectStore.read(announcementOf(known, home), 0, 1);
             } catch (NoSuchFileException _) {
-                throw copyInPlaceOf(vault, known, home);
+                throw copyInPlaceOf(objectStore, known, home);
             }
         }
         return known.toBuilder().setHome(home).setHomes(known.getHomes() + 1).build();
     }
 
-    private static IOException copyInPlaceOf(ObjectStore vault, Label known, String home) {
+    private static IOException copyInPlaceOf(ObjectStore objectStore, Label known, String home) {
         return new IOException(
                 ("%s is a copy of the archive. Mount the archive there. If you have moved it there, and every node sees"
                                 + " it with all its files, create the empty file %s in it")
-                        .formatted(vault, announcementOf(known, home)));
+                        .formatted(objectStore, announcementOf(known, home)));
     }
 
     /** It names the place, so that it announces no copy of that place, and the move, so that it announces no later return. */
@@ -167,24 +167,24 @@ final class Labels {
         return "%s/move-%s-to-%s".formatted(known.getId(), known.getHomes(), home);
     }
 
-    private static String require(ObjectStore vault, String id) throws IOException {
-        if (!has(vault, id)) {
+    private static String require(ObjectStore objectStore, String id) throws IOException {
+        if (!has(objectStore, id)) {
             throw new IOException(
                     ("%s has no %s. It is not mounted, is another cluster's archive, or is not the place that"
                                     + " the other nodes use")
-                            .formatted(vault, pathOf(id)));
+                            .formatted(objectStore, pathOf(id)));
         }
         return id;
     }
 
     private String write(String id) throws IOException {
-        vault.put(pathOf(id), textOf(id));
-        return require(vault, id);
+        objectStore.put(pathOf(id), textOf(id));
+        return require(objectStore, id);
     }
 
-    private static boolean has(ObjectStore vault, String id) throws IOException {
+    private static boolean has(ObjectStore objectStore, String id) throws IOException {
         try {
-            return !id.isEmpty() && Arrays.equals(textOf(id), vault.read(pathOf(id), 0, textOf(id).length));
+            return !id.isEmpty() && Arrays.equals(textOf(id), objectStore.read(pathOf(id), 0, textOf(id).length));
         } catch (NoSuchFileException _) {
             return false;
         }

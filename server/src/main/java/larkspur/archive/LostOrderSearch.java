@@ -28,7 +28,7 @@ final class LostOrderSearch {
     private record File(String archive, ByteString name) {}
 
     private final Intakes intakes;
-    private final ObjectStore vault;
+    private final ObjectStore objectStore;
     private final StoreWorker worker;
     private final Label label;
     private final int shard;
@@ -38,14 +38,14 @@ final class LostOrderSearch {
     /** Calls back once, with whether the search has succeeded. */
     LostOrderSearch(
             Intakes intakes,
-            ObjectStore vault,
+            ObjectStore objectStore,
             StoreWorker worker,
             Label label,
             int shard,
             Lookup known,
             Consumer<Boolean> then) {
         this.intakes = intakes;
-        this.vault = vault;
+        this.objectStore = objectStore;
         this.worker = worker;
         this.label = label;
         this.shard = shard;
@@ -61,16 +61,16 @@ final class LostOrderSearch {
 
     private List<File> unnamedFiles() throws IOException {
         // On both sides, since a folder that is unmounted would seem to have no files.
-        Labels.requireHome(vault, label);
+        Labels.requireHome(objectStore, label);
         Set<File> files = new LinkedHashSet<>();
         // A cluster whose backup is older than its archive's label has drawn a new id since.
-        for (String archive : known.getEdition() == 0 ? Labels.idsIn(vault) : List.of(label.getId())) {
-            ShardFiles.orders(vault, archive, intakes.folderOf(shard))
+        for (String archive : known.getEdition() == 0 ? Labels.idsIn(objectStore) : List.of(label.getId())) {
+            ShardFiles.orders(objectStore, archive, intakes.folderOf(shard))
                     .list()
                     .forEach(name -> files.add(new File(archive, name)));
         }
-        Labels.requireHome(vault, label);
-        ShardFiles indexes = ShardFiles.indexes(vault, label.getId(), intakes.folderOf(shard));
+        Labels.requireHome(objectStore, label);
+        ShardFiles indexes = ShardFiles.indexes(objectStore, label.getId(), intakes.folderOf(shard));
         for (Slice slice : known.getSlicesList()) {
             for (Run index : Index.parseFrom(slice.getIndex()).getRunsList()) {
                 try {
@@ -91,7 +91,7 @@ final class LostOrderSearch {
             return;
         }
         File file = files.next();
-        ShardFiles orders = ShardFiles.orders(vault, file.archive, intakes.folderOf(shard));
+        ShardFiles orders = ShardFiles.orders(objectStore, file.archive, intakes.folderOf(shard));
         worker.run(() -> ordersIn(orders, file.name), read -> {
             if (read.isEmpty()) {
                 then.accept(false);

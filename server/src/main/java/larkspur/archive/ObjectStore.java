@@ -23,7 +23,7 @@ public interface ObjectStore {
     /**
      * Returns fewer bytes only if the file ends sooner.
      *
-     * @throws NoSuchFileException if the vault answers that it has no such file
+     * @throws NoSuchFileException if the object store answers that it has no such file
      */
     byte[] read(String name, int offset, int length) throws IOException;
 

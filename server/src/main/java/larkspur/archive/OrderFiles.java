@@ -83,7 +83,7 @@ final class OrderFiles {
 
     private static Map<Integer, Place> placesIn(ShardFiles folder, ByteString replacement) throws IOException {
         String path = folder.pathOf(replacement);
-        byte[] first = Blocks.frameAt(path, folder.vault().read(path, 0, FIRST_BLOCK_BYTES), 0);
+        byte[] first = Blocks.frameAt(path, folder.objectStore().read(path, 0, FIRST_BLOCK_BYTES), 0);
         Map<Integer, Place> places = new HashMap<>();
         for (Move move : Blocks.parse(path, first).getMovesList()) {
             places.put(

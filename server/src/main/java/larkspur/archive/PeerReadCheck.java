@@ -45,7 +45,7 @@ final class PeerReadCheck {
     private final Loop loop;
     private final Network network;
     private final Intakes intakes;
-    private final ObjectStore vault;
+    private final ObjectStore objectStore;
     private final Labels labels;
     private final StoreWorker archiveWorker;
     private final Map<ByteString, Inquiry> awaited = new HashMap<>();
@@ -56,15 +56,20 @@ final class PeerReadCheck {
     /** Those whose last answer was that a file is missing. Their silence doesn't take that back. */
     private final Set<Integer> dissenters = new HashSet<>();
 
-    /** Those for which a read is under way. A vault that hangs must not gather more. */
+    /** Those for which a read is under way. An object store that hangs must not gather more. */
     private final Set<Integer> askers = new HashSet<>();
 
     PeerReadCheck(
-            Loop loop, Network network, Intakes intakes, ObjectStore vault, Labels labels, StoreWorker archiveWorker) {
+            Loop loop,
+            Network network,
+            Intakes intakes,
+            ObjectStore objectStore,
+            Labels labels,
+            StoreWorker archiveWorker) {
         this.loop = loop;
         this.network = network;
         this.intakes = intakes;
-        this.vault = vault;
+        this.objectStore = objectStore;
         this.labels = labels;
         this.archiveWorker = archiveWorker;
         network.listen(Topic.ARCHIVE, (from, bytes) -> receive(from, Sighting.parseFrom(bytes)));
@@ -141,7 +146,7 @@ final class PeerReadCheck {
             askers.remove(asker);
             if (!seen.orElse(true)) {
                 archiveWorker.complain(
-                        "%s lacks what node %d has written. One of the two sees a copy".formatted(vault, asker));
+                        "%s lacks what node %d has written. One of the two sees a copy".formatted(objectStore, asker));
             }
             seen.ifPresent(found -> network.send(
                     asker,
@@ -150,13 +155,13 @@ final class PeerReadCheck {
         });
     }
 
-    /** Throws if the vault has lost its label too, as an empty mount point, since that says nothing about the writer's. */
+    /** Throws if the object store has lost its label too, as an empty mount point, since that says nothing about the writer's. */
     private boolean has(Label archive, int folder, Sighting question) throws IOException {
-        String path = ShardFiles.indexes(vault, archive.getId(), folder).pathOf(question.getIndex());
+        String path = ShardFiles.indexes(objectStore, archive.getId(), folder).pathOf(question.getIndex());
         try {
-            return vault.read(path, 0, 1).length > 0;
+            return objectStore.read(path, 0, 1).length > 0;
         } catch (NoSuchFileException _) {
-            Labels.requireHome(vault, archive);
+            Labels.requireHome(objectStore, archive);
             return false;
         }
     }

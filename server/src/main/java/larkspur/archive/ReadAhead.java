@@ -36,7 +36,7 @@ final class ReadAhead implements ShardFiles.Source {
         Window window = windows.get(block.getFile());
         if (window == null || !window.has(block)) {
             int length = Math.max(WINDOW_BYTES, block.getLength());
-            window = new Window(block.getOffset(), files.vault().read(path, block.getOffset(), length));
+            window = new Window(block.getOffset(), files.objectStore().read(path, block.getOffset(), length));
         }
         windows.putLast(block.getFile(), window);
         if (windows.size() > MOST_WINDOWS) {

@@ -13,7 +13,7 @@ import larkspur.intake.v1.Lookup;
 import larkspur.intake.v1.OrderSearch;
 import larkspur.platform.Loop;
 
-/** Looks orders up for the loop. However slow the vault is, it answers in time and keeps few lookups waiting. */
+/** Looks orders up for the loop. However slow the object store is, it answers in time and keeps few lookups waiting. */
 final class Reader {
     private static final Duration PATIENCE = Duration.ofSeconds(5);
     /** A client's try ends at 5 s, and the orders on the nodes must reach it before then. */

@@ -92,7 +92,7 @@ final class Scrubber {
     private final Loop loop;
     private final RandomGenerator random;
     private final Intakes intakes;
-    private final ObjectStore vault;
+    private final ObjectStore objectStore;
     private final Labels labels;
     private final StoreWorker archiveWorker;
     private final Deque<Check> due = new ArrayDeque<>();
@@ -107,7 +107,7 @@ final class Scrubber {
             Loop loop,
             RandomGenerator random,
             Intakes intakes,
-            ObjectStore vault,
+            ObjectStore objectStore,
             Labels labels,
             StoreWorker archiveWorker,
             Duration betweenRounds) {
@@ -115,7 +115,7 @@ final class Scrubber {
         this.loop = loop;
         this.random = random;
         this.intakes = intakes;
-        this.vault = vault;
+        this.objectStore = objectStore;
         this.labels = labels;
         this.archiveWorker = archiveWorker;
     }
@@ -193,8 +193,8 @@ final class Scrubber {
             restingShards.add(shard);
             loop.schedule(betweenRounds, () -> restingShards.remove(shard));
         }
-        ShardFiles indexes = ShardFiles.indexes(vault, lookup.getArchive(), intakes.folderOf(shard));
-        ShardFiles orders = ShardFiles.orders(vault, lookup.getArchive(), intakes.folderOf(shard));
+        ShardFiles indexes = ShardFiles.indexes(objectStore, lookup.getArchive(), intakes.folderOf(shard));
+        ShardFiles orders = ShardFiles.orders(objectStore, lookup.getArchive(), intakes.folderOf(shard));
         for (Run index : Bytes.decode(Index.parser(), slice.getIndex()).getRunsList()) {
             due.add(new IndexCheck(indexes, orders, slice, index));
         }

@@ -14,31 +14,31 @@ import larkspur.archive.v1.Entry;
 import larkspur.archive.v1.Place;
 
 /** One shard's files of one kind. Each is named by its own checksum, so no write can replace another. */
-record ShardFiles(ObjectStore vault, String folder) {
+record ShardFiles(ObjectStore objectStore, String folder) {
     private static final int NAME_BYTES = 16;
     private static final Pattern NAME = Pattern.compile("^/../([0-9a-f]{32})(/.*)?\\.zst$");
     /** A batch ends with the gathering that passes its size, and one gathering is far smaller. */
     private static final int MOST_ORDERS_BYTES = 2 * Sizes.PRODUCTION.batchBytes();
 
-    static ShardFiles orders(ObjectStore vault, String archive, int shard) {
-        return new ShardFiles(vault, archive + "/orders/" + shard);
+    static ShardFiles orders(ObjectStore objectStore, String archive, int shard) {
+        return new ShardFiles(objectStore, archive + "/orders/" + shard);
     }
 
-    static ShardFiles indexes(ObjectStore vault, String archive, int shard) {
-        return new ShardFiles(vault, archive + "/index/" + shard);
+    static ShardFiles indexes(ObjectStore objectStore, String archive, int shard) {
+        return new ShardFiles(objectStore, archive + "/index/" + shard);
     }
 
-    /** Returns the file's name once the vault has said that it is durable, and has given back the same bytes. */
+    /** Returns the file's name once the object store has said that it is durable, and has given back the same bytes. */
     ByteString store(byte[] bytes) throws IOException {
         ByteString file = checksum(bytes);
-        vault.put(pathOf(file), bytes);
+        objectStore.put(pathOf(file), bytes);
         return readBack(file, bytes);
     }
 
     /** Files of orders are stored in two steps, so that a sweep for erased data can stop a writer that has stood still. */
     Pending begin(byte[] bytes) throws IOException {
         ByteString file = checksum(bytes);
-        ObjectStore.Upload upload = vault.beginUpload(pathOf(file));
+        ObjectStore.Upload upload = objectStore.beginUpload(pathOf(file));
         return new Pending() {
             @Override
             public ByteString store() throws IOException {
@@ -54,16 +54,16 @@ record ShardFiles(ObjectStore vault, String folder) {
     }
 
     private ByteString readBack(ByteString file, byte[] bytes) throws IOException {
-        if (!Arrays.equals(bytes, vault.read(pathOf(file), 0, bytes.length))) {
+        if (!Arrays.equals(bytes, objectStore.read(pathOf(file), 0, bytes.length))) {
             // Nothing names it, and no erasure could read it.
-            vault.delete(List.of(pathOf(file)));
+            objectStore.delete(List.of(pathOf(file)));
             throw new IOException(pathOf(file) + " read back otherwise than it was written");
         }
         return file;
     }
 
     List<Entry> read(ByteString file, Place block) throws IOException {
-        return Blocks.decode(pathOf(file), vault.read(pathOf(file), block.getOffset(), block.getLength()));
+        return Blocks.decode(pathOf(file), objectStore.read(pathOf(file), block.getOffset(), block.getLength()));
     }
 
     /** Fetches a whole file in one request. Its blocks are then read from memory. */
@@ -76,12 +76,12 @@ record ShardFiles(ObjectStore vault, String folder) {
 
     /** Where the files that replace this one are kept. */
     ShardFiles replacementsOf(ByteString file) {
-        return new ShardFiles(vault, pathOf(file).replace(".zst", ""));
+        return new ShardFiles(objectStore, pathOf(file).replace(".zst", ""));
     }
 
     /** Every file that is there or has been replaced, whether or not a slice names it. */
     List<ByteString> list() throws IOException {
-        return vault.list(folder).stream()
+        return objectStore.list(folder).stream()
                 .map(path -> NAME.matcher(path.substring(folder.length())))
                 .filter(Matcher::find)
                 .map(name -> name.group(1))
@@ -93,12 +93,12 @@ record ShardFiles(ObjectStore vault, String folder) {
 
     /** A whole file of orders, whose length no index tells, or nothing if it is damaged. */
     Optional<byte[]> readIfIntact(ByteString file) throws IOException {
-        return Optional.of(vault.read(pathOf(file), 0, MOST_ORDERS_BYTES))
+        return Optional.of(objectStore.read(pathOf(file), 0, MOST_ORDERS_BYTES))
                 .filter(bytes -> checksum(bytes).equals(file));
     }
 
     private byte[] readIntact(ByteString file, int length) throws IOException {
-        byte[] bytes = vault.read(pathOf(file), 0, length);
+        byte[] bytes = objectStore.read(pathOf(file), 0, length);
         if (!checksum(bytes).equals(file)) {
             throw new IOException(pathOf(file) + " is damaged: its SHA-256 is not its name");
         }

@@ -41,7 +41,7 @@ public final class JoinClient {
                 .map(welcome -> ClusterMap.of(ClusterSettings.of(welcome).founding(), welcome.getMap()));
     }
 
-    /** A member gives no seat to an applicant that names a number. */
+    /** A member gives no seat to a joiner that names a number. */
     static Application.Builder enquiry() {
         return Application.newBuilder().setNode(-1);
     }

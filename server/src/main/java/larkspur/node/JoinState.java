@@ -9,7 +9,7 @@ import larkspur.node.v1.JoinResponse;
 import larkspur.transport.Trust;
 
 /** What a node that joins was told at this start. If no founder answered, the founders may have moved since. */
-record JoinState(JoinProcedure applicant, JoinResponse welcome, Trust trust) {
+record JoinState(JoinProcedure joiner, JoinResponse welcome, Trust trust) {
     private static final Duration PAUSE = Duration.ofSeconds(1);
 
     /** The member's map, unless it may be a leftover of a restore that would replace this folder's. */
@@ -17,7 +17,7 @@ record JoinState(JoinProcedure applicant, JoinResponse welcome, Trust trust) {
         return Optional.of(welcome.getMap())
                 .filter(map -> map.getVersion() > 0)
                 .filter(_ ->
-                        welcome.getConfirmed() || applicant.history().cluster().equals(ClusterId.NONE));
+                        welcome.getConfirmed() || joiner.history().cluster().equals(ClusterId.NONE));
     }
 
     /** Asks until a founder answers, and passes its welcome on. Returns at once if the node started with one. */
@@ -28,9 +28,9 @@ record JoinState(JoinProcedure applicant, JoinResponse welcome, Trust trust) {
         Optional<JoinResponse> founders = Optional.empty();
         while (founders.isEmpty()) {
             Thread.sleep(PAUSE);
-            founders = applicant.askFounders(welcome, trust);
+            founders = joiner.askFounders(welcome, trust);
         }
-        applicant.remember(founders.get());
+        joiner.remember(founders.get());
         listener.accept(founders.get());
     }
 }

@@ -131,20 +131,20 @@ public final class NodeCommand implements Callable<Integer> {
         } else {
             Profile profile = checked(() -> joining.profile(tls, listen, zone()));
             Security security = checked(() -> tls.open(profile));
-            JoinProcedure applicant =
+            JoinProcedure joiner =
                     new JoinProcedure(joining.members, profile, dataDir, clusterSecret, DataFolder.identify(dataDir));
             // Callers learn of a node as soon as it has entered, so it must be ready to listen by then.
-            applicant.knock(security.members());
+            joiner.knock(security.members());
             DiskRoom room = new DiskRoom(dataDir, diskLimitBytes);
             WarmUp begun = WarmUp.begin(dataDir, room, warmUp, true, hasRunBefore);
-            JoinResponse welcome = applicant.enter(security.members());
+            JoinResponse welcome = joiner.enter(security.members());
             NodeSettings settings = checked(() -> settingsOfJoined(welcome, profile));
             claim(settings, false);
-            applicant.remember(welcome);
+            joiner.remember(welcome);
             NodeProcess.run(
                     settings,
                     security,
-                    Optional.of(new JoinState(applicant, welcome, security.members())),
+                    Optional.of(new JoinState(joiner, welcome, security.members())),
                     archive,
                     room,
                     begun,

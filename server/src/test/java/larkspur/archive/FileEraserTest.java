@@ -122,8 +122,8 @@ class FileEraserTest {
 
     private List<List<String>> wholeOrdersByFile() throws IOException {
         List<List<String>> files = new ArrayList<>();
-        for (String path : orders.vault().list(orders.folder())) {
-            files.add(Blocks.decodeAll(orders.vault().read(path, 0, Integer.MAX_VALUE)).stream()
+        for (String path : orders.objectStore().list(orders.folder())) {
+            files.add(Blocks.decodeAll(orders.objectStore().read(path, 0, Integer.MAX_VALUE)).stream()
                     .filter(order -> !PersonalData.isErased(order.getRow()))
                     .map(order -> new OrderRef(order.getKey()).customer())
                     .toList());

@@ -68,36 +68,36 @@ class ObjectStoreTest {
                 secretKey);
     }
 
-    private static void keepsTheContract(ObjectStore vault) throws IOException {
+    private static void keepsTheContract(ObjectStore objectStore) throws IOException {
         byte[] bytes = new byte[10 << 20];
         new Random(1).nextBytes(bytes);
-        assertThat(vault.children("")).isEmpty();
-        vault.put("a/b/file", bytes);
+        assertThat(objectStore.children("")).isEmpty();
+        objectStore.put("a/b/file", bytes);
 
-        assertThat(vault.children("")).containsExactly("a");
-        assertThat(vault.read("a/b/file", 0, bytes.length)).isEqualTo(bytes);
-        assertThat(vault.read("a/b/file", 70_000, 300)).isEqualTo(Arrays.copyOfRange(bytes, 70_000, 70_300));
-        assertThat(vault.read("a/b/file", bytes.length - 2, 10)).hasSize(2);
-        assertThat(vault.read("a/b/file", bytes.length, 10)).isEmpty();
-        assertThatThrownBy(() -> vault.read("a/b/other", 0, 1)).isInstanceOf(NoSuchFileException.class);
+        assertThat(objectStore.children("")).containsExactly("a");
+        assertThat(objectStore.read("a/b/file", 0, bytes.length)).isEqualTo(bytes);
+        assertThat(objectStore.read("a/b/file", 70_000, 300)).isEqualTo(Arrays.copyOfRange(bytes, 70_000, 70_300));
+        assertThat(objectStore.read("a/b/file", bytes.length - 2, 10)).hasSize(2);
+        assertThat(objectStore.read("a/b/file", bytes.length, 10)).isEmpty();
+        assertThatThrownBy(() -> objectStore.read("a/b/other", 0, 1)).isInstanceOf(NoSuchFileException.class);
 
-        vault.put("a/c", new byte[1]);
-        assertThat(vault.children("a")).containsExactly("b", "c");
-        assertThat(vault.children("a/none")).isEmpty();
-        assertThat(vault.list("a")).containsExactlyInAnyOrder("a/b/file", "a/c");
-        vault.delete(List.of("a/b/file", "a/b/other"));
-        assertThat(vault.list("a")).containsExactly("a/c");
+        objectStore.put("a/c", new byte[1]);
+        assertThat(objectStore.children("a")).containsExactly("b", "c");
+        assertThat(objectStore.children("a/none")).isEmpty();
+        assertThat(objectStore.list("a")).containsExactlyInAnyOrder("a/b/file", "a/c");
+        objectStore.delete(List.of("a/b/file", "a/b/other"));
+        assertThat(objectStore.list("a")).containsExactly("a/c");
 
-        ObjectStore.Upload late = vault.beginUpload("a/b/late");
-        ObjectStore.Upload elsewhere = vault.beginUpload("a/d/file");
-        vault.beginUpload("a/d/given-up").cancel();
-        vault.cancelUploads("a/b");
+        ObjectStore.Upload late = objectStore.beginUpload("a/b/late");
+        ObjectStore.Upload elsewhere = objectStore.beginUpload("a/d/file");
+        objectStore.beginUpload("a/d/given-up").cancel();
+        objectStore.cancelUploads("a/b");
         assertThatThrownBy(() -> late.complete(bytes))
                 .isInstanceOf(IOException.class)
                 .hasMessageContaining("a/b/late");
         elsewhere.complete(bytes);
         elsewhere.cancel();
-        assertThat(vault.list("a")).containsExactlyInAnyOrder("a/c", "a/d/file");
-        assertThat(vault.read("a/d/file", 0, bytes.length)).isEqualTo(bytes);
+        assertThat(objectStore.list("a")).containsExactlyInAnyOrder("a/c", "a/d/file");
+        assertThat(objectStore.read("a/d/file", 0, bytes.length)).isEqualTo(bytes);
     }
 }

@@ -33,7 +33,7 @@ class PackerTest {
     private static final String ARCHIVE = "a";
 
     private final Random random = new Random(1);
-    private final MemoryVault vault = new MemoryVault();
+    private final InMemoryObjects objectStore = new InMemoryObjects();
     private final NavigableMap<ByteString, Slice> slices = new TreeMap<>(Bytes::compare);
     private final NavigableMap<ByteString, Copy> model = new TreeMap<>(Bytes::compare);
 
@@ -43,7 +43,7 @@ class PackerTest {
 
     @Test
     void findsTheNewestCopyOfEveryOrderThroughMergesAndSplits() throws IOException {
-        Finder finder = new Finder(vault);
+        Finder finder = new Finder(objectStore);
         for (int batch = 0; batch < 400; batch++) {
             pack(1 + random.nextInt(40));
             ByteString prefix = OrderRef.prefixOf(anyCustomer());
@@ -56,16 +56,16 @@ class PackerTest {
         }
         assertThat(slices).hasSizeBetween(10, model.size() / (SMALL.sliceKeys() / 4));
         for (Copy copy : model.values()) {
-            vault.touched.clear();
-            assertThat(find(new Finder(vault), lookup(copy))).containsExactly(copy);
+            objectStore.touched.clear();
+            assertThat(find(new Finder(objectStore), lookup(copy))).containsExactly(copy);
             // Each index is about twice the next or more, and the largest has some 500 keys.
-            assertThat(vault.touched).hasSizeLessThanOrEqualTo(1 + 10);
+            assertThat(objectStore.touched).hasSizeLessThanOrEqualTo(1 + 10);
         }
     }
 
     @Test
     void memoryAloneRulesOutMostStrangersAndNoArchivedOrder() throws IOException {
-        Finder finder = new Finder(vault);
+        Finder finder = new Finder(objectStore);
         for (int batch = 0; batch < 20; batch++) {
             pack(20);
             for (Copy copy : model.values()) {
@@ -74,12 +74,12 @@ class PackerTest {
                 assertThat(finder.rulesOut(lookup(copy))).isFalse();
             }
         }
-        vault.touched.clear();
+        objectStore.touched.clear();
         assertThat(IntStream.range(0, 100)
                         .mapToObj(stranger -> OrderRef.prefixOf("stranger-" + stranger))
                         .filter(prefix -> finder.rulesOut(lookup(prefix, Bytes.after(prefix), 10))))
                 .hasSizeGreaterThan(90);
-        assertThat(vault.touched).isEmpty();
+        assertThat(objectStore.touched).isEmpty();
     }
 
     @Test
@@ -87,19 +87,19 @@ class PackerTest {
         pack(30);
         pack(5);
         int noticed = 0;
-        for (String name : List.copyOf(vault.files.keySet())) {
-            byte[] intact = vault.files.get(name);
+        for (String name : List.copyOf(objectStore.files.keySet())) {
+            byte[] intact = objectStore.files.get(name);
             for (int at = 0; at < intact.length; at++) {
                 byte[] flipped = intact.clone();
                 flipped[at] ^= (byte) (1 << random.nextInt(Byte.SIZE));
-                vault.files.put(name, flipped);
+                objectStore.files.put(name, flipped);
                 noticed += readsAll() ? 0 : 1;
             }
-            vault.files.put(name, Arrays.copyOf(intact, intact.length - 1));
+            objectStore.files.put(name, Arrays.copyOf(intact, intact.length - 1));
             assertThat(readsAll()).isFalse();
-            vault.files.remove(name);
+            objectStore.files.remove(name);
             assertThat(readsAll()).isFalse();
-            vault.files.put(name, intact);
+            objectStore.files.put(name, intact);
         }
         assertThat(noticed).isGreaterThan(1000);
         assertThat(readsAll()).isTrue();
@@ -108,9 +108,9 @@ class PackerTest {
     @Test
     void aDamagedIndexIsNotMergedIntoANewOne() throws IOException {
         pack(5);
-        vault.files.forEach((_, bytes) -> bytes[10] ^= 1);
+        objectStore.files.forEach((_, bytes) -> bytes[10] ^= 1);
         assertThatThrownBy(() -> pack(5)).hasMessageContaining("its SHA-256 is not its name");
-        assertThat(vault.files).hasSize(2);
+        assertThat(objectStore.files).hasSize(2);
     }
 
     @Test
@@ -127,7 +127,7 @@ class PackerTest {
     }
 
     private boolean readsAll() {
-        Finder finder = new Finder(vault);
+        Finder finder = new Finder(objectStore);
         try {
             for (Copy copy : model.values()) {
                 assertThat(find(finder, lookup(copy))).containsExactly(copy);
@@ -157,8 +157,8 @@ class PackerTest {
         }
         for (var batch : batches.entrySet()) {
             Packer packer = new Packer(
-                    ShardFiles.orders(vault, ARCHIVE, 0),
-                    ShardFiles.indexes(vault, ARCHIVE, 0),
+                    ShardFiles.orders(objectStore, ARCHIVE, 0),
+                    ShardFiles.indexes(objectStore, ARCHIVE, 0),
                     SMALL,
                     Bytes.of(random.nextLong()));
             packer.finish(packer.begin(
@@ -186,7 +186,7 @@ class PackerTest {
                 .build();
     }
 
-    private static final class MemoryVault implements ObjectStore {
+    private static final class InMemoryObjects implements ObjectStore {
         final Map<String, byte[]> files = new TreeMap<>();
         final Set<String> touched = new HashSet<>();
 

@@ -30,13 +30,13 @@ class S3ObjectStoreTest {
     private final Queue<Refusal> refusals = new ConcurrentLinkedQueue<>();
     private final List<Headers> requests = new CopyOnWriteArrayList<>();
     private final HttpServer store;
-    private final ObjectStore vault;
+    private final ObjectStore objectStore;
 
     S3ObjectStoreTest() throws IOException {
         store = HttpServer.create(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), 0, "/", this::answer);
         store.start();
         URI endpoint = URI.create("http://127.0.0.1:" + store.getAddress().getPort());
-        vault = new S3ObjectStore(URI.create("s3://orders/shop"), endpoint, "us-east-1", "access", "secret");
+        objectStore = new S3ObjectStore(URI.create("s3://orders/shop"), endpoint, "us-east-1", "access", "secret");
     }
 
     @AfterEach
@@ -48,7 +48,7 @@ class S3ObjectStoreTest {
     void aWriteHasTheDigestThatObjectLockNeedsAndIsRepeatedAfterAnInternalError() throws IOException {
         refusals.add(new Refusal(500, "InternalError"));
 
-        vault.put("a/file", FILE);
+        objectStore.put("a/file", FILE);
 
         assertThat(requests)
                 .extracting(headers -> headers.getFirst("Content-MD5"))
@@ -66,12 +66,12 @@ class S3ObjectStoreTest {
     void aRefusalNamesTheFileAndTheCauseAndIsNotTakenForALostFile(int status, String code) {
         refusals.addAll(List.of(new Refusal(status, code), new Refusal(status, code)));
 
-        assertThatThrownBy(() -> vault.read("a/file", 0, 1))
+        assertThatThrownBy(() -> objectStore.read("a/file", 0, 1))
                 .isNotInstanceOf(NoSuchFileException.class)
                 .hasMessageContainingAll("reading s3://orders/shop/a/file", code)
                 .hasMessageNotContaining("AKIA123")
                 .hasNoCause();
-        assertThatThrownBy(() -> vault.put("a/file", FILE))
+        assertThatThrownBy(() -> objectStore.put("a/file", FILE))
                 .hasMessageContainingAll("writing s3://orders/shop/a/file", code);
     }
 
@@ -79,7 +79,7 @@ class S3ObjectStoreTest {
     void aFileThatWasCutShortIsReportedAsDamaged() {
         refusals.add(new Refusal(416, "InvalidRange"));
 
-        assertThatThrownBy(() -> Blocks.decode("a/file", vault.read("a/file", 100, 10)))
+        assertThatThrownBy(() -> Blocks.decode("a/file", objectStore.read("a/file", 100, 10)))
                 .hasMessageContaining("a/file is damaged");
     }
 

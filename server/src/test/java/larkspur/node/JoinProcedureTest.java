@@ -52,12 +52,12 @@ class JoinProcedureTest {
     void aJoinedNodeStartsWithoutAFounderAndGoesOnAskingForOne() throws Exception {
         HttpServer founder = server();
         answer(founder, 4, welcome(founder, NEW_PROVIDER).setFirstHand(true));
-        JoinProcedure applicant = applicant(founder);
-        applicant.remember(welcome(founder, OLD_PROVIDER).build());
+        JoinProcedure joiner = joiner(founder);
+        joiner.remember(welcome(founder, OLD_PROVIDER).build());
 
-        JoinResponse welcome = applicant.enter(Trust.SYSTEM);
+        JoinResponse welcome = joiner.enter(Trust.SYSTEM);
         List<URI> providers = new ArrayList<>(List.of(providerOf(welcome)));
-        new JoinState(applicant, welcome, Trust.SYSTEM).awaitFounder(later -> providers.add(providerOf(later)));
+        new JoinState(joiner, welcome, Trust.SYSTEM).awaitFounder(later -> providers.add(providerOf(later)));
 
         assertThat(providers).containsExactly(OLD_PROVIDER, NEW_PROVIDER);
     }
@@ -71,8 +71,7 @@ class JoinProcedureTest {
         answer(member, 0, welcome(founder, OLD_PROVIDER));
         JoinResponse stored = welcome(oldAddress, OLD_PROVIDER).build();
 
-        JoinResponse welcome =
-                applicant(member).askFounders(stored, Trust.SYSTEM).orElse(stored);
+        JoinResponse welcome = joiner(member).askFounders(stored, Trust.SYSTEM).orElse(stored);
 
         assertThat(providerOf(welcome)).isEqualTo(NEW_PROVIDER);
     }
@@ -88,15 +87,15 @@ class JoinProcedureTest {
                 welcome(founder, NEW_PROVIDER)
                         .setFirstHand(true)
                         .setMap(News.newBuilder().setCluster(foundersCluster)));
-        JoinProcedure applicant = applicant(founder, "shop");
-        applicant.remember(welcome(founder, OLD_PROVIDER)
+        JoinProcedure joiner = joiner(founder, "shop");
+        joiner.remember(welcome(founder, OLD_PROVIDER)
                 .setMap(News.newBuilder().setCluster("shop"))
                 .build());
 
-        JoinResponse welcome = applicant.enter(Trust.SYSTEM);
+        JoinResponse welcome = joiner.enter(Trust.SYSTEM);
 
         assertThat(providerOf(welcome)).isEqualTo(OLD_PROVIDER);
-        assertThat(applicant.askFounders(welcome, Trust.SYSTEM)).isEmpty();
+        assertThat(joiner.askFounders(welcome, Trust.SYSTEM)).isEmpty();
     }
 
     /** Otherwise another cluster at a founder's old address would take it for its own node of that number. */
@@ -106,10 +105,10 @@ class JoinProcedureTest {
         JoinResponse.Builder welcome =
                 welcome(founder, OLD_PROVIDER).setMap(News.newBuilder().setCluster("shop"));
         answer(founder, 0, welcome);
-        JoinProcedure applicant = applicant(founder, "shop");
-        applicant.remember(welcome.build());
+        JoinProcedure joiner = joiner(founder, "shop");
+        joiner.remember(welcome.build());
 
-        applicant.askFounders(applicant.enter(Trust.SYSTEM), Trust.SYSTEM);
+        joiner.askFounders(joiner.enter(Trust.SYSTEM), Trust.SYSTEM);
 
         assertThat(applications).extracting(Application::getCluster).containsOnly("shop");
     }
@@ -124,11 +123,11 @@ class JoinProcedureTest {
                 member,
                 0,
                 welcome(founder, OLD_PROVIDER).setMap(map(1, OLD_PROVIDER)).setConfirmed(memberIsConfirmed));
-        JoinProcedure applicant = applicant(member);
-        applicant.remember(welcome(founder, OLD_PROVIDER).setFirstHand(true).build());
+        JoinProcedure joiner = joiner(member);
+        joiner.remember(welcome(founder, OLD_PROVIDER).setFirstHand(true).build());
         store(map(2, NEW_PROVIDER));
 
-        JoinResponse welcome = applicant.enter(Trust.SYSTEM);
+        JoinResponse welcome = joiner.enter(Trust.SYSTEM);
 
         assertThat(providerOf(welcome)).isEqualTo(NEW_PROVIDER);
         assertThat(welcome.getRegions()).isEqualTo(ProviderRegions.of(List.of(NEW_PROVIDER), List.of(NEW_PROVIDER)));
@@ -140,11 +139,11 @@ class JoinProcedureTest {
         HttpServer founder = server();
         HttpServer member = server();
         answer(member, 0, welcome(founder, NEW_PROVIDER).setMap(map(2, NEW_PROVIDER)));
-        JoinProcedure applicant = applicant(member);
-        applicant.remember(welcome(founder, OLD_PROVIDER).build());
+        JoinProcedure joiner = joiner(member);
+        joiner.remember(welcome(founder, OLD_PROVIDER).build());
         store(map(1, OLD_PROVIDER));
 
-        assertThat(providerOf(applicant.enter(Trust.SYSTEM))).isEqualTo(NEW_PROVIDER);
+        assertThat(providerOf(joiner.enter(Trust.SYSTEM))).isEqualTo(NEW_PROVIDER);
     }
 
     @Test
@@ -154,12 +153,12 @@ class JoinProcedureTest {
                 other,
                 0,
                 welcome(other, NEW_PROVIDER).setMap(map(2, NEW_PROVIDER).setCluster("other")));
-        JoinProcedure applicant = applicant(other, "shop");
-        applicant.remember(welcome(other, OLD_PROVIDER)
+        JoinProcedure joiner = joiner(other, "shop");
+        joiner.remember(welcome(other, OLD_PROVIDER)
                 .setMap(News.newBuilder().setCluster("shop"))
                 .build());
 
-        assertThat(providerOf(applicant.enter(Trust.SYSTEM))).isEqualTo(OLD_PROVIDER);
+        assertThat(providerOf(joiner.enter(Trust.SYSTEM))).isEqualTo(OLD_PROVIDER);
     }
 
     private static News.Builder map(long settingsNumber, URI provider) {
@@ -181,11 +180,11 @@ class JoinProcedureTest {
         return ClusterSettings.of(welcome).paymentUrls().getFirst();
     }
 
-    private JoinProcedure applicant(HttpServer member) {
-        return applicant(member, ClusterId.NONE);
+    private JoinProcedure joiner(HttpServer member) {
+        return joiner(member, ClusterId.NONE);
     }
 
-    private JoinProcedure applicant(HttpServer member, String cluster) {
+    private JoinProcedure joiner(HttpServer member, String cluster) {
         Profile profile =
                 Profile.newBuilder().setUrl("http://node.invalid:8080").build();
         return new JoinProcedure(List.of(urlOf(member)), profile, folder, SECRET, new History(cluster, List.of(), 0));

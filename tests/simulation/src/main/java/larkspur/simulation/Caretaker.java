@@ -44,7 +44,7 @@ final class Caretaker {
     private final Fleet fleet;
     private final SortedMap<Integer, Wish> wishes = new TreeMap<>();
     /** With the member that each asked last. */
-    private final Map<Profile, Integer> applicants = new LinkedHashMap<>();
+    private final Map<Profile, Integer> joiners = new LinkedHashMap<>();
     /** The nodes and applicants whose commands are on their way. */
     private final Map<Object, Loop.Timer> awaited = new LinkedHashMap<>();
 
@@ -62,7 +62,7 @@ final class Caretaker {
     /** Starts a new node that is like this one: in its zone, and for its services. */
     void addLike(Profile model) {
         String host = "joiner" + applications++ + ".invalid";
-        applicants.put(
+        joiners.put(
                 model.toBuilder()
                         .setUrl("http://" + host + ":8080")
                         .setPeer(host + ":8180")
@@ -81,7 +81,7 @@ final class Caretaker {
     /** What it has asked for and not yet got, in words. */
     List<String> unfinished() {
         List<String> left = new ArrayList<>();
-        applicants.keySet().forEach(profile -> left.add(profile.getUrl() + " has not joined"));
+        joiners.keySet().forEach(profile -> left.add(profile.getUrl() + " has not joined"));
         awaited.keySet().forEach(_ -> left.add("a command is on its way"));
         List<NodeRecord> seats = fleet.newestMap().seats();
         wishes.forEach((node, wish) -> {
@@ -105,14 +105,14 @@ final class Caretaker {
         if (fleet.leaders().isEveryGroupLed()) {
             allLedAtNanos = loop.nanoTime();
         }
-        if (applicants.isEmpty() && wishes.isEmpty()) {
+        if (joiners.isEmpty() && wishes.isEmpty()) {
             return;
         }
         List<Integer> up = fleet.inService().stream().filter(fleet::isAlive).toList();
         if (up.isEmpty()) {
             return;
         }
-        List.copyOf(applicants.keySet()).forEach(profile -> apply(profile, dice.pick(up)));
+        List.copyOf(joiners.keySet()).forEach(profile -> apply(profile, dice.pick(up)));
         int through = dice.pick(up);
         for (Topology.Node node : fleet.node(through).cluster().topology().nodes()) {
             if (wishes.containsKey(node.id()) && !awaited.containsKey(node.id())) {
@@ -123,15 +123,15 @@ final class Caretaker {
 
     /** As a node's reception does: a URL that its map knows is given its number and that map. */
     private void apply(Profile profile, int anyMember) {
-        int member = awaited.containsKey(profile) ? Objects.requireNonNull(applicants.get(profile)) : anyMember;
+        int member = awaited.containsKey(profile) ? Objects.requireNonNull(joiners.get(profile)) : anyMember;
         Optional<NodeRecord> seat = fleet.map(member).seatAt(profile.getUrl());
         if (seat.isPresent()) {
-            applicants.remove(profile);
+            joiners.remove(profile);
             story.tell("node " + seat.get().getNode() + " joins, in zone '" + profile.getZone() + "'");
             story.count("nodes that joined", 1);
             fleet.add(seat.get().getNode(), profile, fleet.map(member).since(0));
         } else if (!awaited.containsKey(profile)) {
-            applicants.put(profile, member);
+            joiners.put(profile, member);
             Runnable answered = await(profile);
             on(
                     member,
@@ -179,7 +179,7 @@ final class Caretaker {
 
     /** The directory refuses a drain for which there is no room, but it may have counted on a node that was destroyed. */
     private boolean lacksRoomFor(int node) {
-        if (!applicants.isEmpty() || !(wishes.containsValue(Wish.FORGOTTEN) || wishes.containsValue(Wish.GONE))) {
+        if (!joiners.isEmpty() || !(wishes.containsValue(Wish.FORGOTTEN) || wishes.containsValue(Wish.GONE))) {
             return false;
         }
         List<Profile> staying = fleet.inService().stream()

@@ -174,7 +174,7 @@ final class Closing {
 
     private List<Exchange> lastAnswers() {
         world.shoppers.stopLooking();
-        if (world.vaults.isInUse()) {
+        if (world.objectStores.isInUse()) {
             world.simulation.runFor(ARCHIVING);
         }
 

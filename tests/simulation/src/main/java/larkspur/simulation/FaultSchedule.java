@@ -44,7 +44,7 @@ final class FaultSchedule {
     private final SimulatedCluster cluster;
     private final SimulatedNetwork network;
     private final Providers providers;
-    private final ObjectStores vaults;
+    private final ObjectStores objectStores;
     private final Caretaker caretaker;
     private final LostDisks lostDisks;
     private final Set<Runnable> lifts = new LinkedHashSet<>();
@@ -73,7 +73,7 @@ final class FaultSchedule {
         this.cluster = fleet.cluster();
         this.network = world.simulation.network();
         this.providers = world.providers;
-        this.vaults = world.vaults;
+        this.objectStores = world.objectStores;
         this.caretaker = world.caretaker;
         this.lostDisks = lostDisks;
     }
@@ -278,8 +278,8 @@ final class FaultSchedule {
         return told(
                 fault,
                 " for nodes " + nodes + ": " + trouble,
-                () -> nodes.forEach(each -> vaults.begin(each, trouble)),
-                () -> nodes.forEach(vaults::end));
+                () -> nodes.forEach(each -> objectStores.begin(each, trouble)),
+                () -> nodes.forEach(objectStores::end));
     }
 
     private void stop(SimulatedProcess process) {

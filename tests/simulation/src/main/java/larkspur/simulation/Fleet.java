@@ -94,7 +94,7 @@ final class Fleet {
     private final Wire wire;
     private final Cues cues;
     private final Providers providers;
-    private final ObjectStores vaults;
+    private final ObjectStores objectStores;
     private final BackupStore backupStore;
     private final SimulatedCluster cluster;
     private final SortedMap<Integer, Host> hosts = new TreeMap<>();
@@ -112,10 +112,10 @@ final class Fleet {
             Wire wire,
             Cues cues,
             Providers providers,
-            ObjectStores vaults,
+            ObjectStores objectStores,
             BackupStore backupStore) {
         this.backupStore = backupStore;
-        this.vaults = vaults;
+        this.objectStores = objectStores;
         this.plan = plan;
         this.plant = plant;
         this.simulation = simulation;
@@ -171,7 +171,7 @@ final class Fleet {
                 wire,
                 new Cues(simulation.loop()),
                 providers,
-                vaults,
+                objectStores,
                 backupStore);
         twin.settings = settings(plan, plan.backlogLimit(), KEY_WINDOW, settings.backup());
         twin.closures.giveCause();
@@ -387,7 +387,7 @@ final class Fleet {
                                 settings.backlogLimit(),
                                 settings.keyWindow(),
                                 settings.backup(),
-                                vaults.settings(),
+                                objectStores.settings(),
                                 plant.feed(node))),
                 new NodeContext(node, loop, process.ticker(), network, clock, random).with(poison),
                 leaders.watch(process, plant.stores(stores)),
@@ -396,7 +396,7 @@ final class Fleet {
                 clients(process, Provider.WAREHOUSE),
                 // A real node's floor is above the rates here, so with it no order would be turned away.
                 new LoadSignals(1, () -> host.shortOfDisk, () -> host.shortOfDisk),
-                vaults.setup(node, loop),
+                objectStores.setup(node, loop),
                 feed -> plant.sink(node, loop, feed),
                 backupStore.setup(loop));
         host.node.directory().onAbandoned(reason -> simulation.loop().execute(() -> leaveOut(node, reason)));

@@ -130,13 +130,13 @@ final class ObjectStores {
         return shared;
     }
 
-    /** Work on the vault takes long enough for a leader to be deposed meanwhile. */
+    /** Work on the object store takes long enough for a leader to be deposed meanwhile. */
     Archive.Setup setup(int node, Loop loop) {
         Executor slowly = task -> loop.schedule(
                 writersDelay.plus(stalls && dice.chance(0.1) ? dice.millis(50, 3000) : dice.millis(1, 50)), task);
         Executor soon = task -> loop.schedule(
                 troubles.get(node) == Trouble.SLOW ? dice.millis(2100, 2500) : dice.millis(0.1, 200), task);
-        return new Archive.Setup(_ -> plant.vault(new View(node)), TINY, slowly, soon);
+        return new Archive.Setup(_ -> plant.objectStore(new View(node)), TINY, slowly, soon);
     }
 
     ArchiveSettings settings() {

@@ -41,8 +41,8 @@ interface Plant {
         return store;
     }
 
-    default ObjectStore vault(ObjectStore vault) {
-        return vault;
+    default ObjectStore objectStore(ObjectStore objectStore) {
+        return objectStore;
     }
 
     /** Asked at each start of a node. */

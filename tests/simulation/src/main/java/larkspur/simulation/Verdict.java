@@ -130,7 +130,7 @@ final class Verdict {
     private void checkKeys(long displaced) {
         Leaders.Keys keys = world.fleet.leaders().keys();
         if (keys.withoutAnOrder() > 0
-                || (!world.vaults.isInUse() && keys.ordersWithoutOne().size() != displaced)) {
+                || (!world.objectStores.isInUse() && keys.ordersWithoutOne().size() != displaced)) {
             failures.add("The keys that never expire are not those of the orders on the nodes: " + keys);
         }
     }

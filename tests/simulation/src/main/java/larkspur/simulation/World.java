@@ -18,7 +18,7 @@ final class World {
     final Cues cues;
     final Wire wire;
     final Providers providers;
-    final ObjectStores vaults;
+    final ObjectStores objectStores;
     final BackupStore backupStore;
     final Fleet fleet;
     final Backups backups;
@@ -38,10 +38,10 @@ final class World {
         cues = new Cues(simulation.loop());
         wire = new Wire(simulation.loop(), dice());
         providers = new Providers(simulation, story, plan.regions());
-        vaults = new ObjectStores(plan, plant, story, dice());
+        objectStores = new ObjectStores(plan, plant, story, dice());
         backupStore = new BackupStore(new Dice(new SplittableRandom(seed)));
         fleet = new Fleet(
-                plan, plant, simulation, simulation.network(), story, wire, cues, providers, vaults, backupStore);
+                plan, plant, simulation, simulation.network(), story, wire, cues, providers, objectStores, backupStore);
         fleet.found();
         backups = new Backups(this);
         caretaker = new Caretaker(simulation.loop(), dice(), story, fleet);

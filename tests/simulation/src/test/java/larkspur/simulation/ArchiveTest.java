@@ -88,7 +88,7 @@ class ArchiveTest {
             placed.addAll(placeUndeliverable(shop, 5));
             awaitOrdersOnNodes(shop, 0);
             List<SeenOrder> before = shop.read(placed);
-            Map<String, byte[]> files = Map.copyOf(shop.world.vaults.files());
+            Map<String, byte[]> files = Map.copyOf(shop.world.objectStores.files());
 
             shop.restore(copy);
 
@@ -112,7 +112,7 @@ class ArchiveTest {
             assertWhole.run();
             awaitOrdersOnNodes(shop, 0);
             assertWhole.run();
-            assertThat(shop.world.vaults.files()).containsAllEntriesOf(files);
+            assertThat(shop.world.objectStores.files()).containsAllEntriesOf(files);
         });
     }
 
@@ -162,7 +162,7 @@ class ArchiveTest {
             archiveAfter(shop, Optional.of(AGE));
             awaitOrdersOnNodes(shop, 0);
 
-            String text = shop.world.vaults.files().entrySet().stream()
+            String text = shop.world.objectStores.files().entrySet().stream()
                     .map(file -> file.getKey().endsWith(".zst") ? decompress(file.getValue()) : file.getValue())
                     .map(bytes -> new String(bytes, StandardCharsets.ISO_8859_1))
                     .collect(Collectors.joining());
@@ -180,14 +180,14 @@ class ArchiveTest {
     @Test
     void whileItIsDownOrdersAreAcceptedAndStayAndOldOnesAreUnavailable() {
         withArchivedOrder((shop, old) -> {
-            shop.world.plan.founders().forEach(node -> shop.world.vaults.begin(node, ObjectStores.Trouble.DOWN));
+            shop.world.plan.founders().forEach(node -> shop.world.objectStores.begin(node, ObjectStores.Trouble.DOWN));
             List<Exchange> recent = placeOrders(shop, 5);
             shop.idle(20);
 
             assertUnavailable(shop, old);
             assertThat(shop.read(recent)).allMatch(order -> order.getStatus().equals("confirmed"));
             assertThat(ordersOnNodes(shop)).isEqualTo(5);
-            shop.world.plan.founders().forEach(shop.world.vaults::end);
+            shop.world.plan.founders().forEach(shop.world.objectStores::end);
             awaitOrdersOnNodes(shop, 0);
         });
     }
@@ -195,14 +195,14 @@ class ArchiveTest {
     @Test
     void whileItIsDownAListShowsNewOrdersAndOnlyItsNextPageIsUnavailable() {
         withArchivedOrder((shop, old) -> {
-            shop.world.plan.founders().forEach(node -> shop.world.vaults.begin(node, ObjectStores.Trouble.DOWN));
+            shop.world.plan.founders().forEach(node -> shop.world.objectStores.begin(node, ObjectStores.Trouble.DOWN));
             List<Exchange> recent = placeOrders(shop, 3);
             shop.awaitRest();
 
             Exchange first = answer(shop, page(""));
             assertThat(first.getOrdersList()).isEqualTo(shop.read(recent).reversed());
             assertThat(answer(shop, page(first.getNextCursor())).getProblem()).isEqualTo("unavailable");
-            shop.world.plan.founders().forEach(shop.world.vaults::end);
+            shop.world.plan.founders().forEach(shop.world.objectStores::end);
             assertThat(shop.ask(page(first.getNextCursor())).getOrdersList()).isEqualTo(shop.read(List.of(old)));
         });
     }
@@ -211,7 +211,7 @@ class ArchiveTest {
     void whileLookUpsFillTheBudgetAListStillShowsNewOrders() {
         withArchivedOrder((shop, _) -> {
             archiveAfter(shop, Optional.of(Duration.ofHours(1)));
-            shop.world.plan.founders().forEach(node -> shop.world.vaults.begin(node, ObjectStores.Trouble.SLOW));
+            shop.world.plan.founders().forEach(node -> shop.world.objectStores.begin(node, ObjectStores.Trouble.SLOW));
             placeOrders(shop, 1);
             List<Cluster.Outcome> answers = new ArrayList<>();
             Request list = Request.newBuilder()
@@ -227,7 +227,7 @@ class ArchiveTest {
                     .hasSize(400)
                     .allMatch(answer -> answer instanceof Cluster.Answered(Reply reply)
                             && reply.getOrders().getOrdersCount() > 0);
-            shop.world.plan.founders().forEach(shop.world.vaults::end);
+            shop.world.plan.founders().forEach(shop.world.objectStores::end);
         });
     }
 
@@ -241,10 +241,10 @@ class ArchiveTest {
             shop.heal();
             placeOrders(shop, 1);
             awaitOrdersOnNodes(shop, 1);
-            shop.world.plan.founders().forEach(node -> shop.world.vaults.begin(node, ObjectStores.Trouble.DOWN));
+            shop.world.plan.founders().forEach(node -> shop.world.objectStores.begin(node, ObjectStores.Trouble.DOWN));
 
             assertThat(answer(shop, page("")).getProblem()).isEqualTo("unavailable");
-            shop.world.plan.founders().forEach(shop.world.vaults::end);
+            shop.world.plan.founders().forEach(shop.world.objectStores::end);
         });
     }
 
@@ -256,7 +256,7 @@ class ArchiveTest {
             List<SeenOrder> before = shop.read(placed);
             archiveAfter(shop, Optional.of(AGE));
             awaitOrdersOnNodes(shop, 0);
-            shop.world.plan.founders().forEach(node -> shop.world.vaults.begin(node, ObjectStores.Trouble.SLOW));
+            shop.world.plan.founders().forEach(node -> shop.world.objectStores.begin(node, ObjectStores.Trouble.SLOW));
 
             Exchange page = shop.ask(page(""));
             assertThat(page.getOrdersCount()).isLessThan(before.size());
@@ -266,7 +266,7 @@ class ArchiveTest {
                 listed.addAll(page.getOrdersList());
             }
             assertThat(listed).isEqualTo(before.reversed());
-            shop.world.plan.founders().forEach(shop.world.vaults::end);
+            shop.world.plan.founders().forEach(shop.world.objectStores::end);
         });
     }
 
@@ -276,7 +276,7 @@ class ArchiveTest {
         withArchivedOrder((shop, _) -> {
             shop.idle(20);
             assertThat(failedReads(shop)).isZero();
-            Map<String, byte[]> files = shop.world.vaults.files();
+            Map<String, byte[]> files = shop.world.objectStores.files();
             Map<String, byte[]> all = Map.copyOf(files);
             files.replaceAll((name, bytes) -> name.contains(kind) ? new byte[bytes.length] : bytes);
             files.keySet().removeIf(name -> lost && name.contains(kind));
@@ -296,15 +296,15 @@ class ArchiveTest {
     @Test
     void theBackgroundCheckReadsEachFileOnceARoundAndThenRests() {
         withArchivedOrder((shop, _) -> {
-            long before = shop.world.vaults.reads();
+            long before = shop.world.objectStores.reads();
             int rounds = 10;
 
             shop.idle(rounds * (int) ObjectStores.BETWEEN_CHECKS.toSeconds());
 
-            long files = shop.world.vaults.files().keySet().stream()
+            long files = shop.world.objectStores.files().keySet().stream()
                     .filter(name -> name.endsWith(".zst"))
                     .count();
-            assertThat(shop.world.vaults.reads() - before).isBetween((long) rounds, rounds * files);
+            assertThat(shop.world.objectStores.reads() - before).isBetween((long) rounds, rounds * files);
         });
     }
 
@@ -331,13 +331,13 @@ class ArchiveTest {
             List<Cluster.Outcome> answers = awaitChange(shop, 0, order);
             placeOrders(shop, 3);
             shop.idle(20);
-            shop.world.plan.founders().forEach(node -> shop.world.vaults.begin(node, ObjectStores.Trouble.DOWN));
+            shop.world.plan.founders().forEach(node -> shop.world.objectStores.begin(node, ObjectStores.Trouble.DOWN));
             shop.idle(35);
             assertThat(answers).isEmpty();
 
             shop.idle(6);
             assertThat(answers).singleElement().asString().contains(order.getId());
-            shop.world.plan.founders().forEach(shop.world.vaults::end);
+            shop.world.plan.founders().forEach(shop.world.objectStores::end);
         });
     }
 
@@ -382,7 +382,7 @@ class ArchiveTest {
     @Test
     void anotherArchiveIsNeitherBelievedNorWrittenTo() {
         withArchivedOrder((shop, old) -> {
-            Map<String, byte[]> files = shop.world.vaults.files();
+            Map<String, byte[]> files = shop.world.objectStores.files();
             Map<String, byte[]> ours = Map.copyOf(files);
             files.clear();
             ours.forEach((name, bytes) -> files.put("other" + name, bytes));
@@ -399,7 +399,7 @@ class ArchiveTest {
     @Test
     void aLostFileOrAForgottenOptionIsUnavailableAndNeverNotFound() {
         withArchivedOrder((shop, old) -> {
-            Map<String, byte[]> files = shop.world.vaults.files();
+            Map<String, byte[]> files = shop.world.objectStores.files();
             Map<String, byte[]> all = Map.copyOf(files);
             files.keySet().removeIf(name -> name.contains("/orders/"));
             assertUnavailable(shop, old);
@@ -418,13 +418,16 @@ class ArchiveTest {
     @Test
     void aFolderThatOnlyOneNodeSeesGetsNoOrder() {
         Shop.run(shop -> {
-            shop.world.plan.founders().forEach(node -> shop.world.vaults.begin(node, ObjectStores.Trouble.UNMOUNTED));
+            shop.world
+                    .plan
+                    .founders()
+                    .forEach(node -> shop.world.objectStores.begin(node, ObjectStores.Trouble.UNMOUNTED));
             archiveAfter(shop, Optional.of(AGE));
             placeOrders(shop, 5);
             shop.idle(30);
             assertThat(ordersOnNodes(shop)).isEqualTo(5);
 
-            shop.world.plan.founders().forEach(shop.world.vaults::end);
+            shop.world.plan.founders().forEach(shop.world.objectStores::end);
             awaitOrdersOnNodes(shop, 0);
         });
     }
@@ -432,12 +435,12 @@ class ArchiveTest {
     @Test
     void aCopyOfTheArchiveThatHasItsLabelGetsNoOrder() {
         withArchivedOrder((shop, _) -> {
-            shop.world.plan.founders().forEach(shop.world.vaults::showCopy);
+            shop.world.plan.founders().forEach(shop.world.objectStores::showCopy);
             placeOrders(shop, 5);
             shop.idle(90);
             assertThat(ordersOnNodes(shop)).isEqualTo(5);
 
-            shop.world.plan.founders().forEach(shop.world.vaults::end);
+            shop.world.plan.founders().forEach(shop.world.objectStores::end);
             awaitOrdersOnNodes(shop, 0);
             assertThat(list(shop, 100)).hasSize(6);
         });
@@ -447,16 +450,16 @@ class ArchiveTest {
     void aCopyOfTheArchiveThatTwoNodesShareGetsNoOrder() {
         withArchivedOrder((shop, _) -> {
             List<Integer> astray = List.of(0, 1);
-            shop.world.vaults.showOneCopy(astray);
+            shop.world.objectStores.showOneCopy(astray);
             int sold = shop.sell(1).size();
             shop.idle(90);
             assertThat(ordersOnNodes(shop)).isGreaterThanOrEqualTo(sold);
-            shop.world.vaults.begin(2, ObjectStores.Trouble.DOWN);
+            shop.world.objectStores.begin(2, ObjectStores.Trouble.DOWN);
             shop.idle(20);
             assertThat(ordersOnNodes(shop)).isGreaterThanOrEqualTo(sold);
 
-            shop.world.vaults.end(2);
-            astray.forEach(shop.world.vaults::end);
+            shop.world.objectStores.end(2);
+            astray.forEach(shop.world.objectStores::end);
             awaitOrdersOnNodes(shop, 0);
         });
     }
@@ -464,11 +467,11 @@ class ArchiveTest {
     @Test
     void aCopyOfTheArchiveThatAllNodesShareIsNotWrittenTo() {
         withArchivedOrder((shop, _) -> {
-            shop.world.vaults.showCopiedFiles(shop.world.plan.founders());
+            shop.world.objectStores.showCopiedFiles(shop.world.plan.founders());
             Exchange placed = placeOrders(shop, 1).getFirst();
             shop.idle(90);
 
-            shop.world.plan.founders().forEach(shop.world.vaults::end);
+            shop.world.plan.founders().forEach(shop.world.objectStores::end);
             assertThat(answer(shop, Clients.reading(placed.getOrders(0))).getHttpStatus())
                     .isEqualTo(200);
         });
@@ -477,25 +480,25 @@ class ArchiveTest {
     @Test
     void anAnnouncedMoveMakesTheCopyTheArchiveAndTheOriginalACopy() {
         withArchivedOrder((shop, _) -> {
-            Map<String, byte[]> moved = shop.world.vaults.showCopiedFiles(shop.world.plan.founders());
+            Map<String, byte[]> moved = shop.world.objectStores.showCopiedFiles(shop.world.plan.founders());
             placeOrders(shop, 3);
             shop.idle(30);
             assertThat(ordersOnNodes(shop)).isEqualTo(3);
 
-            String id = shop.world.vaults.files().firstKey().split("/", -1)[0];
+            String id = shop.world.objectStores.files().firstKey().split("/", -1)[0];
             moved.put(id + "/move-1-to-copy", new byte[0]);
             awaitOrdersOnNodes(shop, 0);
             assertThat(list(shop, 100)).hasSize(4);
 
-            shop.world.plan.founders().forEach(shop.world.vaults::end);
-            Map<String, byte[]> original = Map.copyOf(shop.world.vaults.files());
+            shop.world.plan.founders().forEach(shop.world.objectStores::end);
+            Map<String, byte[]> original = Map.copyOf(shop.world.objectStores.files());
             placeOrders(shop, 2);
             shop.idle(90);
             assertThat(ordersOnNodes(shop)).isEqualTo(2);
-            assertThat(shop.world.vaults.files()).containsOnlyKeys(original.keySet());
+            assertThat(shop.world.objectStores.files()).containsOnlyKeys(original.keySet());
 
-            shop.world.vaults.files().putAll(moved);
-            shop.world.vaults.files().put(id + "/move-2-to-original", new byte[0]);
+            shop.world.objectStores.files().putAll(moved);
+            shop.world.objectStores.files().put(id + "/move-2-to-original", new byte[0]);
             awaitOrdersOnNodes(shop, 0);
             assertThat(list(shop, 100)).hasSize(6);
         });
@@ -504,10 +507,10 @@ class ArchiveTest {
     @Test
     void aNodeThatIsDownHoldsNothingUpUnlessItHadFoundAFileMissing() {
         withArchivedOrder((shop, _) -> {
-            shop.world.vaults.showCopy(2);
+            shop.world.objectStores.showCopy(2);
             shop.sell(1);
             shop.idle(20);
-            shop.world.vaults.end(2);
+            shop.world.objectStores.end(2);
             awaitOrdersOnNodes(shop, 0);
 
             shop.sell(1);
@@ -551,8 +554,8 @@ class ArchiveTest {
     void aSeedSoonCatchesADeleteBeforeTheReadBack() {
         Plant bug = new Plant() {
             @Override
-            public ObjectStore vault(ObjectStore vault) {
-                return new Trusting(vault);
+            public ObjectStore objectStore(ObjectStore objectStore) {
+                return new Trusting(objectStore);
             }
         };
         Run caught = LongStream.range(0, 200)
@@ -567,22 +570,22 @@ class ArchiveTest {
 
     /** Answers the read that follows a write from what was written, so nothing is really read back. */
     private static final class Trusting implements ObjectStore {
-        private final ObjectStore vault;
+        private final ObjectStore objectStore;
         private byte[] written;
 
-        Trusting(ObjectStore vault) {
-            this.vault = vault;
+        Trusting(ObjectStore objectStore) {
+            this.objectStore = objectStore;
         }
 
         @Override
         public void put(String name, byte[] bytes) throws IOException {
-            vault.put(name, bytes);
+            objectStore.put(name, bytes);
             written = bytes;
         }
 
         @Override
         public Upload beginUpload(String name) throws IOException {
-            Upload upload = vault.beginUpload(name);
+            Upload upload = objectStore.beginUpload(name);
             return new Upload() {
                 @Override
                 public void complete(byte[] bytes) throws IOException {
@@ -599,34 +602,34 @@ class ArchiveTest {
 
         @Override
         public void cancelUploads(String folder) throws IOException {
-            vault.cancelUploads(folder);
+            objectStore.cancelUploads(folder);
         }
 
         @Override
         public String identityOf(String name) throws IOException {
-            return vault.identityOf(name);
+            return objectStore.identityOf(name);
         }
 
         @Override
         public List<String> list(String folder) throws IOException {
-            return vault.list(folder);
+            return objectStore.list(folder);
         }
 
         @Override
         public List<String> children(String folder) throws IOException {
-            return vault.children(folder);
+            return objectStore.children(folder);
         }
 
         @Override
         public void delete(List<String> names) throws IOException {
-            vault.delete(names);
+            objectStore.delete(names);
         }
 
         @Override
         public byte[] read(String name, int offset, int length) throws IOException {
             byte[] echo = written;
             written = null;
-            return echo == null ? vault.read(name, offset, length) : Arrays.copyOf(echo, length);
+            return echo == null ? objectStore.read(name, offset, length) : Arrays.copyOf(echo, length);
         }
     }
 
@@ -655,14 +658,14 @@ class ArchiveTest {
 
     /** The archive is back on return, and the news still waits for its orders. */
     private static void refuseReleasesWhileTheArchiveIsDown(Shop shop) {
-        shop.world.plan.founders().forEach(node -> shop.world.vaults.begin(node, ObjectStores.Trouble.DOWN));
+        shop.world.plan.founders().forEach(node -> shop.world.objectStores.begin(node, ObjectStores.Trouble.DOWN));
         shop.world.providers.setLosingKeys(Provider.WAREHOUSE, true);
         shop.world.providers.put(Provider.WAREHOUSE, "faults", "[]");
         shop.world.simulation.runUntil(
                 () -> shop.world.fleet.leaders().rows().containsKey(LATE_EVENTS), Duration.ofMinutes(3));
         shop.idle(1);
         shop.world.providers.setLosingKeys(Provider.WAREHOUSE, false);
-        shop.world.plan.founders().forEach(shop.world.vaults::end);
+        shop.world.plan.founders().forEach(shop.world.objectStores::end);
     }
 
     /** Begins a wait of a minute, whose answer will be added to the list. */
@@ -759,7 +762,7 @@ class ArchiveTest {
     }
 
     static void archiveAfter(Shop shop, Optional<Duration> age) {
-        shop.world.vaults.archiveAfter(age);
+        shop.world.objectStores.archiveAfter(age);
         shop.world.fleet.restartAll();
         shop.awaitNodes();
     }

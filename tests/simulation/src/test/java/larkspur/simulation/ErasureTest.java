@@ -166,9 +166,9 @@ class ErasureTest {
 
             erase(shop, ERASED);
             shop.idle(17);
-            PLAN.founders().forEach(node -> shop.world.vaults.begin(node, trouble));
+            PLAN.founders().forEach(node -> shop.world.objectStores.begin(node, trouble));
             shop.idle(15);
-            shop.cutPower(() -> PLAN.founders().forEach(shop.world.vaults::end));
+            shop.cutPower(() -> PLAN.founders().forEach(shop.world.objectStores::end));
             shop.idle(WITHIN_SECONDS);
 
             assertThat(archiveText(shop).contains(secretOf(KEPT))).isTrue();
@@ -205,7 +205,7 @@ class ErasureTest {
             shop.restore(copy);
             archiveAfter(shop, Duration.ofSeconds(2));
             awaitArchived(shop);
-            assertThat(shop.world.vaults.files().keySet())
+            assertThat(shop.world.objectStores.files().keySet())
                     .filteredOn(name -> name.endsWith("/label"))
                     .hasSizeGreaterThan(1);
 
@@ -223,9 +223,9 @@ class ErasureTest {
             archiveAfter(shop, Duration.ofSeconds(2));
             awaitArchived(shop);
             place(shop, ERASED, 1);
-            shop.world.vaults.delayWrites(Duration.ofSeconds(40));
+            shop.world.objectStores.delayWrites(Duration.ofSeconds(40));
             shop.idle(4);
-            shop.world.vaults.delayWrites(Duration.ZERO);
+            shop.world.objectStores.delayWrites(Duration.ZERO);
 
             erase(shop, ERASED);
 
@@ -240,10 +240,11 @@ class ErasureTest {
             archiveAfter(shop, Duration.ofSeconds(2));
             awaitArchived(shop);
             place(shop, ERASED, 1);
-            shop.world.vaults.afterEachUploadBegins(() -> shop.world.vaults.delayWrites(Duration.ofSeconds(40)));
+            shop.world.objectStores.afterEachUploadBegins(
+                    () -> shop.world.objectStores.delayWrites(Duration.ofSeconds(40)));
             shop.idle(5);
-            shop.world.vaults.afterEachUploadBegins(() -> {});
-            shop.world.vaults.delayWrites(Duration.ZERO);
+            shop.world.objectStores.afterEachUploadBegins(() -> {});
+            shop.world.objectStores.delayWrites(Duration.ZERO);
 
             erase(shop, ERASED);
 
@@ -276,16 +277,17 @@ class ErasureTest {
 
     /** Not even for a moment, since the writer may die at any. */
     private static void assertNeverInArchive(Shop shop) {
-        shop.world.vaults.afterEachWrite(() -> assertThat(archiveText(shop).contains(secretOf(ERASED)))
-                .as("in the archive")
-                .isFalse());
+        shop.world.objectStores.afterEachWrite(
+                () -> assertThat(archiveText(shop).contains(secretOf(ERASED)))
+                        .as("in the archive")
+                        .isFalse());
         shop.idle(WITHIN_SECONDS);
         awaitArchived(shop);
     }
 
     private static void run(Consumer<Shop> script) {
         Shop.run(PLAN, Plant.NONE, shop -> {
-            shop.world.vaults.neverStall();
+            shop.world.objectStores.neverStall();
             shop.world.<JsonNode>insist(
                     "a setting",
                     then -> shop.world.clients.operate("PATCH", "/v1/settings", "{\"erase_within\": \"1m\"}", then));
@@ -337,7 +339,7 @@ class ErasureTest {
     }
 
     private static String archiveText(Shop shop) {
-        return shop.world.vaults.files().entrySet().stream()
+        return shop.world.objectStores.files().entrySet().stream()
                 .filter(file -> file.getKey().endsWith(".zst"))
                 .map(file -> {
                     try (InputStream plain = new ZstdInputStream(new ByteArrayInputStream(file.getValue()))) {

@@ -51,8 +51,8 @@ class GrowthTest {
     @Test
     void withAnArchiveKeysFollowTheirOrdersAWindowLater() {
         Shop.run(shop -> {
-            shop.world.vaults.neverStall();
-            shop.world.vaults.archiveAfter(Optional.of(Duration.ofSeconds(ARCHIVE_AFTER_SECONDS)));
+            shop.world.objectStores.neverStall();
+            shop.world.objectStores.archiveAfter(Optional.of(Duration.ofSeconds(ARCHIVE_AFTER_SECONDS)));
             Exchange oldest = start(shop);
             Map<Character, Integer> early = rowsAtRest(shop);
             for (int burst = 0; burst < 4; burst++) {
@@ -79,7 +79,7 @@ class GrowthTest {
     @Test
     void withAnArchiveWhoseWritesStallKeysStillGoWithinTwoWindowsOfTheirOrders() {
         Shop.run(shop -> {
-            shop.world.vaults.archiveAfter(Optional.of(Duration.ofSeconds(ARCHIVE_AFTER_SECONDS)));
+            shop.world.objectStores.archiveAfter(Optional.of(Duration.ofSeconds(ARCHIVE_AFTER_SECONDS)));
             start(shop);
             for (int burst = 0; burst < 4; burst++) {
                 Exchange recent = shop.sell(BURST_SECONDS).getLast();
