@@ -6,8 +6,8 @@ import java.io.IOException;
 
 /** Reads what a {@link RecordWriter} wrote. Every method throws {@link UnreadableException} if the record has ended. */
 public final class RecordReader {
-    /** The format in which this version writes records. Format 1 was release 0.2.0's, 2 was 0.3.0's, and 3 that of builds after it. */
-    public static final int FORMAT = 4;
+    /** The format in which this version writes records. Format 1 was release 0.2.0's, 2 was 0.3.0's, and 3 and 4 those of builds after it. */
+    public static final int FORMAT = 5;
 
     /** In this format each field has a bit, which says whether its value follows or is the usual one. Eight bits share a byte. */
     private static final int WITH_BITS = 3;

@@ -54,11 +54,20 @@ public final class RecordWriter {
         return number(value.size()).append(value);
     }
 
+    /** Writes the other's fields as bytes, so that a reader can pass over them. */
+    public RecordWriter nested(RecordWriter other) {
+        return bytes(other.bytes, other.end);
+    }
+
     public RecordWriter text(String text) {
         byte[] encoded = text.getBytes(UTF_8);
-        number(encoded.length).reserve(encoded.length);
-        System.arraycopy(encoded, 0, bytes, end, encoded.length);
-        end += encoded.length;
+        return bytes(encoded, encoded.length);
+    }
+
+    private RecordWriter bytes(byte[] source, int length) {
+        number(length).reserve(length);
+        System.arraycopy(source, 0, bytes, end, length);
+        end += length;
         return this;
     }
 

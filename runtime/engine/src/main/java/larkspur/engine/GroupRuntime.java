@@ -1,5 +1,7 @@
 package larkspur.engine;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -80,9 +82,10 @@ final class GroupRuntime implements Store.Leader {
         }
         this.siblings = new SiblingGroups(
                 services.stream().map(service -> service.store).toList(), others, router);
+        Map<Integer, ServiceRuntime> numbered = services.stream().collect(Collectors.toMap(service -> service.store.number(), service -> service));
         group.slots()
                 .recover((service, slot, record) ->
-                        numbered(service).dispatcher().recover(slot, record));
+                        requireNonNull(numbered.get(service)).dispatcher().recover(slot, record));
         services.forEach(ServiceRuntime::start);
         this.recovery =
                 new GroupRecovery(services.stream().map(ServiceRuntime::asPart).toList(), siblings, router);
@@ -134,12 +137,5 @@ final class GroupRuntime implements Store.Leader {
                 .flatMap(provider -> provider.regions().stream())
                 .forEach(region -> byName.putIfAbsent(region.name(), region));
         return List.copyOf(byName.values());
-    }
-
-    private ServiceRuntime numbered(int number) {
-        return services.stream()
-                .filter(service -> service.store.number() == number)
-                .findAny()
-                .orElseThrow();
     }
 }

@@ -3,6 +3,7 @@ package larkspur.engine.calls;
 import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BiConsumer;
@@ -23,6 +24,9 @@ import org.jspecify.annotations.Nullable;
 /** Decides when a store's calls are made: it queues them, lets them through the gate, and gives up those that have waited too long. */
 public final class Dispatcher {
     private static final int ABANDONS_AT_A_TIME = 200;
+
+    /** Of recovered calls, in each entry. That is about 150 of them. More would hold up the node's other shards, and use up the gate's burst. */
+    private static final int RESUMED_BYTES_AT_A_TIME = 64 << 10;
 
     private final ServiceStore store;
     private final ProviderBinding binding;
@@ -78,11 +82,12 @@ public final class Dispatcher {
         return Task.read(store.number(), binding, subject, record);
     }
 
-    /** Queues the calls that an earlier leader had in flight, so that they pass this node's gate. */
+    /** Has the calls that an earlier leader had in flight pass this node's gate, oldest first. */
     public void start() {
-        for (Slot.Pin pin : store.slots().pinsOf(store.number())) {
-            store.backpressure().whenRoom(() -> putBack((Task) pin));
-        }
+        resume(store.slots().pinsOf(store.number()).stream()
+                .map(Task.class::cast)
+                .sorted(Comparator.comparingLong(task -> task.number))
+                .toList());
         store.fence().onChange(() -> store.whenCommitted(this::followFence));
     }
 
@@ -271,6 +276,24 @@ public final class Dispatcher {
     private void land(Task task) {
         task.attempt = null;
         store.slots().unpin(task.subject, task);
+    }
+
+    /** Recovered calls arrive as new ones do, so those that get a permit stay in their slots and cost no row. */
+    private void resume(List<Task> recovered) {
+        if (recovered.isEmpty()) {
+            return;
+        }
+        store.backpressure().whenRoom(() -> {
+            int count = 0;
+            for (long bytes = 0; count < recovered.size() && bytes < RESUMED_BYTES_AT_A_TIME; count++) {
+                Task task = recovered.get(count);
+                land(task);
+                arrivals.add(task);
+                bytes += task.bytes();
+            }
+            List<Task> rest = recovered.subList(count, recovered.size());
+            store.whenCommitted(() -> resume(rest));
+        });
     }
 
     /** A task that was in flight waits again, in its old place. */

@@ -63,8 +63,8 @@ public final class Slot extends Subject {
     /** The number of its image in the {@link SlotLog}. */
     long image = UNLOGGED;
 
-    /** An earlier leader wrote that image, perhaps in another format. */
-    boolean inherited;
+    /** An earlier version wrote that image, so no change can follow it. */
+    boolean inOlderFormat;
 
     /** Its body is large, and is stored beside the log. */
     boolean hasBodyRow;

@@ -1,19 +1,21 @@
 package larkspur.engine.transactions;
 
 import com.google.protobuf.ByteString;
-import java.util.List;
 import java.util.Objects;
 import java.util.function.IntFunction;
 import larkspur.spi.Layout;
 import larkspur.spi.RecordReader;
 import larkspur.spi.RecordWriter;
-import org.jspecify.annotations.Nullable;
 
 /** The items of a {@link SlotLog}: a slot's image, its changes and its end. The last two name the slot by how many images ago it began. */
 final class SlotFormat {
-    private static final int IMAGE = 0;
+    static final int IMAGE = 0;
+
+    /** From this format on, the head of an image or a change is followed by the length of its fields. */
+    static final int FIRST_WITH_LENGTHS = 5;
 
     private final IntFunction<Layout<Object>> layouts;
+    private final RecordWriter fields = new RecordWriter();
 
     SlotFormat(IntFunction<Layout<Object>> layouts) {
         this.layouts = layouts;
@@ -41,42 +43,32 @@ final class SlotFormat {
     }
 
     void writeImage(Slot slot, RecordWriter out) {
-        out.number(IMAGE).bytes(slot.key()).flag(slot.hasBodyRow);
-        out.bytes(slot.hasBodyRow ? ByteString.EMPTY : slot.body()).text(slot.traceparent());
+        fields.clear().bytes(slot.key()).flag(slot.hasBodyRow);
+        fields.bytes(slot.hasBodyRow ? ByteString.EMPTY : slot.body()).text(slot.traceparent());
         int present = 0;
         for (int service = 0; service < TableByte.MOST_SERVICES; service++) {
             present |= slot.states[service] == null ? 0 : 1 << service;
         }
-        writeContents(slot, present, false, out);
+        writeContents(slot, present, false, fields);
+        out.number(IMAGE).nested(fields);
     }
 
     void writeChange(Slot slot, long imagesAgo, RecordWriter out) {
-        writeContents(slot, slot.replaced, true, out.number(2 * imagesAgo));
+        writeContents(slot, slot.replaced, true, fields.clear());
+        out.number(2 * imagesAgo).nested(fields);
     }
 
     void writeEnd(long imagesAgo, RecordWriter out) {
         out.number(2 * imagesAgo + 1);
     }
 
-    /** Reads one item. The list has a place for each image so far, which is null once that slot has ended. */
-    void readItem(RecordReader in, Slot.PinReader pins, List<@Nullable Slot> images) {
-        long head = in.number();
-        if (head == IMAGE) {
-            Slot slot = new Slot(in.bytes());
-            slot.hasBodyRow = in.flag();
-            slot.learn(in.bytes(), in.text());
-            readContents(slot, in, pins);
-            images.add(slot);
-            return;
-        }
-        long place = images.size() - head / 2;
-        Slot slot = place < 0 ? null : images.get((int) place);
-        if (head % 2 == 0) {
-            // A slot whose image has been deleted has ended since, so its change is only passed over.
-            readContents(slot == null ? new Slot(ByteString.EMPTY) : slot, in, pins);
-        } else if (slot != null) {
-            images.set((int) place, null);
-        }
+    Slot readImage(RecordReader in, Slot.PinReader pins) {
+        Slot slot = new Slot(in.bytes());
+        slot.hasBodyRow = in.flag();
+        slot.learn(in.bytes(), in.text());
+        slot.inOlderFormat = in.format() < RecordReader.FORMAT;
+        readContents(slot, in, pins);
+        return slot;
     }
 
     private void writeContents(Slot slot, int replaced, boolean asChanges, RecordWriter out) {
@@ -99,7 +91,7 @@ final class SlotFormat {
         out.number(0);
     }
 
-    private void readContents(Slot slot, RecordReader in, Slot.PinReader pins) {
+    void readContents(Slot slot, RecordReader in, Slot.PinReader pins) {
         boolean paired = in.format() >= 4;
         int heldAndLoaded = in.count();
         slot.held = heldAndLoaded & Slot.ALL_SERVICES;

@@ -59,7 +59,7 @@ public final class SlotLog {
     }
 
     void write(Slot slot) {
-        if (slot.image != Slot.UNLOGGED && !slot.inherited && slot.loggedBytes == slot.constantBytes()) {
+        if (slot.image != Slot.UNLOGGED && !slot.inOlderFormat && slot.loggedBytes == slot.constantBytes()) {
             format.writeChange(slot, images - slot.image, nextItem());
         } else {
             beginAnew(slot);
@@ -81,7 +81,7 @@ public final class SlotLog {
             ring[placeOf(slot.image)] = null;
             allowedBytes -= allowanceOf(slot);
             slot.image = Slot.UNLOGGED;
-            slot.inherited = false;
+            slot.inOlderFormat = false;
         }
     }
 
@@ -103,25 +103,22 @@ public final class SlotLog {
 
     /** Reads what earlier leaders have written. */
     void recover(Slot.PinReader pins, Consumer<Slot> found) {
-        List<@Nullable Slot> read = new ArrayList<>();
+        SlotReplay replay = new SlotReplay(format, pins);
         store.scan(keyOf(0), keyOf(-1), (key, row) -> {
-            RecordReader in = SlotFormat.readRow(row);
-            while (in.hasMore()) {
-                format.readItem(in, pins, read);
-            }
+            replay.read(row);
             nextRow = Bytes.longAt(key, 1);
-            rows.add(new Row(keyOf(nextRow++), read.size(), row.size()));
+            rows.add(new Row(keyOf(nextRow++), replay.images(), row.size()));
             storedBytes += row.size();
             return true;
         });
         bytesBeforeEntry = storedBytes;
-        for (Slot slot : read) {
+        for (int image = 0; image < replay.images(); image++) {
+            Slot slot = replay.slotOf(image);
             if (slot != null && slot.hasBodyRow) {
                 slot.learn(Objects.requireNonNull(store.get(bodyKeyOf(slot)), "a slot has no body"), "");
             }
             add(slot);
             if (slot != null) {
-                slot.inherited = true;
                 found.accept(slot);
             }
         }

@@ -27,6 +27,7 @@ class SlotLogTest {
 
     private final NavigableMap<ByteString, ByteString> rows = new TreeMap<>(Bytes::compare);
     private final Random random = new Random(1);
+    private int callsRead;
     private Slots slots = lead();
 
     @Test
@@ -71,6 +72,37 @@ class SlotLogTest {
         slots.seal();
 
         assertThat(storedBytes() - before).isLessThan(20);
+    }
+
+    @Test
+    void aNewLeaderDecodesNoSlotThatHasEnded() {
+        for (int order = 0; order < 20; order++) {
+            slots.pin(slotOf(order), new Call(slotOf(order), order));
+        }
+        slots.seal();
+        for (int order = 5; order < 20; order++) {
+            slots.unpin(slotOf(order), slotOf(order).pins);
+        }
+        slots.seal();
+
+        assertThat(contentsOf(lead())).hasSize(5);
+        assertThat(callsRead).isEqualTo(5);
+    }
+
+    @Test
+    void aNewLeaderDoesNotLogAgainWhatItHasInherited() {
+        slots.pin(slotOf(0), new Call(slotOf(0), 0)).replace(0, new State("x".repeat(1000), List.of(1L)));
+        slots.seal();
+        ByteString image = rows.firstKey();
+        int before = storedBytes();
+
+        slots = lead();
+        slotOf(0).replace(1, new State("", List.of(2L)));
+        slots.seal();
+
+        assertThat(rows).containsKey(image);
+        assertThat(storedBytes() - before).isLessThan(20);
+        assertThat(contentsOf(lead())).isEqualTo(contentsOf(slots));
     }
 
     private Slot slotOf(int order) {
@@ -130,7 +162,10 @@ class SlotLogTest {
         for (int service = 0; service < SERVICES; service++) {
             led.admit(service, new StateLayout(), null);
         }
-        led.recover((_, slot, record) -> new Call(slot, record.count()));
+        led.recover((_, slot, record) -> {
+ callsRead++;
+ return new Call(slot, record.count());
+ });
         return led;
     }
 
