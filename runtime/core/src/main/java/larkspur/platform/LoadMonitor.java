@@ -37,12 +37,6 @@ public final class LoadMonitor {
 
     private static final Duration LONGEST_GOOD_WAIT = Duration.ofMillis(50);
 
-    /** Work that can wait shrinks at this usual delay, which is before the node would hand groups to its peers. */
-    private static final Duration DELAY_TO_GIVE_WAY = Duration.ofMillis(25);
-
-    /** A loop that is no busier than this has its delay from elsewhere, such as a slow disk. */
-    private static final double HARMLESS_SHARE = 0.5;
-
     /** Headroom leaves the loop enough to work off its waiting input in this time. */
     private static final Duration DRAIN_TIME = Duration.ofMillis(750);
 
@@ -59,8 +53,8 @@ public final class LoadMonitor {
 
     private final Loop loop;
     private final Samples lateness = new Samples(RECENT_BEATS);
-    private final Samples lastSecondsDelays = new Samples(BEATS_A_SECOND);
-    private final Samples delays = new Samples(5 * BEATS_A_SECOND);
+    private final UsualWait delay = new UsualWait();
+    private final UsualWait stall = new UsualWait();
     private final Samples turns = new Samples(8 * BEATS_A_SECOND);
     private final Samples syncs = new Samples(16);
 
@@ -83,7 +77,6 @@ public final class LoadMonitor {
 
     private long queueNanos;
     private long longestRecentTurnNanos;
-    private long usualDelayNanos;
     private long pauseNanos;
     private long stalledNanos;
     private long accepted;
@@ -137,12 +130,7 @@ public final class LoadMonitor {
     /** By what factor work of this kind may grow. Under 1, it should shrink by that factor. */
     public double headroom(Priority priority) {
         double busy = Math.max(busyShare, 0.01);
-        double spare = Math.max(0, priority.mostBusy - (double) queueNanos / DRAIN_TIME.toNanos()) / busy;
-        if (priority == Priority.NEW_ORDERS) {
-            return spare;
-        }
-        double prompt = (double) DELAY_TO_GIVE_WAY.toNanos() / Math.max(1, usualDelayNanos);
-        return Math.min(spare, Math.max(prompt, HARMLESS_SHARE / busy));
+        return Math.max(0, priority.mostBusy - (double) queueNanos / DRAIN_TIME.toNanos()) / busy;
     }
 
     /** Whether input may just have waited for longer than the latency limits allow. */
@@ -155,7 +143,12 @@ public final class LoadMonitor {
      * seconds' if that still goes on. So grave trouble shows within a second, as does relief, and a single stall never does.
      */
     public Duration usualDelay() {
-        return Duration.ofNanos(usualDelayNanos);
+        return Duration.ofNanos(delay.nanos);
+    }
+
+    /** The same for single turns and syncs alone. The rest of the usual delay is a queue, which less work would shorten. */
+    public Duration usualStall() {
+        return Duration.ofNanos(stall.nanos);
     }
 
     /** The longest that input had to wait for one turn of the loop in the last 8 s. On a busy node that is its last collection. */
@@ -237,11 +230,22 @@ public final class LoadMonitor {
         longestRecentTurnNanos = turns.reachedBy(0);
         longestStretchInBeatNanos = 0;
         longestTurnInBeatNanos = 0;
-        long delayNanos = Math.max(longestStretchNanos, syncs.reachedBy(0.25));
-        lastSecondsDelays.add(delayNanos);
-        delays.add(delayNanos);
-        usualDelayNanos = Math.max(
-                lastSecondsDelays.reachedBy(0.8),
-                Math.min(delays.reachedBy(1 / 3.0), lastSecondsDelays.reachedBy(0.2)));
+        long syncNanos = syncs.reachedBy(0.25);
+        delay.add(Math.max(longestStretchNanos, syncNanos));
+        stall.add(Math.max(longestTurnNanos, syncNanos));
+    }
+
+    /** Takes each beat's longest wait. See {@link #usualDelay}. */
+    private static final class UsualWait {
+        private final Samples lastSecond = new Samples(BEATS_A_SECOND);
+        private final Samples lastFive = new Samples(5 * BEATS_A_SECOND);
+        long nanos;
+
+        void add(long waitNanos) {
+            lastSecond.add(waitNanos);
+            lastFive.add(waitNanos);
+            nanos = Math.max(
+                    lastSecond.reachedBy(0.8), Math.min(lastFive.reachedBy(1 / 3.0), lastSecond.reachedBy(0.2)));
+        }
     }
 }

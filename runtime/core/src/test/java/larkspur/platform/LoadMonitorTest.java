@@ -63,10 +63,8 @@ class LoadMonitorTest {
     }
 
     @Test
-    void aBacklogGivesWayToLongDelaysUnlessTheLoopIsMostlyIdle() {
+    void aBacklogMayGrowWhileTheLoopHasTimeToSpareThoughItsDelaysAreLong() {
         work(50, 30, 20);
-        assertThat(mayGrow()).containsExactly(Priority.NEW_ORDERS);
-        work(50, 30, 70);
         assertThat(mayGrow()).containsExactly(Priority.values());
     }
 

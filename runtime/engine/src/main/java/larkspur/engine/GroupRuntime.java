@@ -82,7 +82,8 @@ final class GroupRuntime implements Store.Leader {
         }
         this.siblings = new SiblingGroups(
                 services.stream().map(service -> service.store).toList(), others, router);
-        Map<Integer, ServiceRuntime> numbered = services.stream().collect(Collectors.toMap(service -> service.store.number(), service -> service));
+        Map<Integer, ServiceRuntime> numbered =
+                services.stream().collect(Collectors.toMap(service -> service.store.number(), service -> service));
         group.slots()
                 .recover((service, slot, record) ->
                         requireNonNull(numbered.get(service)).dispatcher().recover(slot, record));

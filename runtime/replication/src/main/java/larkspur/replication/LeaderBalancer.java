@@ -49,6 +49,9 @@ final class LeaderBalancer {
     /** Taking groups over makes a node slow for a moment. */
     private static final Duration SETTLING = Duration.ofSeconds(4);
 
+    /** A slight lack of CPU takes this long to make as many requests late as one hand-over does. Many are over sooner. */
+    private static final Duration PATIENCE = Duration.ofSeconds(5);
+
     /** A node that loses this much more of its CPU to its host than a peer does is fast only while it leads nothing. */
     private static final double MORE_STOLEN = 0.15;
 
@@ -62,6 +65,7 @@ final class LeaderBalancer {
     private int inherited;
     private long mayGiveAt;
     private long mayInheritAt;
+    private long movedAt;
 
     LeaderBalancer(Machine machine, NodeLoads loads) {
         this.self = machine.node();
@@ -69,6 +73,7 @@ final class LeaderBalancer {
         this.loads = loads;
         this.mayGiveAt = loop.nanoTime();
         this.mayInheritAt = mayGiveAt;
+        this.movedAt = mayGiveAt;
         this.rest = new Rest(loop);
     }
 
@@ -85,10 +90,11 @@ final class LeaderBalancer {
         peers.remove(self);
         loads.report(work, !rest.isOver(1) || loop.nanoTime() - mayInheritAt < 0, peers);
         if (inherited > inheritedBefore) {
+            movedAt = loop.nanoTime();
             giveNothingFor(SETTLING);
         } else if (peers.stream().noneMatch(node -> asHeir(node).isPresent())) {
             giveNothingFor(DOUBT);
-        } else if (loop.nanoTime() - mayGiveAt >= 0 || loads.isRemote()) {
+        } else if ((loop.nanoTime() - mayGiveAt >= 0 && !maySoonPass()) || loads.isRemote()) {
             giveAway(replicas);
         }
     }
@@ -148,6 +154,13 @@ final class LeaderBalancer {
                 && own.getBusyShare() < peer.getBusyShare() + CLEARLY_BUSIER;
     }
 
+    /** Whether a slight lack of CPU is only a few seconds old, or may be what the last hand-over has left. */
+    private boolean maySoonPass() {
+        return loads.isOnlyShortOfCpu()
+                && (loads.own().getBestMillis() <= NodeLoads.SLOW_MILLIS
+                        || loop.nanoTime() - movedAt < PATIENCE.toNanos());
+    }
+
     private static boolean losesMoreCpu(LoadReport node, LoadReport peer) {
         return node.getStolenShare() > peer.getStolenShare() + MORE_STOLEN;
     }
@@ -171,6 +184,9 @@ final class LeaderBalancer {
         Map<Integer, Integer> taken = new HashMap<>();
         IntPredicate underHalf = node -> counts.sharedWith(node).isUnderHalf(node, taken.getOrDefault(node, 0));
         Comparator<Integer> fullLast = Comparator.comparing(node -> !underHalf.test(node));
+        // A slight lack of CPU would only move to an heir that became as busy as this node.
+        double evenShare =
+                loads.isOnlyShortOfCpu() ? loads.own().getBusyShare() - CLEARLY_BUSIER : Double.POSITIVE_INFINITY;
         int given = 0;
         for (Replica replica : led) {
             for (int node : replica.possibleHeirs().stream().sorted(fullLast).toList()) {
@@ -180,7 +196,8 @@ final class LeaderBalancer {
                         && (isSickBeside(peer) || underHalf.test(node))
                         && !isTheTrouble(replica, usualBytes, peer)
                         && peer.getBusyShare() + added.getOrDefault(node, 0.0) + costOf(replica, peer)
-                                <= mostBusy(peer)) {
+                                <= Math.min(mostBusy(peer), evenShare)) {
+                    evenShare -= costOf(replica, peer);
                     added.merge(node, costOf(replica, peer), Double::sum);
                     replica.giveWayTo(node);
                     taken.merge(node, 1, Integer::sum);
@@ -190,15 +207,17 @@ final class LeaderBalancer {
             }
         }
         if (given > 0) {
+            movedAt = loop.nanoTime();
             rest.begin();
             giveNothingFor(ROUND);
             LOG.warn(
-                    "Handing {} of {} busy groups to nodes {}, since this node holds requests up for {} ms, of which {} on its links. Its loop is {}% busy",
+                    "Handing {} of {} busy groups to nodes {}, since this node holds requests up for {} ms, of which {} on its links and {} in one turn or sync. Its loop is {}% busy",
                     given,
                     led.size(),
                     added.keySet(),
                     delayMillis,
                     loads.own().getLinkMillis(),
+                    loads.stallMillis(),
                     Math.round(100 * loads.own().getBusyShare()));
         }
     }

@@ -131,6 +131,16 @@ final class NodeLoads {
         return own;
     }
 
+    /** Whether this node is at most a little slow, and only because work queues for its CPU. */
+    boolean isOnlyShortOfCpu() {
+        return delayMillis(own) < GRAVE_MILLIS && stallMillis() + own.getLinkMillis() <= FIT_MILLIS;
+    }
+
+    /** See {@link LoadMonitor#usualStall}. */
+    long stallMillis() {
+        return monitor.usualStall().toMillis();
+    }
+
     /** Empty if the node has been silent lately. */
     Optional<LoadReport> of(int node) {
         return Optional.ofNullable(peers.get(node)).filter(this::isHeard).map(peer -> peer.report);

@@ -52,6 +52,7 @@ class SickNodeTest {
     private int reportsStillReach = -1;
     private boolean stolen;
     private final int[] mostLed = new int[3];
+    private boolean stolenInSlices;
     private int terms;
     private long slowestNanos;
 
@@ -249,6 +250,27 @@ class SickNodeTest {
     }
 
     @Test
+    void aFewSecondsOfTooLittleCpuMoveNothing() {
+        stolenInSlices = true;
+        run(4);
+        assertThat(terms).isZero();
+
+        stolenInSlices = false;
+        run(10);
+        assertThat(terms).isZero();
+    }
+
+    @Test
+    void aNodeThatStaysShortOfCpuGivesGroupsOnlyUntilItIsNoBusierThanItsHeirs() {
+        stolenInSlices = true;
+        run(9);
+        assertThat(led().getFirst()).isBetween(2, 3);
+
+        assertThat(run(12)).isLessThan(LIMIT);
+        assertThat(terms).isZero();
+    }
+
+    @Test
     void aStallMovesNothing() {
         cluster.process(0).spend(Duration.ofMillis(500));
         run(10);
@@ -321,9 +343,26 @@ class SickNodeTest {
                 boolean stalls = (stolen && node == 0) || (stallsIfLeading.contains(node) && leaders.contains(node));
                 cluster.process(node).spend(Duration.ofMillis(stalls ? 33 : 0));
             }
+            if (stolenInSlices && step % 10 == 0) {
+                stealSlices(13);
+            }
             simulation.runFor(Duration.ofMillis(10));
         }
         return Duration.ofNanos(slowestNanos);
+    }
+
+    /** Node 0 gets its turns between the slices, but no sleep. */
+    private void stealSlices(int count) {
+        if (count > 0) {
+            cluster.process(0).loop().schedule(Duration.ZERO, () -> {
+                cluster.process(0)
+                        .loop()
+                        .load()
+                        .polled(cluster.process(0).loop().nanoTime());
+                cluster.process(0).spend(Duration.ofMillis(2));
+                stealSlices(count - 1);
+            });
+        }
     }
 
     private List<Boolean> remote() {

@@ -2,8 +2,6 @@ package larkspur.engine.transactions;
 
 import com.google.protobuf.ByteString;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.function.Consumer;
@@ -12,7 +10,6 @@ import larkspur.engine.flow.Share;
 import larkspur.replication.Store;
 import larkspur.spi.Bytes;
 import larkspur.spi.Layout;
-import larkspur.spi.RecordReader;
 import larkspur.spi.RecordWriter;
 import org.jspecify.annotations.Nullable;
 

@@ -163,9 +163,9 @@ class SlotLogTest {
             led.admit(service, new StateLayout(), null);
         }
         led.recover((_, slot, record) -> {
- callsRead++;
- return new Call(slot, record.count());
- });
+            callsRead++;
+            return new Call(slot, record.count());
+        });
         return led;
     }
 
