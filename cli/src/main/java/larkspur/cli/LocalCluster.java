@@ -262,8 +262,9 @@ final class LocalCluster {
     }
 
     private static boolean holdsAnything(ClusterMap map, int id) {
-        return map.berths().stream()
-                .anyMatch(berth -> GroupPlacements.nodesNeededBy(berth).contains(id));
+        return map.groupPlacements().stream()
+                .anyMatch(groupPlacement ->
+                        GroupPlacements.nodesNeededBy(groupPlacement).contains(id));
     }
 
     /**

@@ -6,10 +6,10 @@ import larkspur.directory.ClusterMap;
 import larkspur.transport.Terms;
 
 /** The id of a node's cluster, as its peers are told it. A node on an empty folder learns it while it runs. */
-record ClusterTerms(ClusterMap atlas) implements Terms {
+record ClusterTerms(ClusterMap clusterMap) implements Terms {
     @Override
     public String text() {
-        return atlas.history().cluster();
+        return clusterMap.history().cluster();
     }
 
     @Override

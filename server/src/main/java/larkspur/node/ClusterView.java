@@ -118,7 +118,7 @@ record ClusterView(
     }
 
     private void declareGone(int node, boolean mapIsCurrent, Consumer<Topology.Result> callback) {
-        new GoneCheck(directory.atlas(), reports, node).run(doubt -> {
+        new GoneCheck(directory.clusterMap(), reports, node).run(doubt -> {
             Optional<String> refusal = doubt.or(() -> directory.refusalOfGone(node));
             if (refusal.isPresent()) {
                 callback.accept(new Topology.Refused(refusal.get()));

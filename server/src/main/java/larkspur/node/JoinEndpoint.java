@@ -88,18 +88,18 @@ record JoinEndpoint(
 
     private void admit(Exchange exchange, Application application) {
         String url = application.getProfile().getUrl();
-        Optional<NodeRecord> seat = directory.atlas().seatAt(url);
+        Optional<NodeRecord> seat = directory.clusterMap().seatAt(url);
         if (url.equals(settings.profile().getUrl())) {
             exchange.respond(
                     text(409, "--url must be the new node's own, and " + url + " is node " + settings.id() + "'s."));
         } else if (application.hasNode()) {
             // This machine may once have been a founder of another cluster, whose nodes still ask here.
             if (ClusterId.agree(
-                    application.getCluster(), directory.atlas().history().cluster())) {
+                    application.getCluster(), directory.clusterMap().history().cluster())) {
                 directory.locate(application.getNode(), application.getProfile().getPeer());
             }
             exchange.respond(welcome(application.getNode()));
-        } else if (!directory.atlas().hasCluster()) {
+        } else if (!directory.clusterMap().hasCluster()) {
             exchange.respond(text(503, "Its data folder belongs to no cluster yet."));
         } else if (seat.isPresent()) {
             // It has lost its disk, and the directory may be waiting for it. A drain that was ordered goes on.
@@ -111,7 +111,7 @@ record JoinEndpoint(
                             switch (outcome) {
                                 case Directory.Done _ ->
                                     directory
-                                            .atlas()
+                                            .clusterMap()
                                             .seatAt(url)
                                             .map(given -> welcome(given.getNode()))
                                             .orElseGet(() -> text(503, "The node was declared gone at once."));
@@ -127,7 +127,7 @@ record JoinEndpoint(
                 .setFirstHand(firstHand)
                 .setRelease(Releases.CURRENT)
                 .setCalls(list.isConfirmed())
-                .setMap(directory.atlas().since(0))
+                .setMap(directory.clusterMap().since(0))
                 .setConfirmed(directory.isConfirmed());
         return HttpResponse.of(
                 200,

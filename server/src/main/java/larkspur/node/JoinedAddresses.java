@@ -35,9 +35,9 @@ final class JoinedAddresses {
         this.providers = providers;
         this.joinEndpoint = joinEndpoint;
         this.current = welcome;
-        this.lastSetting = ProviderSettings.in(node.directory().atlas().settings());
+        this.lastSetting = ProviderSettings.in(node.directory().clusterMap().settings());
         joinEndpoint.handOn(welcome);
-        node.settings().follow(() -> follow(node.directory().atlas().settings()));
+        node.settings().follow(() -> follow(node.directory().clusterMap().settings()));
         node.cluster().addToReports(report -> {
             if (needsRestart) {
                 report.setDoubt(OTHER_RECORDS);

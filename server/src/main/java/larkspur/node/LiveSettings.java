@@ -170,7 +170,7 @@ public final class LiveSettings {
 
     /** Why this node can't tell yet that a key is not the cluster's. */
     Optional<String> doubt() {
-        if (!directory.atlas().hasCluster()) {
+        if (!directory.clusterMap().hasCluster()) {
             return directory.doubt();
         }
         if (stage == Stage.CATCHING_UP) {
@@ -304,6 +304,6 @@ public final class LiveSettings {
     }
 
     private Settings row() {
-        return directory.atlas().settings();
+        return directory.clusterMap().settings();
     }
 }

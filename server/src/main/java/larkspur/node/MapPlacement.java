@@ -16,16 +16,16 @@ final class MapPlacement implements Placement {
     static final String SHARED = "orders";
 
     private final ClusterSettings settings;
-    private final ClusterMap atlas;
+    private final ClusterMap clusterMap;
     private final Map<GroupId, List<Integer>> nodes = new HashMap<>();
     private final Map<Integer, List<Integer>> sharing = new HashMap<>();
     private long version;
     private ShardMap heard;
 
-    MapPlacement(ClusterSettings settings, ClusterMap atlas) {
+    MapPlacement(ClusterSettings settings, ClusterMap clusterMap) {
         this.settings = settings;
-        this.atlas = atlas;
-        this.heard = atlas.shardMap();
+        this.clusterMap = clusterMap;
+        this.heard = clusterMap.shardMap();
     }
 
     @Override
@@ -35,7 +35,7 @@ final class MapPlacement implements Placement {
 
     @Override
     public ShardMap shardMap() {
-        return heard.count() > atlas.shardMap().count() ? heard : atlas.shardMap();
+        return heard.count() > clusterMap.shardMap().count() ? heard : clusterMap.shardMap();
     }
 
     @Override
@@ -47,7 +47,7 @@ final class MapPlacement implements Placement {
 
     @Override
     public boolean wantsShard(int shard) {
-        return shard == atlas.shardMap().count() && atlas.splitting().getAsked();
+        return shard == clusterMap.shardMap().count() && clusterMap.splitting().getAsked();
     }
 
     @Override
@@ -59,7 +59,7 @@ final class MapPlacement implements Placement {
     @Override
     public List<Integer> nodesOf(GroupId group) {
         forgetIfOld();
-        return nodes.computeIfAbsent(group, id -> GroupPlacements.nodesOf(atlas.berth(id)));
+        return nodes.computeIfAbsent(group, id -> GroupPlacements.nodesOf(clusterMap.groupPlacement(id)));
     }
 
     @Override
@@ -67,7 +67,7 @@ final class MapPlacement implements Placement {
         forgetIfOld();
         return sharing.computeIfAbsent(
                 node,
-                _ -> atlas.groupsNeeding(node).stream()
+                _ -> clusterMap.groupsNeeding(node).stream()
                         .filter(group -> !group.equals(Directory.GROUP))
                         .map(group -> nodesOfShard(group.shard()))
                         .filter(holders -> holders.contains(node))
@@ -86,8 +86,8 @@ final class MapPlacement implements Placement {
     }
 
     private void forgetIfOld() {
-        if (version != atlas.version()) {
-            version = atlas.version();
+        if (version != clusterMap.version()) {
+            version = clusterMap.version();
             nodes.clear();
             sharing.clear();
         }

@@ -75,7 +75,10 @@ public record Node(
         return stores.status().stream()
                 .allMatch(replica -> replica.leadership() != null
                         && replica.leadership().node()
-                                == directory.atlas().berth(replica.id()).getTarget(0));
+                                == directory
+                                        .clusterMap()
+                                        .groupPlacement(replica.id())
+                                        .getTarget(0));
     }
 
     Opening.Replicas replicas() {
@@ -124,13 +127,13 @@ public record Node(
                         strain.shortOfDisk(),
                         () -> requireNonNull(repairAfter.get())),
                 stores);
-        if (directory.atlas().seats().stream()
+        if (directory.clusterMap().seats().stream()
                 .anyMatch(seat -> seat.getNode() == own.id() && seat.getState() == NodeRecord.State.GONE)) {
             throw WrongFolder.ofGoneNode(own.id());
         }
         LiveSettings live = new LiveSettings(own, world.loop(), world.network(), directory, stores);
-        Function<Gate.Endpoint, Gate> newGate = endpoint ->
-                new AdaptiveGate(world.loop()::recentNanos, world.random(), directory.atlas()::activeNodes, endpoint);
+        Function<Gate.Endpoint, Gate> newGate = endpoint -> new AdaptiveGate(
+                world.loop()::recentNanos, world.random(), directory.clusterMap()::activeNodes, endpoint);
         BiFunction<String, List<HttpClient>, RegionGates> gatesTo = (name, regions) -> new RegionGates(
                 name,
                 LimiterWatch.over(regions, world.loop()::recentNanos),
@@ -139,7 +142,7 @@ public record Node(
                 newGate);
         RegionGates payment = gatesTo.apply("payment", clocks.regions());
         RegionGates warehouse = gatesTo.apply("warehouse", clocks.warehouseRegions());
-        MapPlacement placement = new MapPlacement(settings, directory.atlas());
+        MapPlacement placement = new MapPlacement(settings, directory.clusterMap());
         DiskWatch disks = new DiskWatch(
                 world,
                 Topic.SHORT_OF_DISK,
@@ -175,7 +178,7 @@ public record Node(
                 () -> shape.toBuilder()
                         .setClusterVersion(directory.clusterVersion())
                         .build(),
-                () -> BackedUpSettings.of(directory.atlas()).row());
+                () -> BackedUpSettings.of(directory.clusterMap()).row());
         live.follow(() -> backup.follow(live.backup(), live.revisionOf(ClusterOption.BACKUP)));
         Saga saga = new Saga(
                 own.poisonCustomer()
@@ -184,7 +187,9 @@ public record Node(
                         .withProviderTime(clocks)
                         .withBackupWait(backup.waitOn(placement))
                         .withLineage(new ClusterLineage(
-                                () -> directory.atlas().history().cluster(), directory::restores, own.clusterSecret())),
+                                () -> directory.clusterMap().history().cluster(),
+                                directory::restores,
+                                own.clusterSecret())),
                 stores,
                 placement,
                 shard -> participants(intake, payment.of(shard), warehouse.of(shard), retryBudget));
@@ -224,7 +229,7 @@ public record Node(
                 live,
                 new SettingsEditor(own, live, directory, backup, archive, feed, world.wallClock()),
                 new ShardProbe(world, stores, elections, placement, reports),
-                new Topologies(directory.atlas()),
+                new Topologies(directory.clusterMap()),
                 placement,
                 saga,
                 requests,

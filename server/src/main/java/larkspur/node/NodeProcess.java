@@ -212,9 +212,9 @@ final class NodeProcess {
                 KafkaSink::new,
                 Backup.Setup.real());
         ProviderSettings.addTo(node.settings().options(), regions);
-        network.belongTo(new ClusterTerms(node.directory().atlas()));
+        network.belongTo(new ClusterTerms(node.directory().clusterMap()));
         network.knowClusterVersion(
-                () -> ClusterVersion.in(node.directory().atlas().settings()));
+                () -> ClusterVersion.in(node.directory().clusterMap().settings()));
         node.directory().onAbandoned(reason -> halt(reason, WrongFolder.EXIT_CODE));
         admission
                 .flatMap(JoinState::map)
@@ -223,9 +223,9 @@ final class NodeProcess {
 
         network.locateOthers(id -> peerOrNull(node.directory().peerAddress(id)));
         network.locateMoved(id -> peerOrNull(node.directory().movedFounder(id)));
-        network.knowSeats(node.directory().atlas()::eraOfSeat);
-        network.knowLeavers(node.directory().atlas()::hasLeft);
-        list.start(() -> node.directory().atlas().seats());
+        network.knowSeats(node.directory().clusterMap()::eraOfSeat);
+        network.knowLeavers(node.directory().clusterMap()::hasLeft);
+        list.start(() -> node.directory().clusterMap().seats());
         PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
         new NodeMetrics(loop, node.cluster(), registry).start(settings.dataDir());
         NodeMetrics.show(node, registry);

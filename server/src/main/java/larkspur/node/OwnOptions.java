@@ -140,11 +140,11 @@ final class OwnOptions {
     }
 
     private Map<String, Setting> settings() {
-        return directory.atlas().settings().getByNameMap();
+        return directory.clusterMap().settings().getByNameMap();
     }
 
     private NodeRecord seat() {
-        ClusterMap atlas = directory.atlas();
-        return node < atlas.seats().size() ? atlas.seats().get(node) : NodeRecord.getDefaultInstance();
+        ClusterMap clusterMap = directory.clusterMap();
+        return node < clusterMap.seats().size() ? clusterMap.seats().get(node) : NodeRecord.getDefaultInstance();
     }
 }

@@ -98,7 +98,7 @@ record SettingsEditor(
 
     @Override
     public List<SettingsAccess.Change> changes() {
-        return directory.atlas().settings().getChangesList().stream()
+        return directory.clusterMap().settings().getChangesList().stream()
                 .map(change -> new SettingsAccess.Change(
                         change.getAtMillis(),
                         change.getNamesList().stream()
@@ -127,7 +127,7 @@ record SettingsEditor(
                             option -> texts.getOrDefault(named(option.flag), live.text(option))
                                     .strip())
                     .parse();
-            int shards = directory.atlas().shardMap().count();
+            int shards = directory.clusterMap().shardMap().count();
             Checks.require(
                     next.backlogLimit() >= shards,
                     "--backlog-limit must be at least %d, one order for each shard",

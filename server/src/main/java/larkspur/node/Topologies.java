@@ -11,35 +11,36 @@ import larkspur.directory.v1.NodeRecord;
 
 /** The directory's map in the API's terms. */
 final class Topologies {
-    private final ClusterMap atlas;
+    private final ClusterMap clusterMap;
     private Topology latest;
 
-    Topologies(ClusterMap atlas) {
-        this.atlas = atlas;
-        this.latest = of(atlas);
+    Topologies(ClusterMap clusterMap) {
+        this.clusterMap = clusterMap;
+        this.latest = of(clusterMap);
     }
 
     Topology current() {
-        if (latest.version() != atlas.version()) {
-            latest = of(atlas);
+        if (latest.version() != clusterMap.version()) {
+            latest = of(clusterMap);
         }
         return latest;
     }
 
-    private static Topology of(ClusterMap atlas) {
-        Set<Integer> holders = atlas.berths().stream()
+    private static Topology of(ClusterMap clusterMap) {
+        Set<Integer> holders = clusterMap.groupPlacements().stream()
                 .map(GroupPlacements::nodesNeededBy)
                 .flatMap(List::stream)
                 .collect(Collectors.toSet());
         return new Topology(
-                atlas.version(),
-                atlas.history().era().getId(),
-                atlas.seats().stream()
+                clusterMap.version(),
+                clusterMap.history().era().getId(),
+                clusterMap.seats().stream()
                         .map(seat -> node(seat, holders.contains(seat.getNode())))
                         .toList(),
-                atlas.berths().stream().map(Topologies::group).toList(),
+                clusterMap.groupPlacements().stream().map(Topologies::group).toList(),
                 new Topology.Splits(
-                        atlas.splitting().getWanted(), atlas.splitting().getWaitsFor()));
+                        clusterMap.splitting().getWanted(),
+                        clusterMap.splitting().getWaitsFor()));
     }
 
     private static Topology.Node node(NodeRecord seat, boolean holdsAnything) {
@@ -53,13 +54,13 @@ final class Topologies {
                 seat.getNode(), seat.getProfile().getUrl(), seat.getProfile().getZone(), state);
     }
 
-    private static Topology.Group group(GroupPlacement berth) {
+    private static Topology.Group group(GroupPlacement groupPlacement) {
         return new Topology.Group(
-                berth.getService(),
-                berth.getShard(),
-                berth.getTargetList(),
-                berth.getRecorded().getVotersList(),
-                berth.getRecorded().getLearnersList(),
-                berth.getUnfinished() || !GroupPlacements.isOnTarget(berth));
+                groupPlacement.getService(),
+                groupPlacement.getShard(),
+                groupPlacement.getTargetList(),
+                groupPlacement.getRecorded().getVotersList(),
+                groupPlacement.getRecorded().getLearnersList(),
+                groupPlacement.getUnfinished() || !GroupPlacements.isOnTarget(groupPlacement));
     }
 }

@@ -98,19 +98,19 @@ final class KeyedCluster {
 
     void join(int node, String... keys) {
         submit(Command.newBuilder().setJoin(profile(node)));
-        MapFile.saveWelcome(cluster.disk(node), atlas(0).since(0));
+        MapFile.saveWelcome(cluster.disk(node), clusterMap(0).since(0));
         start(node, keys);
         run(20);
     }
 
     void drain(int node) {
         submit(Command.newBuilder().setDrain(node));
-        simulation.runUntil(() -> atlas(0).hasLeft(node), PATIENCE);
+        simulation.runUntil(() -> clusterMap(0).hasLeft(node), PATIENCE);
         run(5);
     }
 
-    ClusterMap atlas(int node) {
-        return nodes.get(node).directory().atlas();
+    ClusterMap clusterMap(int node) {
+        return nodes.get(node).directory().clusterMap();
     }
 
     Node node(int number) {

@@ -81,7 +81,7 @@ class LiveSettingsTest {
         KeyedCluster cluster = new KeyedCluster(3);
         cluster.join(3);
         List<Integer> all = List.of(0, 1, 2, 3);
-        long before = cluster.atlas(3).settings().getNumber();
+        long before = cluster.clusterMap(3).settings().getNumber();
         all.forEach(cluster::stop);
         cluster.run(1);
         cluster.start(3);
@@ -90,7 +90,7 @@ class LiveSettingsTest {
         all.forEach(cluster.network()::isolate);
 
         assertThat(Set.copyOf(cluster.watch(seconds, all, OLD).get(OLD))).containsOnly(503);
-        assertThat(cluster.atlas(3).settings().getNumber()).isEqualTo(before);
+        assertThat(cluster.clusterMap(3).settings().getNumber()).isEqualTo(before);
 
         cluster.network().heal();
         assertThat(Set.copyOf(cluster.watch(15, all, OLD).get(OLD))).isSubsetOf(503, 401);
@@ -323,7 +323,7 @@ class LiveSettingsTest {
         KeyedCluster cluster = new KeyedCluster(3);
         cluster.roll(List.of(0), NEW);
 
-        assertThat(cluster.atlas(0).since(0).toByteString().toString(ISO_8859_1))
+        assertThat(cluster.clusterMap(0).since(0).toByteString().toString(ISO_8859_1))
                 .contains("--storefront-key")
                 .doesNotContain(OLD, NEW, OPERATOR_KEY);
         for (String path : List.of("/v1/cluster", "/v1/topology", "/v1/nodes", "/readyz", "/metrics")) {

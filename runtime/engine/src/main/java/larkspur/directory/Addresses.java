@@ -20,14 +20,14 @@ final class Addresses {
     private record Claim(String peer, long atNanos, boolean firstHand) {}
 
     private final Loop loop;
-    private final ClusterMap atlas;
+    private final ClusterMap clusterMap;
     private final Map<Integer, Claim> claims = new HashMap<>();
     /** When each founder last said itself that it is where the map has it. */
     private final Map<Integer, Claim> founders = new HashMap<>();
 
-    Addresses(Loop loop, ClusterMap atlas) {
+    Addresses(Loop loop, ClusterMap clusterMap) {
         this.loop = loop;
-        this.atlas = atlas;
+        this.clusterMap = clusterMap;
     }
 
     /** As HOST:PORT, or null for a node that the map doesn't have. */
@@ -40,7 +40,7 @@ final class Addresses {
 
     /** The founders of which either the map or the settings have an old URL. */
     List<Integer> sought() {
-        return IntStream.range(0, atlas.founding().founders().size())
+        return IntStream.range(0, clusterMap.founding().founders().size())
                 .filter(this::isSought)
                 .boxed()
                 .toList();
@@ -61,17 +61,18 @@ final class Addresses {
     }
 
     private boolean isSought(int founder) {
-        return !atlas.seats()
+        return !clusterMap
+                .seats()
                 .get(founder)
                 .getProfile()
                 .getUrl()
-                .equals(atlas.founding().founders().get(founder).getUrl());
+                .equals(clusterMap.founding().founders().get(founder).getUrl());
     }
 
     void hear(int node, String peer) {
         if (peer.equals(listed(node))) {
             claims.remove(node);
-            if (node < atlas.founding().founders().size()) {
+            if (node < clusterMap.founding().founders().size()) {
                 founders.put(node, new Claim(peer, loop.nanoTime(), true));
             }
         } else if (listed(node) != null) {
@@ -94,8 +95,8 @@ final class Addresses {
     }
 
     private @Nullable String listed(int node) {
-        return node >= 0 && node < atlas.seats().size()
-                ? atlas.seats().get(node).getProfile().getPeer()
+        return node >= 0 && node < clusterMap.seats().size()
+                ? clusterMap.seats().get(node).getProfile().getPeer()
                 : null;
     }
 

@@ -15,13 +15,13 @@ final class AwaitedVotes {
     private static final Duration SILENCE = Duration.ofMinutes(1);
 
     private final Loop loop;
-    private final ClusterMap atlas;
+    private final ClusterMap clusterMap;
     private final Map<Integer, Long> silentSinceNanos = new HashMap<>();
 
-    AwaitedVotes(Loop loop, ClusterMap atlas) {
+    AwaitedVotes(Loop loop, ClusterMap clusterMap) {
         this.loop = loop;
-        this.atlas = atlas;
-        for (int founder = 0; founder < atlas.founding().founders().size(); founder++) {
+        this.clusterMap = clusterMap;
+        for (int founder = 0; founder < clusterMap.founding().founders().size(); founder++) {
             silentSinceNanos.put(founder, loop.nanoTime());
         }
     }
@@ -42,6 +42,6 @@ final class AwaitedVotes {
     boolean isEmpty() {
         return silentSinceNanos.entrySet().stream()
                 .allMatch(node ->
-                        atlas.hasRetired(node.getKey()) || loop.nanoTime() - node.getValue() > SILENCE.toNanos());
+                        clusterMap.hasRetired(node.getKey()) || loop.nanoTime() - node.getValue() > SILENCE.toNanos());
     }
 }

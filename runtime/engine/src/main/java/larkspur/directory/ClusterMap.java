@@ -21,11 +21,11 @@ import larkspur.directory.v1.Splitting;
 import larkspur.platform.ShardMap;
 import larkspur.replication.GroupId;
 
-/** One copy of the map: a seat for each node, a berth for each group, and the cluster's settings. Rows are replaced, and never removed. */
+/** One copy of the map: a seat for each node, a placement for each group, and the cluster's settings. Rows are replaced, and never removed. */
 public final class ClusterMap {
     private final Founding founding;
     private final List<NodeRecord> seats = new ArrayList<>();
-    private final Map<GroupId, GroupPlacement> berths = new LinkedHashMap<>();
+    private final Map<GroupId, GroupPlacement> groupPlacements = new LinkedHashMap<>();
     private final Map<Integer, Set<GroupId>> groupsByNode = new HashMap<>();
     private String cluster = ClusterId.NONE;
     private List<Era> eras = List.of();
@@ -42,15 +42,15 @@ public final class ClusterMap {
                     .setProfile(founding.founders().get(node).toBuilder().addAllServices(founding.servicesOf(node)))
                     .build());
         }
-        founding.berths().forEach(this::put);
+        founding.groupPlacements().forEach(this::put);
     }
 
     /** Another node's whole map. */
     public static ClusterMap of(Founding founding, News map) {
-        ClusterMap atlas = new ClusterMap(founding);
-        atlas.identify(map.getCluster());
-        atlas.apply(map);
-        return atlas;
+        ClusterMap clusterMap = new ClusterMap(founding);
+        clusterMap.identify(map.getCluster());
+        clusterMap.apply(map);
+        return clusterMap;
     }
 
     public Settings settings() {
@@ -85,12 +85,12 @@ public final class ClusterMap {
                 .count();
     }
 
-    public Collection<GroupPlacement> berths() {
-        return Collections.unmodifiableCollection(berths.values());
+    public Collection<GroupPlacement> groupPlacements() {
+        return Collections.unmodifiableCollection(groupPlacements.values());
     }
 
     public Splitting splitting() {
-        return berth(Directory.GROUP).getSplitting();
+        return groupPlacement(Directory.GROUP).getSplitting();
     }
 
     /** The group whose turn it is to split, if the services share one. */
@@ -99,13 +99,13 @@ public final class ClusterMap {
     }
 
     boolean has(GroupId group) {
-        return berths.containsKey(group);
+        return groupPlacements.containsKey(group);
     }
 
     /** A group that has been split off, and that the map does not have yet, is where its parent is. */
-    public GroupPlacement berth(GroupId group) {
+    public GroupPlacement groupPlacement(GroupId group) {
         if (group.shard() >= shardMap.count()) {
-            GroupPlacement parent = berth(new GroupId(group.name(), shardMap.parentOf(group.shard())));
+            GroupPlacement parent = groupPlacement(new GroupId(group.name(), shardMap.parentOf(group.shard())));
             return GroupPlacement.newBuilder()
                     .setService(group.name())
                     .setShard(group.shard())
@@ -114,7 +114,7 @@ public final class ClusterMap {
                     .setRecorded(parent.getRecorded())
                     .build();
         }
-        return Objects.requireNonNull(berths.get(group), "the cluster has no such group");
+        return Objects.requireNonNull(groupPlacements.get(group), "the cluster has no such group");
     }
 
     /** Whether the node is draining, drained or gone. */
@@ -163,7 +163,9 @@ public final class ClusterMap {
         }
         if (known < version) {
             seats.stream().filter(seat -> seat.getVersion() > known).forEach(news::addSeats);
-            berths.values().stream().filter(berth -> berth.getVersion() > known).forEach(news::addBerths);
+            groupPlacements.values().stream()
+                    .filter(groupPlacement -> groupPlacement.getVersion() > known)
+                    .forEach(news::addBerths);
         }
         if (known < settings.getVersion()) {
             news.setSettings(settings);
@@ -247,17 +249,18 @@ public final class ClusterMap {
         version = Math.max(version, changed.getVersion());
     }
 
-    void put(GroupPlacement berth) {
-        GroupId group = GroupPlacements.idOf(berth);
-        GroupPlacement old = berths.put(group, berth);
+    void put(GroupPlacement groupPlacement) {
+        GroupId group = GroupPlacements.idOf(groupPlacement);
+        GroupPlacement old = groupPlacements.put(group, groupPlacement);
         if (group.shard() >= shardMap.count()) {
             shardMap = new ShardMap(shardMap.founded(), group.shard() + 1);
         }
         if (old != null) {
             GroupPlacements.nodesNeededBy(old).forEach(node -> groupsOf(node).remove(group));
         }
-        GroupPlacements.nodesNeededBy(berth).forEach(node -> groupsOf(node).add(group));
-        version = Math.max(version, berth.getVersion());
+        GroupPlacements.nodesNeededBy(groupPlacement)
+                .forEach(node -> groupsOf(node).add(group));
+        version = Math.max(version, groupPlacement.getVersion());
     }
 
     private Set<GroupId> groupsOf(int node) {

@@ -33,14 +33,14 @@ public final class ClusterVersion {
      *
      * @param running a node's release, or nothing if the node is silent
      */
-    static Optional<String> objectionTo(Setting wanted, ClusterMap atlas, IntFunction<Optional<Release>> running) {
+    static Optional<String> objectionTo(Setting wanted, ClusterMap clusterMap, IntFunction<Optional<Release>> running) {
         long version = wanted.getDigest();
-        if (version < in(atlas.settings())) {
-            return Optional.of("%s is %d, and can't be lowered".formatted(NAME, in(atlas.settings())));
+        if (version < in(clusterMap.settings())) {
+            return Optional.of("%s is %d, and can't be lowered".formatted(NAME, in(clusterMap.settings())));
         }
-        for (NodeRecord seat : atlas.seats()) {
+        for (NodeRecord seat : clusterMap.seats()) {
             Optional<Release> release = running.apply(seat.getNode());
-            if (release.isEmpty() && !atlas.hasLeft(seat.getNode())) {
+            if (release.isEmpty() && !clusterMap.hasLeft(seat.getNode())) {
                 return Optional.of("%s can't be raised while node %d is silent. Start it, or drain it"
                         .formatted(NAME, seat.getNode()));
             }

@@ -15,17 +15,18 @@ final class ColdStartWait {
     private static final int STEPS = 3 * STEPS_PER_HEARTBEAT;
 
     private final Loop loop;
-    private final ClusterMap atlas;
+    private final ClusterMap clusterMap;
     private final Runnable onEnd;
     private int stepsLeft;
     private boolean prolonged;
 
-    ColdStartWait(Loop loop, ClusterMap atlas, Runnable onEnd) {
+    ColdStartWait(Loop loop, ClusterMap clusterMap, Runnable onEnd) {
         this.loop = loop;
-        this.atlas = atlas;
+        this.clusterMap = clusterMap;
         this.onEnd = onEnd;
         // A cluster that is being founded has had no other nodes, and one of a single node can't have any.
-        this.stepsLeft = atlas.version() > 0 && atlas.founding().founders().size() > 1 ? STEPS : 0;
+        this.stepsLeft =
+                clusterMap.version() > 0 && clusterMap.founding().founders().size() > 1 ? STEPS : 0;
     }
 
     void start() {
@@ -52,9 +53,9 @@ final class ColdStartWait {
     void hear(int node, Stamp stamp) {
         if (isOn()
                 && !prolonged
-                && atlas.hasLeft(node)
-                && (stamp.getVersion() < atlas.seats().get(node).getVersion()
-                        || atlas.history().relationOf(stamp) == History.Relation.APART)) {
+                && clusterMap.hasLeft(node)
+                && (stamp.getVersion() < clusterMap.seats().get(node).getVersion()
+                        || clusterMap.history().relationOf(stamp) == History.Relation.APART)) {
             prolonged = true;
             stepsLeft = 3 * STEPS;
         }
@@ -70,6 +71,6 @@ final class ColdStartWait {
     }
 
     private Duration step() {
-        return HeartbeatSender.heartbeatPeriod(atlas).dividedBy(STEPS_PER_HEARTBEAT);
+        return HeartbeatSender.heartbeatPeriod(clusterMap).dividedBy(STEPS_PER_HEARTBEAT);
     }
 }

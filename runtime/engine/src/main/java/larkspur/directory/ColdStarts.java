@@ -27,12 +27,12 @@ final class ColdStarts {
     /** The latest of a group, in the table that services leave to it. So the next leader reports it, if this one could not. */
     private static final ByteString ROW = ByteString.copyFrom(new byte[] {0, 'c'});
 
-    private final ClusterMap atlas;
+    private final ClusterMap clusterMap;
     private final Stores stores;
     private final Map<GroupId, LogPosition> latest = new HashMap<>();
 
-    ColdStarts(ClusterMap atlas, Stores stores) {
-        this.atlas = atlas;
+    ColdStarts(ClusterMap clusterMap, Stores stores) {
+        this.clusterMap = clusterMap;
         this.stores = stores;
     }
 
@@ -41,7 +41,7 @@ final class ColdStarts {
         LogPosition first = stores.committed(group);
         if (store.isColdStart()
                 && first.getIndex() > 1
-                && atlas.berth(group).getRecorded().getVotersCount() > 1) {
+                && clusterMap.groupPlacement(group).getRecorded().getVotersCount() > 1) {
             store.put(ROW, first.toByteString());
         }
         ByteString row = store.get(ROW);
@@ -50,9 +50,9 @@ final class ColdStarts {
         }
     }
 
-    Optional<LogPosition> unrecorded(GroupPlacement berth) {
-        return Optional.ofNullable(latest.get(GroupPlacements.idOf(berth)))
-                .filter(start -> !berth.getColdStartsList().contains(start));
+    Optional<LogPosition> unrecorded(GroupPlacement groupPlacement) {
+        return Optional.ofNullable(latest.get(GroupPlacements.idOf(groupPlacement)))
+                .filter(start -> !groupPlacement.getColdStartsList().contains(start));
     }
 
     /**
@@ -66,7 +66,7 @@ final class ColdStarts {
 
     /** Those of the eras that are new. An entry says nothing of another log, so the list ends where the log may have begun anew. */
     private Stream<LogPosition> directorysStarts(News news) {
-        Era own = atlas.history().era();
+        Era own = clusterMap.history().era();
         return news.getErasList().stream()
                 .filter(era -> era.getStart() >= own.getStart())
                 .takeWhile(Era::hasFirstEntry)
@@ -74,10 +74,10 @@ final class ColdStarts {
                 .map(Era::getFirstEntry);
     }
 
-    private boolean contradict(GroupPlacement berth) {
-        GroupId group = GroupPlacements.idOf(berth);
-        List<LogPosition> known = atlas.berth(group).getColdStartsList();
-        return contradict(group, berth.getColdStartsList().stream().filter(start -> !known.contains(start)));
+    private boolean contradict(GroupPlacement groupPlacement) {
+        GroupId group = GroupPlacements.idOf(groupPlacement);
+        List<LogPosition> known = clusterMap.groupPlacement(group).getColdStartsList();
+        return contradict(group, groupPlacement.getColdStartsList().stream().filter(start -> !known.contains(start)));
     }
 
     private boolean contradict(GroupId group, Stream<LogPosition> starts) {

@@ -35,17 +35,17 @@ final class Commands {
     private Commands() {}
 
     /** @param version of the map that will show the command */
-    static Ruling judge(ClusterMap atlas, Command command, long version) {
+    static Ruling judge(ClusterMap clusterMap, Command command, long version) {
         return switch (command.getKindCase()) {
-            case JOIN -> join(atlas, command.getJoin());
-            case DRAIN -> change(atlas, command.getDrain(), NodeRecord.State.DRAINING);
-            case RESUME -> change(atlas, command.getResume(), NodeRecord.State.ACTIVE);
-            case DECLARE_GONE -> change(atlas, command.getDeclareGone(), NodeRecord.State.GONE);
-            case REFRESH -> new Granted(atlas.seats().getFirst());
-            case DECLARE -> SettingsVote.judge(atlas, command.getDeclare(), version);
-            case CHANGE_SETTINGS -> changeSettings(atlas.settings(), command.getChangeSettings());
+            case JOIN -> join(clusterMap, command.getJoin());
+            case DRAIN -> change(clusterMap, command.getDrain(), NodeRecord.State.DRAINING);
+            case RESUME -> change(clusterMap, command.getResume(), NodeRecord.State.ACTIVE);
+            case DECLARE_GONE -> change(clusterMap, command.getDeclareGone(), NodeRecord.State.GONE);
+            case REFRESH -> new Granted(clusterMap.seats().getFirst());
+            case DECLARE -> SettingsVote.judge(clusterMap, command.getDeclare(), version);
+            case CHANGE_SETTINGS -> changeSettings(clusterMap.settings(), command.getChangeSettings());
             case SPLIT_TO ->
-                Splits.refusalOf(atlas, command.getSplitTo())
+                Splits.refusalOf(clusterMap, command.getSplitTo())
                         .<Ruling>map(Refused::new)
                         .orElseGet(() -> new SplitTo(command.getSplitTo()));
             case KIND_NOT_SET -> new Refused("The directory's leader doesn't know this command. Upgrade it first.");
@@ -63,79 +63,80 @@ final class Commands {
                 : new Refused("The settings have just changed.");
     }
 
-    private static Ruling join(ClusterMap atlas, Profile profile) {
-        Optional<NodeRecord> known = atlas.seatAt(profile.getUrl());
+    private static Ruling join(ClusterMap clusterMap, Profile profile) {
+        Optional<NodeRecord> known = clusterMap.seatAt(profile.getUrl());
         if (known.isPresent()) {
             return new Granted(known.get());
         }
-        if (atlas.founding().founders().size() == 1) {
+        if (clusterMap.founding().founders().size() == 1) {
             return new Refused("A cluster that was created with one node can't grow. Create one with three.");
         }
-        if (atlas.seats().size() >= MOST_NODES) {
+        if (clusterMap.seats().size() >= MOST_NODES) {
             return new Refused("The cluster has used all of its " + MOST_NODES + " node numbers.");
         }
         for (String service : profile.getServicesList()) {
-            if (!atlas.founding().serviceNodes().containsKey(service)) {
+            if (!clusterMap.founding().serviceNodes().containsKey(service)) {
                 return new Refused("The cluster was not created with nodes of its own for '" + service + "'.");
             }
         }
         return new Granted(NodeRecord.newBuilder()
-                .setNode(atlas.seats().size())
+                .setNode(clusterMap.seats().size())
                 .setProfile(profile)
-                .setEra(atlas.history().era().getId())
+                .setEra(clusterMap.history().era().getId())
                 .build());
     }
 
-    private static Ruling change(ClusterMap atlas, int node, NodeRecord.State state) {
-        if (node < 0 || node >= atlas.seats().size()) {
+    private static Ruling change(ClusterMap clusterMap, int node, NodeRecord.State state) {
+        if (node < 0 || node >= clusterMap.seats().size()) {
             return new Refused("There is no node " + node + ".");
         }
-        NodeRecord seat = atlas.seats().get(node);
+        NodeRecord seat = clusterMap.seats().get(node);
         if (seat.getState() == state) {
             return new Granted(seat);
         }
         if (seat.getState() == NodeRecord.State.GONE) {
             return new Refused("Node " + node + " has been declared gone, which is final. Join a new node instead.");
         }
-        for (GroupPlacement berth : atlas.berths()) {
-            if (state == NodeRecord.State.DRAINING && !canSpare(atlas, berth, node)) {
+        for (GroupPlacement groupPlacement : clusterMap.groupPlacements()) {
+            if (state == NodeRecord.State.DRAINING && !canSpare(clusterMap, groupPlacement, node)) {
                 return new Refused(
                         "Without node %d there are too few active nodes for the copies of %s. Add a node first."
-                                .formatted(node, GroupPlacements.idOf(berth)));
+                                .formatted(node, GroupPlacements.idOf(groupPlacement)));
             }
-            if (state == NodeRecord.State.GONE && !keepsMajority(atlas, berth, node)) {
+            if (state == NodeRecord.State.GONE && !keepsMajority(clusterMap, groupPlacement, node)) {
                 return new Refused(("Without node %d, %s might never elect a leader again."
                                 + " Start a node with an empty disk under its URL instead.")
-                        .formatted(node, GroupPlacements.idOf(berth)));
+                        .formatted(node, GroupPlacements.idOf(groupPlacement)));
             }
         }
         return new Granted(seat.toBuilder().setState(state).build());
     }
 
     /** Even a node that holds nothing yet may be where the replicas of an earlier drain have to go. */
-    private static boolean canSpare(ClusterMap atlas, GroupPlacement berth, int node) {
-        if (berth.getTargetCount() == 1) {
-            return berth.getTarget(0) != node;
+    private static boolean canSpare(ClusterMap clusterMap, GroupPlacement groupPlacement, int node) {
+        if (groupPlacement.getTargetCount() == 1) {
+            return groupPlacement.getTarget(0) != node;
         }
-        long others = atlas.seats().stream()
+        long others = clusterMap.seats().stream()
                 .filter(seat -> seat.getNode() != node
                         && seat.getState() == NodeRecord.State.ACTIVE
-                        && atlas.serves(seat, berth.getService()))
+                        && clusterMap.serves(seat, groupPlacement.getService()))
                 .limit(Founding.COPIES)
                 .count();
-        return others == Founding.COPIES || !atlas.serves(atlas.seats().get(node), berth.getService());
+        return others == Founding.COPIES
+                || !clusterMap.serves(clusterMap.seats().get(node), groupPlacement.getService());
     }
 
     /** The map trails the group. At worst, that has removed the live voters that a target left out, and promoted the dead. */
-    private static boolean keepsMajority(ClusterMap atlas, GroupPlacement berth, int node) {
-        List<Integer> voters = GroupPlacements.nodesOf(berth).stream()
+    private static boolean keepsMajority(ClusterMap clusterMap, GroupPlacement groupPlacement, int node) {
+        List<Integer> voters = GroupPlacements.nodesOf(groupPlacement).stream()
                 .filter(each -> each == node
-                        || atlas.stateOf(each) == NodeRecord.State.GONE
-                        || (berth.getRecorded().getVotersList().contains(each)
-                                && !GroupPlacements.mayHaveLeft(berth, each)))
+                        || clusterMap.stateOf(each) == NodeRecord.State.GONE
+                        || (groupPlacement.getRecorded().getVotersList().contains(each)
+                                && !GroupPlacements.mayHaveLeft(groupPlacement, each)))
                 .toList();
         long left = voters.stream()
-                .filter(voter -> voter != node && atlas.stateOf(voter) != NodeRecord.State.GONE)
+                .filter(voter -> voter != node && clusterMap.stateOf(voter) != NodeRecord.State.GONE)
                 .count();
         return !voters.contains(node) || 2 * left > voters.size();
     }

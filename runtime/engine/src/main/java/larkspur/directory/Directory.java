@@ -53,7 +53,7 @@ public final class Directory {
 
     private final LocalNode self;
     private final Stores stores;
-    private final ClusterMap atlas;
+    private final ClusterMap clusterMap;
     private final Vetting vetting;
     private final Addresses addresses;
     private boolean rebuilding;
@@ -91,27 +91,27 @@ public final class Directory {
     public Directory(Founding founding, LocalNode self, Stores stores) {
         this.self = self;
         this.stores = stores;
-        this.atlas = new ClusterMap(founding);
+        this.clusterMap = new ClusterMap(founding);
         News stored = MapFile.load(self.disk());
-        atlas.identify(stored.getCluster());
-        atlas.apply(stored);
-        if (!atlas.hasCluster()) {
+        clusterMap.identify(stored.getCluster());
+        clusterMap.apply(stored);
+        if (!clusterMap.hasCluster()) {
             FolderFlag.rebuilding(self.disk()).set();
         }
         this.rebuilding = FolderFlag.rebuilding(self.disk()).isSet();
-        this.addresses = new Addresses(self.loop(), atlas);
-        this.vetting = new Vetting(self.loop(), atlas, stores, self.node());
-        this.heartbeatSender =
-                new HeartbeatSender(self.loop(), self.network(), self.random(), atlas, this::stamp, this::heartbeat);
+        this.addresses = new Addresses(self.loop(), clusterMap);
+        this.vetting = new Vetting(self.loop(), clusterMap, stores, self.node());
+        this.heartbeatSender = new HeartbeatSender(
+                self.loop(), self.network(), self.random(), clusterMap, this::stamp, this::heartbeat);
         this.commandClient = new CommandClient(self.loop(), self.random(), heartbeatSender);
-        this.inquiry = new Inquiry(self, atlas, heartbeatSender, commandClient, vetting, stores, this::setGates);
-        this.wait = new ColdStartWait(self.loop(), atlas, this::setGates);
-        this.coldStarts = new ColdStarts(atlas, stores);
-        this.saver = new MapSaver(self.disk(), atlas, stores.newWorker("map"));
+        this.inquiry = new Inquiry(self, clusterMap, heartbeatSender, commandClient, vetting, stores, this::setGates);
+        this.wait = new ColdStartWait(self.loop(), clusterMap, this::setGates);
+        this.coldStarts = new ColdStarts(clusterMap, stores);
+        this.saver = new MapSaver(self.disk(), clusterMap, stores.newWorker("map"));
         this.planner = stores.newWorker("planner");
         this.restores = new RestoreCount(self.disk());
-        this.votes = new AwaitedVotes(self.loop(), atlas);
-        this.catchUp = new MapCatchUp(self, atlas, heartbeatSender, stores, () -> settingsListener.run());
+        this.votes = new AwaitedVotes(self.loop(), clusterMap);
+        this.catchUp = new MapCatchUp(self, clusterMap, heartbeatSender, stores, () -> settingsListener.run());
     }
 
     private Stamp stamp() {
@@ -135,7 +135,7 @@ public final class Directory {
         stores.screenGates(() -> stamp().toByteString(), (from, stamp) -> admitsToGates(from, Stamp.parseFrom(stamp)));
         setGates();
         inquiry.start();
-        follow(atlas.seats(), atlas.berths());
+        follow(clusterMap.seats(), clusterMap.groupPlacements());
         wait.start();
         self.network().listen(Network.Topic.DIRECTORY, this::receive);
         heartbeatSender.start();
@@ -159,7 +159,7 @@ public final class Directory {
     }
 
     private String promptSplit() {
-        return atlas.splitting().getAsked() ? splitter.apply(atlas.nextToSplit()) : "";
+        return clusterMap.splitting().getAsked() ? splitter.apply(clusterMap.nextToSplit()) : "";
     }
 
     /** Whether this node has heard of a working directory since it started, and has the map that stood then. */
@@ -211,12 +211,12 @@ public final class Directory {
 
     private Optional<String> doubtOffHold() {
         List<GroupId> lost = stores.status().stream()
-                .filter(replica -> atlas.berth(replica.id()).getStarted()
+                .filter(replica -> clusterMap.groupPlacement(replica.id()).getStarted()
                         && replica.commitIndex() == 0
                         && !replica.ready()
                         && replica.leadership() == null
                         && replica.waitingFor().isEmpty()
-                        && GroupPlacements.isOnTarget(atlas.berth(replica.id())))
+                        && GroupPlacements.isOnTarget(clusterMap.groupPlacement(replica.id())))
                 .map(Stores.ReplicaStatus::id)
                 .toList();
         if (!lost.isEmpty()) {
@@ -231,7 +231,7 @@ public final class Directory {
 
     /** The version that all of this node's writers keep to. It may lag behind another node's for a moment, but never falls. */
     public int clusterVersion() {
-        return Math.max(ClusterVersion.in(atlas.settings()), self.release().getOldestVersion());
+        return Math.max(ClusterVersion.in(clusterMap.settings()), self.release().getOldestVersion());
     }
 
     /** See {@link RestoreCount}. */
@@ -240,8 +240,8 @@ public final class Directory {
     }
 
     /** This node's map, which changes in place. */
-    public ClusterMap atlas() {
-        return atlas;
+    public ClusterMap clusterMap() {
+        return clusterMap;
     }
 
     /** Whether it began on an empty folder, and may still lack what it once acknowledged. */
@@ -283,7 +283,7 @@ public final class Directory {
     /** Why this node's map speaks against declaring a node gone. The directory may be silent for want of that very node. */
     public Optional<String> refusalOfGone(int node) {
         Command command = Command.newBuilder().setDeclareGone(node).build();
-        return Commands.judge(atlas, command, atlas.version() + 1) instanceof Commands.Refused(String reason)
+        return Commands.judge(clusterMap, command, clusterMap.version() + 1) instanceof Commands.Refused(String reason)
                 ? Optional.of(reason)
                 : Optional.empty();
     }
@@ -300,12 +300,12 @@ public final class Directory {
     private void adopt(News news) {
         Optional<String> refusal =
                 Releases.refusal(self.release(), "The cluster", ClusterVersion.in(news.getSettings()));
-        if (news.getVersion() > atlas.version() && (refusal.isPresent() || coldStarts.contradict(news))) {
-            abandoned.accept(refusal.orElseGet(() -> atlas.history().conflictWith(news.getCluster())));
+        if (news.getVersion() > clusterMap.version() && (refusal.isPresent() || coldStarts.contradict(news))) {
+            abandoned.accept(refusal.orElseGet(() -> clusterMap.history().conflictWith(news.getCluster())));
             return;
         }
-        boolean identifies = atlas.isIdentifiedBy(news);
-        if (identifies || saver.isBusy() || (atlas.canApply(news) && mustOutlastCrash(news))) {
+        boolean identifies = clusterMap.isIdentifiedBy(news);
+        if (identifies || saver.isBusy() || (clusterMap.canApply(news) && mustOutlastCrash(news))) {
             inquiry.markFolder();
             saver.save(news, () -> apply(news));
         } else {
@@ -326,20 +326,21 @@ public final class Directory {
                 || news.getSeatsCount() > 0
                 || news.hasSettings()
                 || news.getBerthsList().stream()
-                        .anyMatch(berth -> (berth.getStarted()
-                                        && !atlas.berth(GroupPlacements.idOf(berth))
+                        .anyMatch(groupPlacement -> (groupPlacement.getStarted()
+                                        && !clusterMap
+                                                .groupPlacement(GroupPlacements.idOf(groupPlacement))
                                                 .getStarted())
-                                || concernsThisNode(berth));
+                                || concernsThisNode(groupPlacement));
     }
 
     private void apply(News news) {
-        long before = atlas.version();
-        atlas.take(news);
-        if (atlas.version() == before) {
+        long before = clusterMap.version();
+        clusterMap.take(news);
+        if (clusterMap.version() == before) {
             return;
         }
         List<GroupPlacement> changed = news.getBerthsList().stream()
-                .filter(berth -> berth.getVersion() > before)
+                .filter(groupPlacement -> groupPlacement.getVersion() > before)
                 .toList();
         if (news.hasSettings()) {
             settingsListener.run();
@@ -348,12 +349,14 @@ public final class Directory {
         promptSplit();
     }
 
-    private boolean concernsThisNode(GroupPlacement berth) {
-        GroupId group = GroupPlacements.idOf(berth);
-        return group.equals(GROUP) || GroupPlacements.assignmentOf(berth).names(self.node()) || stores.holds(group);
+    private boolean concernsThisNode(GroupPlacement groupPlacement) {
+        GroupId group = GroupPlacements.idOf(groupPlacement);
+        return group.equals(GROUP)
+                || GroupPlacements.assignmentOf(groupPlacement).names(self.node())
+                || stores.holds(group);
     }
 
-    private void follow(Collection<NodeRecord> seats, Collection<GroupPlacement> berths) {
+    private void follow(Collection<NodeRecord> seats, Collection<GroupPlacement> groupPlacements) {
         for (NodeRecord seat : seats) {
             if (seat.getState() == NodeRecord.State.GONE) {
                 if (seat.getNode() == self.node()) {
@@ -363,14 +366,15 @@ public final class Directory {
                 stores.declareGone(seat.getNode());
             }
         }
-        for (GroupPlacement berth : berths) {
-            GroupId group = GroupPlacements.idOf(berth);
-            if (group.shard() >= atlas.founding().shards()) {
-                stores.expectFork(new GroupId(group.name(), atlas.shardMap().parentOf(group.shard())), group);
+        for (GroupPlacement groupPlacement : groupPlacements) {
+            GroupId group = GroupPlacements.idOf(groupPlacement);
+            if (group.shard() >= clusterMap.founding().shards()) {
+                stores.expectFork(
+                        new GroupId(group.name(), clusterMap.shardMap().parentOf(group.shard())), group);
             }
             stores.place(
                     group,
-                    GroupPlacements.assignmentOf(berth),
+                    GroupPlacements.assignmentOf(groupPlacement),
                     store -> group.equals(GROUP) ? lead(store) : lead(group, store));
         }
     }
@@ -389,8 +393,8 @@ public final class Directory {
         DirectoryLeader.Audience audience = new DirectoryLeader.Audience() {
             @Override
             public void confirm(News map) {
-                if (History.of(map).isApartFrom(atlas.history())) {
-                    abandoned.accept(atlas.history().conflictWith(map.getCluster()));
+                if (History.of(map).isApartFrom(clusterMap.history())) {
+                    abandoned.accept(clusterMap.history().conflictWith(map.getCluster()));
                     return;
                 }
                 Directory.this.adopt(map);
@@ -415,7 +419,7 @@ public final class Directory {
                 Directory.this.brief(node, since);
             }
         };
-        keeper = new DirectoryLeader(atlas, store, stores.committed(GROUP), self, planner, audience);
+        keeper = new DirectoryLeader(clusterMap, store, stores.committed(GROUP), self, planner, audience);
         return keeper;
     }
 
@@ -426,7 +430,7 @@ public final class Directory {
                 .addAllSought(addresses.sought())
                 .setSplitWaitsFor(promptSplit())
                 .setShortOfDisk(self.shortOfDisk().getAsBoolean() || stores.refusesNewStores());
-        if (atlas.splitting().getWanted() > 0) {
+        if (clusterMap.splitting().getWanted() > 0) {
             heartbeat.setHoldsSplits(
                     stores.hasRoomToFork() ? splitHold.get() : "room on node %d's disk".formatted(self.node()));
         }
@@ -436,10 +440,10 @@ public final class Directory {
             FolderFlag.rebuilding(self.disk()).clear();
         }
         for (Stores.ReplicaStatus replica : replicas) {
-            if (!atlas.has(replica.id()) && !led.contains(replica.id())) {
+            if (!clusterMap.has(replica.id()) && !led.contains(replica.id())) {
                 continue;
             }
-            GroupPlacement berth = atlas.berth(replica.id());
+            GroupPlacement groupPlacement = clusterMap.groupPlacement(replica.id());
             Stores.Leadership leader = replica.leadership();
             if (leader != null && leader.node() == self.node()) {
                 heartbeat
@@ -449,9 +453,9 @@ public final class Directory {
                         .setBytesPerSecond(stores.loggedBytesPerSecond(replica.id()));
             }
             boolean started = replica.commitIndex() > 0 && !replica.id().equals(GROUP);
-            Optional<LogPosition> coldStart = coldStarts.unrecorded(berth);
-            if (Memberships.isLater(replica.members(), berth.getRecorded())
-                    || (started && !berth.getStarted())
+            Optional<LogPosition> coldStart = coldStarts.unrecorded(groupPlacement);
+            if (Memberships.isLater(replica.members(), groupPlacement.getRecorded())
+                    || (started && !groupPlacement.getStarted())
                     || coldStart.isPresent()) {
                 Heartbeat.Report.Builder report = heartbeat
                         .addReportsBuilder()
@@ -472,7 +476,7 @@ public final class Directory {
                     .formatted(from, message.getFormat(), HeartbeatSender.FORMAT));
         }
         // News are judged against the map, so they wait until it shows those before them.
-        if (newsOf(message).getVersion() > atlas.version()) {
+        if (newsOf(message).getVersion() > clusterMap.version()) {
             saver.whenIdle(() -> receive(from, message));
         } else {
             receive(from, message);
@@ -490,8 +494,8 @@ public final class Directory {
         wait.hear(from, stamp);
         if (message.hasAbandoned()) {
             // A node's number may have gone to another process since.
-            if (atlas.history().relationOf(message.getAbandoned()) == History.Relation.REACHED) {
-                abandoned.accept(atlas.history().conflictWith(stamp.getCluster()));
+            if (clusterMap.history().relationOf(message.getAbandoned()) == History.Relation.REACHED) {
+                abandoned.accept(clusterMap.history().conflictWith(stamp.getCluster()));
             }
         } else if (refuses(from, stamp)) {
             if (message.hasHeartbeat()) {
@@ -504,7 +508,7 @@ public final class Directory {
                 inquiry.hear(from, stamp);
                 act(from, stamp.getVersion(), message);
             };
-            if (newsOf(message).getVersion() > atlas.version()) {
+            if (newsOf(message).getVersion() > clusterMap.version()) {
                 saver.afterSaved(rest);
             } else {
                 rest.run();
@@ -536,12 +540,12 @@ public final class Directory {
 
     /** Of two nodes whose maps are apart one stops, as soon as either is confirmed, or one is outvoted. */
     private boolean refuses(int from, Stamp stamp) {
-        if (atlas.history().relationOf(stamp) != History.Relation.APART) {
+        if (clusterMap.history().relationOf(stamp) != History.Relation.APART) {
             return false;
         }
         vetting.noteApart(from, stamp);
         if (vetting.prevails(stamp, vetting.stamp(), from) || vetting.isOutvoted(from, stamp)) {
-            abandoned.accept(atlas.history().conflictWith(stamp.getCluster()));
+            abandoned.accept(clusterMap.history().conflictWith(stamp.getCluster()));
         } else if (vetting.prevails(vetting.stamp(), stamp, from)) {
             dismiss(from, stamp);
         } else {
@@ -551,7 +555,7 @@ public final class Directory {
                 heartbeatSender.ask(from);
             }
             // The two may have no other reason to speak again.
-            self.loop().schedule(HeartbeatSender.heartbeatPeriod(atlas), () -> heartbeatSender.ask(from));
+            self.loop().schedule(HeartbeatSender.heartbeatPeriod(clusterMap), () -> heartbeatSender.ask(from));
         }
         return true;
     }
@@ -574,14 +578,14 @@ public final class Directory {
 
     /** Returns false if the message is to be dropped for the sake of its news. */
     private boolean takeNews(int from, Stamp stamp, News news) {
-        if (news.getVersion() > atlas.version()) {
+        if (news.getVersion() > clusterMap.version()) {
             // A leader that has just begun an era has its own later map on the way.
             if (leading() != null) {
                 return false;
             }
-            if (news.getErasCount() > 0 && History.of(news).isApartFrom(atlas.history())) {
+            if (news.getErasCount() > 0 && History.of(news).isApartFrom(clusterMap.history())) {
                 if (vetting.isOutvoted(from, stamp)) {
-                    abandoned.accept(atlas.history().conflictWith(stamp.getCluster()));
+                    abandoned.accept(clusterMap.history().conflictWith(stamp.getCluster()));
                 }
                 return false;
             }
@@ -605,11 +609,11 @@ public final class Directory {
         switch (message.getKindCase()) {
             case HEARTBEAT -> {
                 addresses.hear(from, message.getHeartbeat().getProfile().getPeer());
-                if (leading != null && version <= atlas.version()) {
+                if (leading != null && version <= clusterMap.version()) {
                     leading.hear(from, version, message.getHeartbeat());
                 }
                 brief(from, version, message.getHeartbeat().getSoughtList());
-                if (version > atlas.version() || !atlas.hasCluster()) {
+                if (version > clusterMap.version() || !clusterMap.hasCluster()) {
                     heartbeatSender.ask(from);
                 }
             }
@@ -632,7 +636,7 @@ public final class Directory {
                                             .setVerdict(Verdict.newBuilder()
                                                     .setId(message.getCommand().getId())
                                                     .setRefusal(refusal)
-                                                    .setNews(atlas.since(version)))));
+                                                    .setNews(clusterMap.since(version)))));
                 }
             }
             case VERDICT -> commandClient.take(message.getVerdict());
@@ -651,7 +655,7 @@ public final class Directory {
     /** Only the directory's replicas name a leader, so that an old rumour can't go round for ever. */
     private void brief(int node, long since, List<Integer> sought) {
         Briefing.Builder briefing =
-                Briefing.newBuilder().setNews(atlas.since(since)).putAllMoved(addresses.toPassOn(sought));
+                Briefing.newBuilder().setNews(clusterMap.since(since)).putAllMoved(addresses.toPassOn(sought));
         Stores.Leadership leadership = stores.leadership(GROUP);
         if (leadership != null) {
             briefing.setLeader(leadership.node());

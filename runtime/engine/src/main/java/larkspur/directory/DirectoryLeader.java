@@ -64,7 +64,7 @@ final class DirectoryLeader implements Store.Leader {
     private final Loop loop;
     private final Store store;
     private final MapRows ledger;
-    private final ClusterMap atlas;
+    private final ClusterMap clusterMap;
     private final Audience audience;
     private final Worker planner;
     private final Supplier<Duration> repairAfter;
@@ -97,13 +97,13 @@ final class DirectoryLeader implements Store.Leader {
         this.loop = self.loop();
         this.store = store;
         this.ledger = new MapRows(own.founding(), store);
-        this.atlas = ledger.atlas();
+        this.clusterMap = ledger.clusterMap();
         this.audience = audience;
         this.repairAfter = self.repairAfter();
-        boolean rowsAreBehind = atlas.history().eras().isEmpty() || own.version() > atlas.version();
-        if ((store.isColdStart() || rowsAreBehind) && !atlas.history().isApartFrom(own.history())) {
+        boolean rowsAreBehind = clusterMap.history().eras().isEmpty() || own.version() > clusterMap.version();
+        if ((store.isColdStart() || rowsAreBehind) && !clusterMap.history().isApartFrom(own.history())) {
             ledger.beginEra(own, firstEntry, self.random());
-            if (ClusterVersion.in(atlas.settings()) == 0) {
+            if (ClusterVersion.in(clusterMap.settings()) == 0) {
                 ledger.setFirstVersion(self.release().getNewestVersion());
             }
         }
@@ -117,7 +117,7 @@ final class DirectoryLeader implements Store.Leader {
     }
 
     void hear(int node, long version, Heartbeat heartbeat) {
-        if (node >= atlas.seats().size() || atlas.stateOf(node) == NodeRecord.State.GONE) {
+        if (node >= clusterMap.seats().size() || clusterMap.stateOf(node) == NodeRecord.State.GONE) {
             return;
         }
         heard.put(node, new Heard(review, version));
@@ -126,7 +126,7 @@ final class DirectoryLeader implements Store.Leader {
         awaitingSilence.getOrDefault(node, List.of()).forEach(answer -> refuseAsAlive(node, answer));
         awaitingSilence.remove(node);
         planIsOld |= heartbeat.getShortOfDisk() ? shortOfDisk.add(node) : shortOfDisk.remove(node);
-        NodeRecord seat = atlas.seats().get(node);
+        NodeRecord seat = clusterMap.seats().get(node);
         change(seat.toBuilder()
                 .setProfile(heartbeat.getProfile())
                 .setState(seat.getState() == NodeRecord.State.LOST ? NodeRecord.State.ACTIVE : seat.getState())
@@ -135,19 +135,21 @@ final class DirectoryLeader implements Store.Leader {
                 .getLoadsList()
                 .forEach(load -> hot.hear(new GroupId(load.getService(), load.getShard()), load.getBytesPerSecond()));
         for (Heartbeat.Report report : heartbeat.getReportsList()) {
-            GroupPlacement berth = atlas.berth(new GroupId(report.getService(), report.getShard()));
-            if (!atlas.has(GroupPlacements.idOf(berth))) {
-                admitChild(berth, report);
+            GroupPlacement groupPlacement =
+                    clusterMap.groupPlacement(new GroupId(report.getService(), report.getShard()));
+            if (!clusterMap.has(GroupPlacements.idOf(groupPlacement))) {
+                admitChild(groupPlacement, report);
                 continue;
             }
-            GroupPlacement.Builder reported = berth.toBuilder().setStarted(berth.getStarted() || report.getStarted());
-            if (Memberships.isLater(report.getCommitted(), berth.getRecorded())) {
+            GroupPlacement.Builder reported =
+                    groupPlacement.toBuilder().setStarted(groupPlacement.getStarted() || report.getStarted());
+            if (Memberships.isLater(report.getCommitted(), groupPlacement.getRecorded())) {
                 reported.setRecorded(report.getCommitted());
             }
-            if (report.hasColdStart() && !berth.getColdStartsList().contains(report.getColdStart())) {
+            if (report.hasColdStart() && !groupPlacement.getColdStartsList().contains(report.getColdStart())) {
                 reported.addColdStarts(report.getColdStart());
             }
-            if (!reported.build().equals(berth)) {
+            if (!reported.build().equals(groupPlacement)) {
                 ledger.put(reported);
             }
         }
@@ -155,14 +157,16 @@ final class DirectoryLeader implements Store.Leader {
 
     /** A group that has been split off is reported once it has had a leader. */
     private void admitChild(GroupPlacement besideParent, Heartbeat.Report report) {
-        if (besideParent.getShard() == atlas.shardMap().count()) {
+        if (besideParent.getShard() == clusterMap.shardMap().count()) {
             ledger.put(besideParent.toBuilder()
                     .setRecorded(report.getCommitted())
                     .setPlan(ledger.nextVersion())
                     .setStarted(true));
             // The next split waits for a review, which has this heartbeat's word on whether it may begin.
-            ledger.put(
-                    atlas.splitting().toBuilder().clearAsked().clearWaitsFor().build());
+            ledger.put(clusterMap.splitting().toBuilder()
+                    .clearAsked()
+                    .clearWaitsFor()
+                    .build());
             planIsOld = true;
             // Moves wait while splits follow each other, since they then copy smaller stores, and each once.
             seatsChangedAt = review;
@@ -171,12 +175,12 @@ final class DirectoryLeader implements Store.Leader {
 
     private void reviewSplits() {
         lastHeartbeats.keySet().removeIf(node -> !isPresent(node));
-        ledger.put(Splits.next(atlas, lastHeartbeats, !planIsOld && !planning));
+        ledger.put(Splits.next(clusterMap, lastHeartbeats, !planIsOld && !planning));
     }
 
     /** Answers with the refusal, or an empty one, once this node's map shows the command and the moves that follow from it. */
     void execute(Command command, Consumer<String> answer) {
-        switch (Commands.judge(atlas, command, ledger.nextVersion())) {
+        switch (Commands.judge(clusterMap, command, ledger.nextVersion())) {
             case Commands.Refused(String reason) -> verdicts.add(() -> answer.accept(reason));
             // It would stop before any other node had heard of that.
             case Commands.Granted(NodeRecord seat)
@@ -196,16 +200,16 @@ final class DirectoryLeader implements Store.Leader {
             }
             case Commands.SplitTo(int shards) -> {
                 ledger.put(
-                        shards == atlas.shardMap().count()
+                        shards == clusterMap.shardMap().count()
                                 ? Splitting.getDefaultInstance()
-                                : atlas.splitting().toBuilder()
+                                : clusterMap.splitting().toBuilder()
                                         .setWanted(shards)
                                         .build());
                 verdicts.add(() -> answer.accept(""));
             }
             case Commands.Changed(Map<String, Setting> changed, long atMillis) -> {
                 Optional<String> refusal = Optional.ofNullable(changed.get(ClusterVersion.NAME))
-                        .flatMap(wanted -> ClusterVersion.objectionTo(wanted, atlas, this::releaseOf));
+                        .flatMap(wanted -> ClusterVersion.objectionTo(wanted, clusterMap, this::releaseOf));
                 if (!changed.isEmpty() && refusal.isEmpty()) {
                     LOG.info("An operator has set {}", changed.keySet());
                     ledger.changeAndRecord(changed, atMillis);
@@ -213,7 +217,7 @@ final class DirectoryLeader implements Store.Leader {
                 verdicts.add(() -> answer.accept(refusal.orElse("")));
             }
             case Commands.Declared(NodeRecord seat, Map<String, Setting> changed) -> {
-                if (!seat.equals(atlas.seats().get(seat.getNode()))) {
+                if (!seat.equals(clusterMap.seats().get(seat.getNode()))) {
                     ledger.put(seat.toBuilder());
                 }
                 if (!changed.isEmpty()) {
@@ -234,7 +238,7 @@ final class DirectoryLeader implements Store.Leader {
         if (!hasSealed) {
             // Only now, since whatever else joins the era's entry has the era's version too.
             hasSealed = true;
-            News whole = atlas.since(0);
+            News whole = clusterMap.since(0);
             store.whenCommitted(() -> audience.confirm(whole));
         }
         ledger.seal((news, concerned) -> {
@@ -252,7 +256,7 @@ final class DirectoryLeader implements Store.Leader {
 
     private boolean change(NodeRecord seat) {
         int node = seat.getNode();
-        if (node < atlas.seats().size() && atlas.seats().get(node).equals(seat)) {
+        if (node < clusterMap.seats().size() && clusterMap.seats().get(node).equals(seat)) {
             return false;
         }
         LOG.info("Node {} at {} is {}", node, seat.getProfile().getUrl(), seat.getState());
@@ -272,8 +276,9 @@ final class DirectoryLeader implements Store.Leader {
         reviewSplits();
         // The first time, every node has reported, and nothing has been moved yet.
         if (review % QUIET_REVIEWS == 0) {
-            planIsOld |= hot.review(
-                    atlas.berths().stream().map(GroupPlacements::idOf).toList());
+            planIsOld |= hot.review(clusterMap.groupPlacements().stream()
+                    .map(GroupPlacements::idOf)
+                    .toList());
         }
         if (!planning) {
             plan();
@@ -293,24 +298,26 @@ final class DirectoryLeader implements Store.Leader {
         planIsOld = false;
         planning = true;
         stillDraining = draining;
-        News map = atlas.since(0);
+        News map = clusterMap.since(0);
         Set<Integer> full = Set.copyOf(shortOfDisk);
         Map<GroupId, Integer> weights = hot.weights();
-        planner.call(() -> Planner.goals(ClusterMap.of(atlas.founding(), map), full, draining, weights), planned -> {
-            planning = false;
-            if (current) {
-                goals = planned;
-                List.copyOf(atlas.berths()).forEach(berth -> aim(berth, berth.getTargetList()));
-                move(due);
-            }
-        });
+        planner.call(
+                () -> Planner.goals(ClusterMap.of(clusterMap.founding(), map), full, draining, weights), planned -> {
+                    planning = false;
+                    if (current) {
+                        goals = planned;
+                        List.copyOf(clusterMap.groupPlacements())
+                                .forEach(groupPlacement -> aim(groupPlacement, groupPlacement.getTargetList()));
+                        move(due);
+                    }
+                });
     }
 
     /** @param due the verdicts on the commands that the goals take into account */
     private void move(List<Runnable> due) {
-        new Mover(atlas, this::isPresent, this::isOverdue, shortOfDisk)
+        new Mover(clusterMap, this::isPresent, this::isOverdue, shortOfDisk)
                 .steps(goals, review - seatsChangedAt < QUIET_REVIEWS)
-                .forEach((group, target) -> aim(atlas.berth(group), target));
+                .forEach((group, target) -> aim(clusterMap.groupPlacement(group), target));
         if (!due.isEmpty()) {
             // The tick's news is queued when it is sealed, behind this task. So the answers wait for one more round.
             store.whenCommitted(
@@ -319,27 +326,32 @@ final class DirectoryLeader implements Store.Leader {
     }
 
     private Set<Integer> findStillDraining() {
-        return atlas.seats().stream()
+        return clusterMap.seats().stream()
                 .filter(seat -> seat.getState() == NodeRecord.State.DRAINING)
                 .map(NodeRecord::getNode)
                 .filter(node -> !isOverdue(node))
-                .filter(node -> atlas.berths().stream()
-                        .anyMatch(berth -> GroupPlacements.nodesOf(berth).contains(node)))
+                .filter(node -> clusterMap.groupPlacements().stream()
+                        .anyMatch(groupPlacement ->
+                                GroupPlacements.nodesOf(groupPlacement).contains(node)))
                 .collect(Collectors.toSet());
     }
 
-    private void aim(GroupPlacement berth, List<Integer> target) {
-        GroupPlacement.Builder next = berth.toBuilder();
+    private void aim(GroupPlacement groupPlacement, List<Integer> target) {
+        GroupPlacement.Builder next = groupPlacement.toBuilder();
         List<Integer> absent = absentFrom(target);
-        boolean moves = !target.equals(berth.getTargetList());
+        boolean moves = !target.equals(groupPlacement.getTargetList());
         if (moves) {
-            LOG.info("Moving {} from nodes {} to {}", GroupPlacements.idOf(berth), berth.getTargetList(), target);
+            LOG.info(
+                    "Moving {} from nodes {} to {}",
+                    GroupPlacements.idOf(groupPlacement),
+                    groupPlacement.getTargetList(),
+                    target);
         }
-        if (moves || !absent.equals(berth.getAbsentList())) {
-            next = GroupPlacements.retarget(berth, target, absent, ledger.nextVersion());
+        if (moves || !absent.equals(groupPlacement.getAbsentList())) {
+            next = GroupPlacements.retarget(groupPlacement, target, absent, ledger.nextVersion());
         }
-        next.setUnfinished(!target.equals(goals.get(GroupPlacements.idOf(berth))));
-        if (!next.build().equals(berth)) {
+        next.setUnfinished(!target.equals(goals.get(GroupPlacements.idOf(groupPlacement))));
+        if (!next.build().equals(groupPlacement)) {
             ledger.put(next);
         }
     }
@@ -347,13 +359,13 @@ final class DirectoryLeader implements Store.Leader {
     /** At most one, since a sole voter that had lost its disk would have nobody to ask. */
     private List<Integer> absentFrom(List<Integer> target) {
         List<Integer> lost = target.stream()
-                .filter(node -> atlas.stateOf(node) == NodeRecord.State.LOST)
+                .filter(node -> clusterMap.stateOf(node) == NodeRecord.State.LOST)
                 .toList();
         return target.size() - lost.size() >= FEWEST_VOTERS ? lost : List.of();
     }
 
     private void callTheRoll() {
-        List<NodeRecord> expected = atlas.seats().stream()
+        List<NodeRecord> expected = clusterMap.seats().stream()
                 .filter(seat -> seat.getState() == NodeRecord.State.ACTIVE || seat.getState() == NodeRecord.State.LOST)
                 .toList();
         List<NodeRecord> absent =
@@ -372,10 +384,10 @@ final class DirectoryLeader implements Store.Leader {
      * from a backup in which they were the whole cluster, and they {@linkplain ColdStartWait wait} only a little for this call.
      */
     private void callOnTheSilent() {
-        atlas.seats().stream()
+        clusterMap.seats().stream()
                 .filter(seat -> (review + seat.getNode()) % REVIEWS_PER_HEARTBEAT == 0
                         && !isPresent(seat.getNode())
-                        && atlas.keepsItsAddress(seat))
+                        && clusterMap.keepsItsAddress(seat))
                 // Active nodes first get the time to find a new leader by themselves.
                 .filter(seat -> seat.getState() != NodeRecord.State.ACTIVE || review > 2 * REVIEWS_PER_HEARTBEAT)
                 .forEach(seat -> audience.brief(seat.getNode(), Long.MAX_VALUE));
@@ -397,7 +409,7 @@ final class DirectoryLeader implements Store.Leader {
 
     /** Also true early in a term, before a node has found this leader. */
     private boolean mayBeAlive(int node) {
-        return atlas.stateOf(node) != NodeRecord.State.GONE && silentReviews(node) < ABSENT_REVIEWS;
+        return clusterMap.stateOf(node) != NodeRecord.State.GONE && silentReviews(node) < ABSENT_REVIEWS;
     }
 
     /** Whether it has been silent for so long that its replicas are to be rebuilt. */
@@ -417,6 +429,6 @@ final class DirectoryLeader implements Store.Leader {
     }
 
     private Duration period() {
-        return HeartbeatSender.heartbeatPeriod(atlas).dividedBy(REVIEWS_PER_HEARTBEAT);
+        return HeartbeatSender.heartbeatPeriod(clusterMap).dividedBy(REVIEWS_PER_HEARTBEAT);
     }
 }

@@ -45,27 +45,28 @@ public record Founding(
 
     /** The founders on which each group begins. */
     public Map<GroupId, List<Integer>> replicas() {
-        return berths().stream().collect(Collectors.toMap(GroupPlacements::idOf, GroupPlacement::getTargetList));
+        return groupPlacements().stream()
+                .collect(Collectors.toMap(GroupPlacements::idOf, GroupPlacement::getTargetList));
     }
 
-    List<GroupPlacement> berths() {
+    List<GroupPlacement> groupPlacements() {
         List<Integer> all = IntStream.range(0, founders.size()).boxed().toList();
         Map<String, List<Integer>> pools = new TreeMap<>(serviceNodes);
         sharedGroups.forEach(name -> pools.put(name, all));
-        List<GroupPlacement> berths = new ArrayList<>(List.of(berth(Directory.GROUP.name(), 0, all)));
+        List<GroupPlacement> groupPlacements = new ArrayList<>(List.of(groupPlacement(Directory.GROUP.name(), 0, all)));
         pools.forEach((service, nodes) -> {
             for (int shard = 0; shard < shards; shard++) {
-                berths.add(berth(service, shard, nodes));
+                groupPlacements.add(groupPlacement(service, shard, nodes));
             }
         });
-        return berths;
+        return groupPlacements;
     }
 
     /**
      * Nodes form trios that hold the same shards, so each has two peers. The last takes in any that are left over. A node's
      * shards name its two peers in turn as the next leader, so that they share its load when it fails.
      */
-    private GroupPlacement berth(String service, int shard, List<Integer> nodes) {
+    private GroupPlacement groupPlacement(String service, int shard, List<Integer> nodes) {
         int leader = (int) ((long) shard * nodes.size() / shards);
         int lastCell = Math.max(1, nodes.size() / COPIES) - 1;
         int cell = Math.min(leader / COPIES, lastCell);

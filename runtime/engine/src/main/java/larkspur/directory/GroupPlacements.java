@@ -12,16 +12,16 @@ import larkspur.replication.Memberships;
 public final class GroupPlacements {
     private GroupPlacements() {}
 
-    public static GroupId idOf(GroupPlacement berth) {
-        return new GroupId(berth.getService(), berth.getShard());
+    public static GroupId idOf(GroupPlacement groupPlacement) {
+        return new GroupId(groupPlacement.getService(), groupPlacement.getShard());
     }
 
     /** The nodes that vote in it, the preferred leader first, and then those that are about to. */
-    public static List<Integer> nodesOf(GroupPlacement berth) {
-        List<Integer> target = berth.getTargetList();
+    public static List<Integer> nodesOf(GroupPlacement groupPlacement) {
+        List<Integer> target = groupPlacement.getTargetList();
         return Stream.of(
-                        target.stream().filter(berth.getRecorded().getVotersList()::contains),
-                        Memberships.members(berth.getRecorded()).stream(),
+                        target.stream().filter(groupPlacement.getRecorded().getVotersList()::contains),
+                        Memberships.members(groupPlacement.getRecorded()).stream(),
                         target.stream())
                 .flatMap(nodes -> nodes)
                 .distinct()
@@ -29,36 +29,38 @@ public final class GroupPlacements {
     }
 
     /** Its nodes, and any that it may have added without the map's knowledge. A replica that starts would wait for those. */
-    public static List<Integer> nodesNeededBy(GroupPlacement berth) {
-        return Stream.concat(nodesOf(berth).stream(), stillDropped(berth).stream())
+    public static List<Integer> nodesNeededBy(GroupPlacement groupPlacement) {
+        return Stream.concat(nodesOf(groupPlacement).stream(), stillDropped(groupPlacement).stream())
                 .toList();
     }
 
     /** Its target, without the nodes that have yet to copy it and have no room for that. */
-    static List<Integer> targetWithRoom(GroupPlacement berth, Set<Integer> shortOfDisk) {
-        return berth.getTargetList().stream()
+    static List<Integer> targetWithRoom(GroupPlacement groupPlacement, Set<Integer> shortOfDisk) {
+        return groupPlacement.getTargetList().stream()
                 .filter(node -> !shortOfDisk.contains(node)
-                        || berth.getRecorded().getVotersList().contains(node))
+                        || groupPlacement.getRecorded().getVotersList().contains(node))
                 .toList();
     }
 
     /** Whether the group may have removed this member without the map's knowledge, under this target or an earlier one. */
-    static boolean mayHaveLeft(GroupPlacement berth, int node) {
-        return !berth.getTargetList().contains(node)
-                || berth.getAbsentList().contains(node)
-                || (berth.getRecorded().getPlan() < berth.getPlan()
-                        && berth.getLeftOutList().contains(node));
+    static boolean mayHaveLeft(GroupPlacement groupPlacement, int node) {
+        return !groupPlacement.getTargetList().contains(node)
+                || groupPlacement.getAbsentList().contains(node)
+                || (groupPlacement.getRecorded().getPlan() < groupPlacement.getPlan()
+                        && groupPlacement.getLeftOutList().contains(node));
     }
 
     static GroupPlacement.Builder retarget(
-            GroupPlacement berth, List<Integer> target, List<Integer> absent, long plan) {
-        List<Integer> dropped = Stream.concat(stillDropped(berth).stream(), berth.getTargetList().stream())
-                .filter(node -> !target.contains(node) && !Memberships.includes(berth.getRecorded(), node))
+            GroupPlacement groupPlacement, List<Integer> target, List<Integer> absent, long plan) {
+        List<Integer> dropped = Stream.concat(
+                        stillDropped(groupPlacement).stream(), groupPlacement.getTargetList().stream())
+                .filter(node -> !target.contains(node) && !Memberships.includes(groupPlacement.getRecorded(), node))
                 .distinct()
                 .toList();
-        List<Integer> leftOut =
-                nodesOf(berth).stream().filter(node -> mayHaveLeft(berth, node)).toList();
-        return berth.toBuilder()
+        List<Integer> leftOut = nodesOf(groupPlacement).stream()
+                .filter(node -> mayHaveLeft(groupPlacement, node))
+                .toList();
+        return groupPlacement.toBuilder()
                 .clearLeftOut()
                 .addAllLeftOut(leftOut)
                 .clearTarget()
@@ -71,24 +73,26 @@ public final class GroupPlacements {
     }
 
     /** A change under the latest plan bars older ones. A group that has none to make repeats its members. */
-    private static List<Integer> stillDropped(GroupPlacement berth) {
-        return berth.getRecorded().getPlan() < berth.getPlan() ? berth.getDroppedList() : List.of();
+    private static List<Integer> stillDropped(GroupPlacement groupPlacement) {
+        return groupPlacement.getRecorded().getPlan() < groupPlacement.getPlan()
+                ? groupPlacement.getDroppedList()
+                : List.of();
     }
 
-    public static boolean isOnTarget(GroupPlacement berth) {
-        List<Integer> voters = berth.getRecorded().getVotersList();
-        return berth.getRecorded().getLearnersCount() == 0
-                && voters.size() == berth.getTargetCount()
-                && voters.containsAll(berth.getTargetList());
+    public static boolean isOnTarget(GroupPlacement groupPlacement) {
+        List<Integer> voters = groupPlacement.getRecorded().getVotersList();
+        return groupPlacement.getRecorded().getLearnersCount() == 0
+                && voters.size() == groupPlacement.getTargetCount()
+                && voters.containsAll(groupPlacement.getTargetList());
     }
 
-    static Assignment assignmentOf(GroupPlacement berth) {
+    static Assignment assignmentOf(GroupPlacement groupPlacement) {
         return new Assignment(
-                berth.getTargetList(),
-                berth.getAbsentList(),
-                berth.getPlan(),
-                berth.getRecorded(),
-                !stillDropped(berth).isEmpty(),
-                berth.getStarted());
+                groupPlacement.getTargetList(),
+                groupPlacement.getAbsentList(),
+                groupPlacement.getPlan(),
+                groupPlacement.getRecorded(),
+                !stillDropped(groupPlacement).isEmpty(),
+                groupPlacement.getStarted());
     }
 }

@@ -31,7 +31,7 @@ final class HeartbeatSender {
     private final Loop loop;
     private final Network network;
     private final RandomGenerator random;
-    private final ClusterMap atlas;
+    private final ClusterMap clusterMap;
     private final Supplier<Stamp> stamps;
     private final Set<Integer> askedInThisStep = new HashSet<>();
     private final Supplier<Heartbeat> heartbeats;
@@ -45,24 +45,24 @@ final class HeartbeatSender {
             Loop loop,
             Network network,
             RandomGenerator random,
-            ClusterMap atlas,
+            ClusterMap clusterMap,
             Supplier<Stamp> stamps,
             Supplier<Heartbeat> heartbeats) {
         this.stamps = stamps;
         this.loop = loop;
         this.network = network;
         this.random = random;
-        this.atlas = atlas;
+        this.clusterMap = clusterMap;
         this.heartbeats = heartbeats;
     }
 
-    static Duration heartbeatPeriod(ClusterMap atlas) {
-        Duration period = PERIOD_PER_NODE.multipliedBy(atlas.seats().size());
+    static Duration heartbeatPeriod(ClusterMap clusterMap) {
+        Duration period = PERIOD_PER_NODE.multipliedBy(clusterMap.seats().size());
         return period.compareTo(SHORTEST_PERIOD) > 0 ? period : SHORTEST_PERIOD;
     }
 
     void start() {
-        dueNanos = loop.nanoTime() + random.nextLong(heartbeatPeriod(atlas).toNanos());
+        dueNanos = loop.nanoTime() + random.nextLong(heartbeatPeriod(clusterMap).toNanos());
         loop.schedule(STEP, this::step);
     }
 
@@ -72,8 +72,8 @@ final class HeartbeatSender {
             return leader;
         }
         List<Integer> nodes = random.nextInt(4) > 0
-                ? GroupPlacements.nodesOf(atlas.berth(Directory.GROUP))
-                : atlas.seats().stream()
+                ? GroupPlacements.nodesOf(clusterMap.groupPlacement(Directory.GROUP))
+                : clusterMap.seats().stream()
                         .filter(seat -> seat.getState() != NodeRecord.State.GONE)
                         .map(NodeRecord::getNode)
                         .toList();
@@ -88,7 +88,7 @@ final class HeartbeatSender {
         }
         boolean fromLeader = briefing.hasLeader() && briefing.getLeader() == from;
         answered |= fromLeader;
-        if (version > atlas.version() || (fromLeader && before == null)) {
+        if (version > clusterMap.version() || (fromLeader && before == null)) {
             beat(from);
         } else if (!fromLeader && leader != null && before == null) {
             beat(leader);
@@ -116,8 +116,8 @@ final class HeartbeatSender {
 
     /** Nodes that have left may have been restored, and be the cluster that is now in use. */
     private void askRetired() {
-        List<NodeRecord> retired = atlas.seats().stream()
-                .filter(seat -> atlas.hasRetired(seat.getNode()) && atlas.keepsItsAddress(seat))
+        List<NodeRecord> retired = clusterMap.seats().stream()
+                .filter(seat -> clusterMap.hasRetired(seat.getNode()) && clusterMap.keepsItsAddress(seat))
                 .toList();
         for (int count = 0; count < Math.min(RETIRED_ASKED_AT_ONCE, retired.size()); count++) {
             retiredTurn = (retiredTurn + 1) % retired.size();
@@ -129,15 +129,15 @@ final class HeartbeatSender {
         askedInThisStep.clear();
         if (loop.nanoTime() - dueNanos >= 0) {
             dueNanos = loop.nanoTime()
-                    + heartbeatPeriod(atlas).minus(STEP.dividedBy(2)).toNanos();
+                    + heartbeatPeriod(clusterMap).minus(STEP.dividedBy(2)).toNanos();
             if (!answered) {
                 leader = null;
             }
             if (leader == null) {
                 // The founders' addresses come from the options. So nodes that have moved meet there, and those that
                 // were left out of a restore learn of it there.
-                atlas.seats().stream()
-                        .limit(atlas.founding().founders().size())
+                clusterMap.seats().stream()
+                        .limit(clusterMap.founding().founders().size())
                         .filter(seat -> seat.getState() != NodeRecord.State.GONE)
                         .limit(Founding.COPIES)
                         .forEach(seat -> ask(seat.getNode()));

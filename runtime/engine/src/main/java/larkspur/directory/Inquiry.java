@@ -48,7 +48,7 @@ final class Inquiry {
                     + " cluster, run `larkspur init` on one founder's folder, once.";
 
     private final LocalNode self;
-    private final ClusterMap atlas;
+    private final ClusterMap clusterMap;
     private final HeartbeatSender heartbeatSender;
     private final CommandClient commandClient;
     private final Vetting vetting;
@@ -70,14 +70,14 @@ final class Inquiry {
 
     Inquiry(
             LocalNode self,
-            ClusterMap atlas,
+            ClusterMap clusterMap,
             HeartbeatSender heartbeatSender,
             CommandClient commandClient,
             Vetting vetting,
             Stores stores,
             Runnable onEnd) {
         this.self = self;
-        this.atlas = atlas;
+        this.clusterMap = clusterMap;
         this.heartbeatSender = heartbeatSender;
         this.commandClient = commandClient;
         this.vetting = vetting;
@@ -86,7 +86,7 @@ final class Inquiry {
         this.mark = FolderFlag.onHold(self.disk());
         this.hasOldWord = !mark.sweep();
         this.mapWasLost = MapFile.isLost(self.disk());
-        this.holding = !atlas.hasCluster() || mapWasLost || mark.isSet();
+        this.holding = !clusterMap.hasCluster() || mapWasLost || mark.isSet();
     }
 
     void start() {
@@ -101,7 +101,7 @@ final class Inquiry {
 
     /** Why the node's replicas take no part, if they don't. */
     Optional<String> doubt() {
-        if (!atlas.hasCluster()) {
+        if (!clusterMap.hasCluster()) {
             return Optional.of(NO_CLUSTER);
         }
         List<Integer> peers = holding ? peersInDoubt() : List.of();
@@ -133,7 +133,7 @@ final class Inquiry {
     }
 
     private void review() {
-        if (holding && atlas.hasCluster() && isMapSafe()) {
+        if (holding && clusterMap.hasCluster() && isMapSafe()) {
             holding = false;
             mark.clear();
             onEnd.run();
@@ -141,7 +141,7 @@ final class Inquiry {
     }
 
     private boolean isMapSafe() {
-        boolean beingFounded = atlas.version() == 0 && !mapWasLost;
+        boolean beingFounded = clusterMap.version() == 0 && !mapWasLost;
         return released
                 || beingFounded
                 || ((vetting.isConfirmed() || stepsWithMap >= STEPS_UNCONFIRMED)
@@ -159,24 +159,26 @@ final class Inquiry {
     private Stream<Integer> peersInDoubtByMap() {
         Map<GroupId, Membership> committed = stores.status().stream()
                 .collect(Collectors.toMap(Stores.ReplicaStatus::id, Stores.ReplicaStatus::members));
-        return atlas.berths().stream()
-                .map(berth -> votersOf(berth, committed.getOrDefault(GroupPlacements.idOf(berth), berth.getRecorded())))
+        return clusterMap.groupPlacements().stream()
+                .map(groupPlacement -> votersOf(
+                        groupPlacement,
+                        committed.getOrDefault(GroupPlacements.idOf(groupPlacement), groupPlacement.getRecorded())))
                 .filter(voters -> voters.contains(self.node()))
                 .flatMap(List::stream)
                 .filter(node -> node != self.node()
                         && !heardOffHold.contains(node)
-                        && atlas.stateOf(node) != NodeRecord.State.GONE);
+                        && clusterMap.stateOf(node) != NodeRecord.State.GONE);
     }
 
     /**
      * The map trails the group, and this node may forget a later membership. That one therefore counts only if a voter that the map
      * names has stored it, and so names it to any start gate.
      */
-    private List<Integer> votersOf(GroupPlacement berth, Membership committed) {
-        List<Integer> recorded = berth.getRecorded().getVotersList();
-        boolean cannotBeForgotten = Memberships.isLater(committed, berth.getRecorded())
+    private List<Integer> votersOf(GroupPlacement groupPlacement, Membership committed) {
+        List<Integer> recorded = groupPlacement.getRecorded().getVotersList();
+        boolean cannotBeForgotten = Memberships.isLater(committed, groupPlacement.getRecorded())
                 && committed.getVotersList().contains(self.node())
-                && stores.peersThatStoreMembers(GroupPlacements.idOf(berth)).stream()
+                && stores.peersThatStoreMembers(GroupPlacements.idOf(groupPlacement)).stream()
                         .anyMatch(recorded::contains);
         return cannotBeForgotten ? committed.getVotersList() : recorded;
     }
@@ -189,18 +191,18 @@ final class Inquiry {
         if (!holding) {
             return;
         }
-        long stepsInDoubt = atlas.hasCluster() ? stepsWithMap - STEPS_UNCONFIRMED : steps;
+        long stepsInDoubt = clusterMap.hasCluster() ? stepsWithMap - STEPS_UNCONFIRMED : steps;
         steps++;
         if (stepsInDoubt % STEPS_BETWEEN_WARNINGS == FIRST_WARNING_STEP) {
             doubt().ifPresent(LOG::warn);
         }
-        if (atlas.hasCluster()) {
+        if (clusterMap.hasCluster()) {
             stepsWithMap++;
             peersInDoubt().forEach(heartbeatSender::ask);
             askDirectory();
         }
         // The directory's first node, and founders that lie far apart, which seldom share a fate.
-        int founders = atlas.founding().founders().size();
+        int founders = clusterMap.founding().founders().size();
         IntStream.concat(
                         IntStream.of(0),
                         IntStream.rangeClosed(1, MOST_ASKED)
@@ -212,8 +214,8 @@ final class Inquiry {
 
     /** Takes the id that {@code larkspur init} may have put there, or an operator's word. */
     private void lookAtFolder() {
-        if (!atlas.hasCluster()) {
-            atlas.identify(ClusterId.load(self.disk()));
+        if (!clusterMap.hasCluster()) {
+            clusterMap.identify(ClusterId.load(self.disk()));
         } else if (mark.has(RELEASE) && !hasOldWord) {
             LOG.warn("An operator has ended this node's hold");
             released = true;

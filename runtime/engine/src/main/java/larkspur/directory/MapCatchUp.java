@@ -24,7 +24,7 @@ final class MapCatchUp {
     private static final int STEPS_PER_SHIFT = 20;
 
     private final LocalNode self;
-    private final ClusterMap atlas;
+    private final ClusterMap clusterMap;
     private final HeartbeatSender heartbeatSender;
     private final Stores stores;
     private final Runnable onDone;
@@ -33,9 +33,9 @@ final class MapCatchUp {
     private int turn;
     private int steps;
 
-    MapCatchUp(LocalNode self, ClusterMap atlas, HeartbeatSender heartbeatSender, Stores stores, Runnable onDone) {
+    MapCatchUp(LocalNode self, ClusterMap clusterMap, HeartbeatSender heartbeatSender, Stores stores, Runnable onDone) {
         this.self = self;
-        this.atlas = atlas;
+        this.clusterMap = clusterMap;
         this.heartbeatSender = heartbeatSender;
         this.stores = stores;
         this.onDone = onDone;
@@ -60,8 +60,8 @@ final class MapCatchUp {
         }
         if (!done
                 && other.getCaughtUp()
-                && atlas.hasCluster()
-                && atlas.history().relationOf(other) == History.Relation.REACHED) {
+                && clusterMap.hasCluster()
+                && clusterMap.history().relationOf(other) == History.Relation.REACHED) {
             finish();
         }
     }
@@ -88,9 +88,9 @@ final class MapCatchUp {
 
     /** A node without a cluster is left to {@link Inquiry}. */
     private void askOthers() {
-        List<Integer> others = atlas.seats().stream()
+        List<Integer> others = clusterMap.seats().stream()
                 .map(NodeRecord::getNode)
-                .filter(node -> atlas.hasCluster() && node != self.node() && !atlas.hasRetired(node))
+                .filter(node -> clusterMap.hasCluster() && node != self.node() && !clusterMap.hasRetired(node))
                 .toList();
         int first = self.node() + steps++ / STEPS_PER_SHIFT;
         for (int count = 0; count < Math.min(ASKED_AT_ONCE, others.size()); count++) {

@@ -49,8 +49,9 @@ public final class MapFile {
                 .setVersion(1)
                 .putByName(ClusterVersion.NAME, ClusterVersion.settingOf(clusterVersion));
         groups.stream()
-                .map(new ClusterMap(founding)::berth)
-                .forEach(berth -> map.addBerths(berth.toBuilder().setVersion(1).setStarted(true)));
+                .map(new ClusterMap(founding)::groupPlacement)
+                .forEach(groupPlacement ->
+                        map.addBerths(groupPlacement.toBuilder().setVersion(1).setStarted(true)));
         save(disk, map.build());
     }
 

@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 /** The map as rows of the directory's store, and its leader's view of it. All changes of one entry are one version. */
 final class MapRows {
     private static final char SEATS = 'n';
-    private static final char BERTHS = 'g';
+    private static final char PLACEMENTS = 'g';
     private static final char SETTINGS = 's';
     /** One row: news with only the cluster's id and its eras. */
     private static final char HISTORY = 'h';
@@ -39,21 +39,21 @@ final class MapRows {
     private static final int MOST_REPLACED_VALUES = 120;
 
     private final Store store;
-    private final ClusterMap atlas;
+    private final ClusterMap clusterMap;
     private final Set<Integer> concerned = new LinkedHashSet<>();
     private long sealed;
 
     MapRows(Founding founding, Store store) {
         this.store = store;
-        this.atlas = new ClusterMap(founding);
-        read(SEATS, NodeRecord.parser(), atlas::put);
-        read(BERTHS, GroupPlacement.parser(), atlas::put);
-        read(SETTINGS, Settings.parser(), atlas::put);
+        this.clusterMap = new ClusterMap(founding);
+        read(SEATS, NodeRecord.parser(), clusterMap::put);
+        read(PLACEMENTS, GroupPlacement.parser(), clusterMap::put);
+        read(SETTINGS, Settings.parser(), clusterMap::put);
         read(HISTORY, News.parser(), row -> {
-            atlas.identify(row.getCluster());
-            atlas.putEras(row.getErasList());
+            clusterMap.identify(row.getCluster());
+            clusterMap.putEras(row.getErasList());
         });
-        sealed = atlas.version();
+        sealed = clusterMap.version();
     }
 
     /**
@@ -65,33 +65,33 @@ final class MapRows {
     void beginEra(ClusterMap own, LogPosition firstEntry, RandomGenerator random) {
         Era.Builder era = Era.newBuilder();
         News missed = own.since(sealed);
-        if (atlas.apply(missed)) {
+        if (clusterMap.apply(missed)) {
             missed.getSeatsList().forEach(this::write);
             missed.getBerthsList().forEach(this::write);
             if (missed.hasSettings()) {
                 write(missed.getSettings());
             }
-            sealed = atlas.version();
+            sealed = clusterMap.version();
         } else {
             era.setFirstEntry(firstEntry);
         }
-        atlas.identify(own.history().cluster());
-        atlas.identify(ClusterId.drawForUpgraded(random));
-        List<Era> eras = new ArrayList<>(atlas.history().eras());
+        clusterMap.identify(own.history().cluster());
+        clusterMap.identify(ClusterId.drawForUpgraded(random));
+        List<Era> eras = new ArrayList<>(clusterMap.history().eras());
         eras.add(era.setId(random.nextLong()).setStart(nextVersion()).build());
-        atlas.putEras(eras);
+        clusterMap.putEras(eras);
         store.put(
                 key(HISTORY, ""),
                 News.newBuilder()
-                        .setCluster(atlas.history().cluster())
+                        .setCluster(clusterMap.history().cluster())
                         .addAllEras(eras)
                         .build()
                         .toByteString());
     }
 
     /** With the changes that have yet to commit. */
-    ClusterMap atlas() {
-        return atlas;
+    ClusterMap clusterMap() {
+        return clusterMap;
     }
 
     long nextVersion() {
@@ -101,37 +101,37 @@ final class MapRows {
     void put(NodeRecord.Builder changed) {
         NodeRecord seat = changed.setVersion(nextVersion()).build();
         write(seat);
-        atlas.put(seat);
+        clusterMap.put(seat);
         concerned.add(seat.getNode());
     }
 
     void put(GroupPlacement.Builder changed) {
-        GroupPlacement berth = changed.setVersion(nextVersion()).build();
-        GroupPlacement old = atlas.berth(GroupPlacements.idOf(berth));
-        write(berth);
-        atlas.put(berth);
-        if (!old.getRecorded().equals(berth.getRecorded()) || old.getPlan() != berth.getPlan()) {
+        GroupPlacement groupPlacement = changed.setVersion(nextVersion()).build();
+        GroupPlacement old = clusterMap.groupPlacement(GroupPlacements.idOf(groupPlacement));
+        write(groupPlacement);
+        clusterMap.put(groupPlacement);
+        if (!old.getRecorded().equals(groupPlacement.getRecorded()) || old.getPlan() != groupPlacement.getPlan()) {
             concerned.addAll(GroupPlacements.nodesOf(old));
-            concerned.addAll(GroupPlacements.nodesOf(berth));
+            concerned.addAll(GroupPlacements.nodesOf(groupPlacement));
         }
     }
 
     /** The nodes of the group that is to split are told at once. */
     void put(Splitting splitting) {
-        if (!splitting.equals(atlas.splitting())) {
-            put(atlas.berth(Directory.GROUP).toBuilder().setSplitting(splitting));
-            concerned.addAll(GroupPlacements.nodesOf(atlas.berth(atlas.nextToSplit())));
+        if (!splitting.equals(clusterMap.splitting())) {
+            put(clusterMap.groupPlacement(Directory.GROUP).toBuilder().setSplitting(splitting));
+            concerned.addAll(GroupPlacements.nodesOf(clusterMap.groupPlacement(clusterMap.nextToSplit())));
         }
     }
 
     /** Gives these settings new values, under the next number. Every node is told at once. */
     void change(Map<String, Setting> changed) {
-        change(changed, atlas.settings().toBuilder());
+        change(changed, clusterMap.settings().toBuilder());
     }
 
     /** The same for an operator, whose change is recorded. */
     void changeAndRecord(Map<String, Setting> changed, long atMillis) {
-        Settings.Builder next = atlas.settings().toBuilder();
+        Settings.Builder next = clusterMap.settings().toBuilder();
         long earliest = next.getChangesCount() == 0
                 ? 0
                 : next.getChangesList().getLast().getAtMillis() + 1;
@@ -145,7 +145,7 @@ final class MapRows {
 
     /** For a new cluster. It takes no number, since 0 means that no node has given its options yet. */
     void setFirstVersion(int version) {
-        put(Map.of(ClusterVersion.NAME, ClusterVersion.settingOf(version)), atlas.settings().toBuilder());
+        put(Map.of(ClusterVersion.NAME, ClusterVersion.settingOf(version)), clusterMap.settings().toBuilder());
     }
 
     private void put(Map<String, Setting> changed, Settings.Builder next) {
@@ -162,8 +162,8 @@ final class MapRows {
                         .build()));
         Settings settings = next.build();
         write(settings);
-        atlas.put(settings);
-        atlas.seats().forEach(seat -> concerned.add(seat.getNode()));
+        clusterMap.put(settings);
+        clusterMap.seats().forEach(seat -> concerned.add(seat.getNode()));
     }
 
     private static List<Long> digestsOf(@Nullable Setting replaced) {
@@ -177,11 +177,11 @@ final class MapRows {
 
     /** Once this entry has committed, passes on what it changed, and the nodes that have to act on it. */
     void seal(BiConsumer<News, Set<Integer>> committed) {
-        if (atlas.version() > sealed) {
-            News news = atlas.since(sealed);
+        if (clusterMap.version() > sealed) {
+            News news = clusterMap.since(sealed);
             Set<Integer> nodes = new LinkedHashSet<>(concerned);
             store.whenCommitted(() -> committed.accept(news, nodes));
-            sealed = atlas.version();
+            sealed = clusterMap.version();
             concerned.clear();
         }
     }
@@ -190,8 +190,8 @@ final class MapRows {
         store.put(key(SEATS, String.format(Locale.ROOT, "%05d", seat.getNode())), seat.toByteString());
     }
 
-    private void write(GroupPlacement berth) {
-        store.put(key(BERTHS, GroupPlacements.idOf(berth).toString()), berth.toByteString());
+    private void write(GroupPlacement groupPlacement) {
+        store.put(key(PLACEMENTS, GroupPlacements.idOf(groupPlacement).toString()), groupPlacement.toByteString());
     }
 
     private void write(Settings settings) {

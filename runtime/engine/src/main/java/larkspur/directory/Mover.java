@@ -18,7 +18,7 @@ final class Mover {
     /** The second keeps a node's link busy while the first changes members. Other moves can take their time, and go singly. */
     private static final int MOST_REPAIRS_AT_ONCE = 2;
 
-    private final ClusterMap atlas;
+    private final ClusterMap clusterMap;
     private final Predicate<Integer> present;
     private final Predicate<Integer> overdue;
     private final Set<Integer> shortOfDisk;
@@ -30,8 +30,8 @@ final class Mover {
      * @param present the node has been heard from lately
      * @param overdue it has been silent for as long as makes an active node lost
      */
-    Mover(ClusterMap atlas, Predicate<Integer> present, Predicate<Integer> overdue, Set<Integer> shortOfDisk) {
-        this.atlas = atlas;
+    Mover(ClusterMap clusterMap, Predicate<Integer> present, Predicate<Integer> overdue, Set<Integer> shortOfDisk) {
+        this.clusterMap = clusterMap;
         this.present = present;
         this.overdue = overdue;
         this.shortOfDisk = shortOfDisk;
@@ -40,55 +40,62 @@ final class Mover {
     /** The groups whose target should change now, and to what. */
     Map<GroupId, List<Integer>> steps(Map<GroupId, List<Integer>> goals, boolean onlyRepairs) {
         List<GroupPlacement> waiting = new ArrayList<>();
-        for (GroupPlacement berth : atlas.berths()) {
-            boolean settled = GroupPlacements.isOnTarget(berth);
+        for (GroupPlacement groupPlacement : clusterMap.groupPlacements()) {
+            boolean settled = GroupPlacements.isOnTarget(groupPlacement);
             if (!settled) {
-                count(berth, berth.getTargetList());
+                count(groupPlacement, groupPlacement.getTargetList());
             }
-            if (berth.getUnfinished() && (needsRepair(berth) || (settled && !onlyRepairs))) {
-                waiting.add(berth);
+            if (groupPlacement.getUnfinished() && (needsRepair(groupPlacement) || (settled && !onlyRepairs))) {
+                waiting.add(groupPlacement);
             }
         }
-        waiting.sort(Comparator.comparing(berth -> !needsRepair(berth)));
+        waiting.sort(Comparator.comparing(groupPlacement -> !needsRepair(groupPlacement)));
         Map<GroupId, List<Integer>> steps = new LinkedHashMap<>();
         // A node that is about to shed whole groups must not first be given its share of the leaders of those that
         // stay.
         boolean copying = waiting.stream()
-                .anyMatch(berth ->
-                        !berth.getTargetList().containsAll(goals.getOrDefault(GroupPlacements.idOf(berth), List.of())));
-        for (GroupPlacement berth : waiting) {
-            List<Integer> next = step(berth, goals.getOrDefault(GroupPlacements.idOf(berth), berth.getTargetList()));
-            boolean mayWait =
-                    copying && !needsRepair(berth) && berth.getTargetList().containsAll(next);
-            if (!mayWait && mayStart(berth, next)) {
-                count(berth, next);
-                steps.put(GroupPlacements.idOf(berth), next);
+                .anyMatch(groupPlacement -> !groupPlacement
+                        .getTargetList()
+                        .containsAll(goals.getOrDefault(GroupPlacements.idOf(groupPlacement), List.of())));
+        for (GroupPlacement groupPlacement : waiting) {
+            List<Integer> next = step(
+                    groupPlacement,
+                    goals.getOrDefault(GroupPlacements.idOf(groupPlacement), groupPlacement.getTargetList()));
+            boolean mayWait = copying
+                    && !needsRepair(groupPlacement)
+                    && groupPlacement.getTargetList().containsAll(next);
+            if (!mayWait && mayStart(groupPlacement, next)) {
+                count(groupPlacement, next);
+                steps.put(GroupPlacements.idOf(groupPlacement), next);
             }
         }
         return steps;
     }
 
     /** Or its target has become pointless, and may never be reached. */
-    private boolean needsRepair(GroupPlacement berth) {
-        return GroupPlacements.targetWithRoom(berth, shortOfDisk).size() < berth.getTargetCount()
-                || berth.getTargetList().stream()
+    private boolean needsRepair(GroupPlacement groupPlacement) {
+        return GroupPlacements.targetWithRoom(groupPlacement, shortOfDisk).size() < groupPlacement.getTargetCount()
+                || groupPlacement.getTargetList().stream()
                         .anyMatch(node -> isDead(node)
-                                || (atlas.stateOf(node) == NodeRecord.State.DRAINING
-                                        && !berth.getRecorded().getVotersList().contains(node)));
+                                || (clusterMap.stateOf(node) == NodeRecord.State.DRAINING
+                                        && !groupPlacement
+                                                .getRecorded()
+                                                .getVotersList()
+                                                .contains(node)));
     }
 
     /** A draining node is never called lost, or it would be active again once it is heard. */
     private boolean isDead(int node) {
-        NodeRecord.State state = atlas.stateOf(node);
+        NodeRecord.State state = clusterMap.stateOf(node);
         return state == NodeRecord.State.LOST
                 || state == NodeRecord.State.GONE
                 || (state == NodeRecord.State.DRAINING && overdue.test(node));
     }
 
     /** Replaces one node: a dead or silent one first and the leader last, and by one of its own zone if it can. */
-    private List<Integer> step(GroupPlacement berth, List<Integer> goal) {
-        List<Integer> now = berth.getTargetList();
-        List<Integer> voters = berth.getRecorded().getVotersList();
+    private List<Integer> step(GroupPlacement groupPlacement, List<Integer> goal) {
+        List<Integer> now = groupPlacement.getTargetList();
+        List<Integer> voters = groupPlacement.getRecorded().getVotersList();
         List<Integer> leaving = now.reversed().stream()
                 .filter(node -> !goal.contains(node))
                 .sorted(Comparator.comparing(node -> !isDead(node) && present.test(node) && voters.contains(node)))
@@ -109,47 +116,47 @@ final class Mover {
     }
 
     private String zoneOf(int node) {
-        return atlas.seats().get(node).getProfile().getZone();
+        return clusterMap.seats().get(node).getProfile().getZone();
     }
 
-    private boolean mayStart(GroupPlacement berth, List<Integer> next) {
+    private boolean mayStart(GroupPlacement groupPlacement, List<Integer> next) {
         List<Integer> coming = next.stream()
-                .filter(node -> !berth.getTargetList().contains(node))
+                .filter(node -> !groupPlacement.getTargetList().contains(node))
                 .toList();
         if (coming.isEmpty()) {
-            return next.getFirst() == berth.getTarget(0) || newLeaders.add(next.getFirst());
+            return next.getFirst() == groupPlacement.getTarget(0) || newLeaders.add(next.getFirst());
         }
-        if (awaitsAbsentVoter(berth, next) && !needsRepair(berth)) {
+        if (awaitsAbsentVoter(groupPlacement, next) && !needsRepair(groupPlacement)) {
             return false;
         }
-        int most = needsRepair(berth) ? MOST_REPAIRS_AT_ONCE : 1;
-        return sending.getOrDefault(source(berth), 0) < most
+        int most = needsRepair(groupPlacement) ? MOST_REPAIRS_AT_ONCE : 1;
+        return sending.getOrDefault(source(groupPlacement), 0) < most
                 && coming.stream().allMatch(node -> present.test(node) && receiving.getOrDefault(node, 0) < most);
     }
 
     /** A new replica's start gate waits for every member, and a voter that the target keeps is not removed first. */
-    private boolean awaitsAbsentVoter(GroupPlacement berth, List<Integer> target) {
-        return berth.getRecorded().getVotersList().stream()
+    private boolean awaitsAbsentVoter(GroupPlacement groupPlacement, List<Integer> target) {
+        return groupPlacement.getRecorded().getVotersList().stream()
                 .anyMatch(node -> target.contains(node) && !present.test(node));
     }
 
     /** A move that can't go on, for want of a majority, a voter, its receiver or room, takes no turn from the others. */
-    private void count(GroupPlacement berth, List<Integer> target) {
-        List<Integer> voters = berth.getRecorded().getVotersList();
-        if (2 * voters.stream().filter(present).count() > voters.size() && !awaitsAbsentVoter(berth, target)) {
+    private void count(GroupPlacement groupPlacement, List<Integer> target) {
+        List<Integer> voters = groupPlacement.getRecorded().getVotersList();
+        if (2 * voters.stream().filter(present).count() > voters.size() && !awaitsAbsentVoter(groupPlacement, target)) {
             target.stream()
                     .filter(node -> !voters.contains(node) && present.test(node) && !shortOfDisk.contains(node))
                     .forEach(node -> {
-                        sending.merge(source(berth), 1, Integer::sum);
+                        sending.merge(source(groupPlacement), 1, Integer::sum);
                         receiving.merge(node, 1, Integer::sum);
                     });
         }
     }
 
-    private int source(GroupPlacement berth) {
-        return GroupPlacements.nodesOf(berth).stream()
+    private int source(GroupPlacement groupPlacement) {
+        return GroupPlacements.nodesOf(groupPlacement).stream()
                 .filter(present)
                 .findFirst()
-                .orElse(berth.getTarget(0));
+                .orElse(groupPlacement.getTarget(0));
     }
 }

@@ -29,19 +29,19 @@ final class Planner {
      * @param hot see {@link HotGroups#weights}
      */
     static Map<GroupId, List<Integer>> goals(
-            ClusterMap atlas, Set<Integer> shortOfDisk, Set<Integer> stillDraining, Map<GroupId, Integer> hot) {
+            ClusterMap clusterMap, Set<Integer> shortOfDisk, Set<Integer> stillDraining, Map<GroupId, Integer> hot) {
         // The directory is the cheapest to move, so it comes first.
-        List<List<GroupPlacement>> services = List.copyOf(atlas.berths().stream()
+        List<List<GroupPlacement>> services = List.copyOf(clusterMap.groupPlacements().stream()
                 .collect(groupingBy(GroupPlacement::getService, LinkedHashMap::new, toList()))
                 .values());
-        int[] held = new int[atlas.seats().size()];
+        int[] held = new int[clusterMap.seats().size()];
         List<ReplicaSpread> replicas = services.stream()
-                .map(berths -> ReplicaSpread.plan(
-                        startingPoint(atlas, berths, shortOfDisk, hot),
-                        berths.stream()
-                                .map(berth -> hot.getOrDefault(GroupPlacements.idOf(berth), 1))
+                .map(groupPlacements -> ReplicaSpread.plan(
+                        startingPoint(clusterMap, groupPlacements, shortOfDisk, hot),
+                        groupPlacements.stream()
+                                .map(groupPlacement -> hot.getOrDefault(GroupPlacements.idOf(groupPlacement), 1))
                                 .toList(),
-                        hosts(atlas, berths.getFirst().getService(), shortOfDisk, stillDraining),
+                        hosts(clusterMap, groupPlacements.getFirst().getService(), shortOfDisk, stillDraining),
                         held))
                 .toList();
         exhaust(replicas, ReplicaSpread::evenTotals);
@@ -51,7 +51,7 @@ final class Planner {
                         replicas.get(service).groups(),
                         led,
                         shortOfDisk.isEmpty() && hot.isEmpty()
-                                ? zonesOfActive(atlas, services.get(service))
+                                ? zonesOfActive(clusterMap, services.get(service))
                                 : new TreeMap<>()))
                 .toList();
         exhaust(leaders, LeaderSpread::evenTotals);
@@ -60,40 +60,46 @@ final class Planner {
         for (int service = 0; service < services.size(); service++) {
             Iterator<List<Integer>> spread = leaders.get(service).groups().iterator();
             services.get(service)
-                    .forEach(berth -> goals.put(GroupPlacements.idOf(berth), goal(atlas, berth, spread.next())));
+                    .forEach(groupPlacement -> goals.put(
+                            GroupPlacements.idOf(groupPlacement), goal(clusterMap, groupPlacement, spread.next())));
         }
         return goals;
     }
 
     /** While any node is in trouble, nothing is copied for the sake of fewer peers. */
     private static List<List<Integer>> startingPoint(
-            ClusterMap atlas, List<GroupPlacement> berths, Set<Integer> shortOfDisk, Map<GroupId, Integer> hot) {
-        List<List<Integer>> targets = berths.stream()
-                .map(berth -> GroupPlacements.targetWithRoom(berth, shortOfDisk))
+            ClusterMap clusterMap,
+            List<GroupPlacement> groupPlacements,
+            Set<Integer> shortOfDisk,
+            Map<GroupId, Integer> hot) {
+        List<List<Integer>> targets = groupPlacements.stream()
+                .map(groupPlacement -> GroupPlacements.targetWithRoom(groupPlacement, shortOfDisk))
                 .toList();
-        SortedMap<Integer, String> zones = zonesOfActive(atlas, berths);
+        SortedMap<Integer, String> zones = zonesOfActive(clusterMap, groupPlacements);
         boolean calm = shortOfDisk.isEmpty()
                 && hot.isEmpty()
                 && targets.stream()
                         .flatMap(List::stream)
-                        .allMatch(node -> zones.containsKey(node) || atlas.stateOf(node) == NodeRecord.State.DRAINING);
+                        .allMatch(node ->
+                                zones.containsKey(node) || clusterMap.stateOf(node) == NodeRecord.State.DRAINING);
         return calm && zones.size() % Founding.COPIES == 0 ? Trios.regroup(targets, zones) : targets;
     }
 
-    private static SortedMap<Integer, String> zonesOfActive(ClusterMap atlas, List<GroupPlacement> berths) {
+    private static SortedMap<Integer, String> zonesOfActive(
+            ClusterMap clusterMap, List<GroupPlacement> groupPlacements) {
         SortedMap<Integer, String> zones = new TreeMap<>();
-        atlas.seats().stream()
+        clusterMap.seats().stream()
                 .filter(seat -> seat.getState() == NodeRecord.State.ACTIVE
-                        && atlas.serves(seat, berths.getFirst().getService()))
+                        && clusterMap.serves(seat, groupPlacements.getFirst().getService()))
                 .forEach(seat -> zones.put(seat.getNode(), seat.getProfile().getZone()));
         return zones;
     }
 
     /** A drain waits while the active nodes are too few for every copy. */
     private static List<ReplicaSpread.Host> hosts(
-            ClusterMap atlas, String service, Set<Integer> shortOfDisk, Set<Integer> stillDraining) {
-        List<NodeRecord> serving = atlas.seats().stream()
-                .filter(seat -> atlas.serves(seat, service))
+            ClusterMap clusterMap, String service, Set<Integer> shortOfDisk, Set<Integer> stillDraining) {
+        List<NodeRecord> serving = clusterMap.seats().stream()
+                .filter(seat -> clusterMap.serves(seat, service))
                 .toList();
         List<NodeRecord> active = serving.stream()
                 .filter(seat -> seat.getState() == NodeRecord.State.ACTIVE)
@@ -115,14 +121,14 @@ final class Planner {
         } while (moved);
     }
 
-    private static List<Integer> goal(ClusterMap atlas, GroupPlacement berth, List<Integer> spread) {
+    private static List<Integer> goal(ClusterMap clusterMap, GroupPlacement groupPlacement, List<Integer> spread) {
         // A lone founder that had lost its disk could not tell that its group had gained other members.
-        if (berth.getTargetCount() == 1) {
-            return berth.getTargetList();
+        if (groupPlacement.getTargetCount() == 1) {
+            return groupPlacement.getTargetList();
         }
         // With nowhere else to go, a replica stays on a node that may come back.
-        Stream<Integer> kept =
-                berth.getTargetList().stream().filter(node -> atlas.stateOf(node) != NodeRecord.State.GONE);
+        Stream<Integer> kept = groupPlacement.getTargetList().stream()
+                .filter(node -> clusterMap.stateOf(node) != NodeRecord.State.GONE);
         return Stream.concat(spread.stream(), kept)
                 .distinct()
                 .limit(Founding.COPIES)

@@ -17,25 +17,25 @@ import larkspur.directory.v1.Setting;
  * replaced returns only if most founders have each been edited back to it, which an empty disk can't show.
  */
 final class SettingsVote {
-    private final ClusterMap atlas;
+    private final ClusterMap clusterMap;
     private final NodeRecord declarer;
     /** The founders that are neither draining, drained nor gone. */
     private final List<NodeRecord> founders;
 
-    private SettingsVote(ClusterMap atlas, NodeRecord declarer) {
-        this.atlas = atlas;
+    private SettingsVote(ClusterMap clusterMap, NodeRecord declarer) {
+        this.clusterMap = clusterMap;
         this.declarer = declarer;
         this.founders = inService().filter(this::isFounder).toList();
     }
 
     /** @param version of the map that will show the outcome */
-    static Commands.Ruling judge(ClusterMap atlas, Declaration declaration, long version) {
-        if (declaration.getNode() >= atlas.seats().size()) {
+    static Commands.Ruling judge(ClusterMap clusterMap, Declaration declaration, long version) {
+        if (declaration.getNode() >= clusterMap.seats().size()) {
             return new Commands.Refused("There is no node " + declaration.getNode() + ".");
         }
-        SettingsVote before = new SettingsVote(atlas, atlas.seats().get(declaration.getNode()));
+        SettingsVote before = new SettingsVote(clusterMap, clusterMap.seats().get(declaration.getNode()));
         NodeRecord seat = before.seatWith(declaration, version);
-        SettingsVote after = new SettingsVote(atlas, seat);
+        SettingsVote after = new SettingsVote(clusterMap, seat);
         Map<String, Setting> changed = new TreeMap<>();
         declaration.getOptionsList().stream()
                 .filter(after::prevails)
@@ -73,7 +73,7 @@ final class SettingsVote {
     }
 
     private boolean prevails(Option option) {
-        Setting current = atlas.settings().getByNameMap().get(option.getName());
+        Setting current = clusterMap.settings().getByNameMap().get(option.getName());
         if (current == null) {
             return founders.isEmpty() || founders.contains(declarer);
         }
@@ -91,7 +91,8 @@ final class SettingsVote {
     }
 
     private boolean wasReplaced(Option option) {
-        return atlas.settings()
+        return clusterMap
+                .settings()
                 .getByNameOrDefault(option.getName(), Setting.getDefaultInstance())
                 .getReplacedDigestsList()
                 .contains(option.getSetting().getDigest());
@@ -116,13 +117,13 @@ final class SettingsVote {
     }
 
     private Stream<NodeRecord> inService() {
-        return atlas.seats().stream()
-                .filter(seat -> !atlas.hasRetired(seat.getNode()))
+        return clusterMap.seats().stream()
+                .filter(seat -> !clusterMap.hasRetired(seat.getNode()))
                 .map(seat -> seat.getNode() == declarer.getNode() ? declarer : seat);
     }
 
     private boolean isFounder(NodeRecord seat) {
-        return seat.getNode() < atlas.founding().founders().size();
+        return seat.getNode() < clusterMap.founding().founders().size();
     }
 
     private static boolean has(NodeRecord seat, Option option) {

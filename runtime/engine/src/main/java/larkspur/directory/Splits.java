@@ -61,12 +61,13 @@ final class Splits {
     static Splitting next(ClusterMap map, Map<Integer, Heartbeat> heard, boolean planned) {
         // Nodes are added because the old ones are busy, and more shards would make those busier until they had moved.
         boolean placed = planned
-                && map.berths().stream().allMatch(group -> GroupPlacements.isOnTarget(group) && !group.getUnfinished());
+                && map.groupPlacements().stream()
+                        .allMatch(group -> GroupPlacements.isOnTarget(group) && !group.getUnfinished());
         int wanted = placed ? wanted(map) : asked(map);
         if (wanted == map.shardMap().count()) {
             return Splitting.getDefaultInstance();
         }
-        GroupPlacement parent = map.berth(map.nextToSplit());
+        GroupPlacement parent = map.groupPlacement(map.nextToSplit());
         // A node that missed the fork would have to fetch all the child's rows.
         Optional<String> hold =
                 GroupPlacements.isOnTarget(parent) && heard.keySet().containsAll(parent.getTargetList())

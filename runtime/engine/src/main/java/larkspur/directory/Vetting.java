@@ -40,7 +40,7 @@ final class Vetting {
     private record Dissent(Era era, long atNanos) {}
 
     private final Loop loop;
-    private final ClusterMap atlas;
+    private final ClusterMap clusterMap;
     private final Stores stores;
     private final int self;
     private final long startedNanos;
@@ -51,9 +51,9 @@ final class Vetting {
     private @Nullable Long confirmedNanos;
     private @Nullable Long leaderHeardNanos;
 
-    Vetting(Loop loop, ClusterMap atlas, Stores stores, int self) {
+    Vetting(Loop loop, ClusterMap clusterMap, Stores stores, int self) {
         this.loop = loop;
-        this.atlas = atlas;
+        this.clusterMap = clusterMap;
         this.stores = stores;
         this.self = self;
         this.startedNanos = loop.nanoTime();
@@ -64,7 +64,7 @@ final class Vetting {
     }
 
     Stamp stamp() {
-        Stamp.Builder stamp = atlas.history().stamp();
+        Stamp.Builder stamp = clusterMap.history().stamp();
         if (confirmedNanos != null) {
             stamp.setConfirmedMillis(
                     Duration.ofNanos(loop.nanoTime() - confirmedNanos).toMillis());
@@ -85,8 +85,8 @@ final class Vetting {
     void confirmBy(Stamp other) {
         if (confirmedNanos == null
                 && other.hasConfirmedMillis()
-                && atlas.hasCluster()
-                && atlas.history().relationOf(other) == History.Relation.REACHED) {
+                && clusterMap.hasCluster()
+                && clusterMap.history().relationOf(other) == History.Relation.REACHED) {
             confirmedNanos = loop.nanoTime()
                     - Duration.ofMillis(other.getConfirmedMillis()).toNanos();
         }
@@ -98,7 +98,7 @@ final class Vetting {
     }
 
     private Duration recently() {
-        return HeartbeatSender.heartbeatPeriod(atlas).multipliedBy(RECENT_HEARTBEATS);
+        return HeartbeatSender.heartbeatPeriod(clusterMap).multipliedBy(RECENT_HEARTBEATS);
     }
 
     /**
@@ -142,7 +142,8 @@ final class Vetting {
     boolean isOutvoted(int node, Stamp other) {
         long now = loop.nanoTime();
         dissents.put(node, new Dissent(other.getEra(), now));
-        List<Integer> voters = atlas.berth(Directory.GROUP).getRecorded().getVotersList();
+        List<Integer> voters =
+                clusterMap.groupPlacement(Directory.GROUP).getRecorded().getVotersList();
         long against = voters.stream()
                 .flatMap(voter -> Stream.ofNullable(dissents.get(voter)))
                 .filter(dissent -> dissent.era.equals(other.getEra())
@@ -160,17 +161,17 @@ final class Vetting {
             LOG.error(
                     "Refused node {}: its data folder is of {}",
                     node,
-                    ClusterId.agree(atlas.history().cluster(), other.getCluster())
+                    ClusterId.agree(clusterMap.history().cluster(), other.getCluster())
                             ? "a history that has parted from this node's, as after a restore that left one of them out"
                             : "the cluster " + other.getCluster() + ", and this node's of "
-                                    + atlas.history().cluster());
+                                    + clusterMap.history().cluster());
         }
     }
 
     /** A start gate's answer passes memberships on, so it is taken only from a node whose map is known to be no leftover. */
     boolean admitsToGates(Stamp other) {
-        History own = atlas.history();
-        return atlas.hasCluster()
+        History own = clusterMap.history();
+        return clusterMap.hasCluster()
                 && switch (own.relationOf(other)) {
                     case REACHED -> true;
                     case AHEAD -> isConfirmed() && other.getEra().equals(own.era());
@@ -180,16 +181,16 @@ final class Vetting {
 
     /** Whether to take a later map, of which these are the news. */
     boolean mayFollow(int node, Stamp other, News news) {
-        if (isConfirmed() || !atlas.hasCluster()) {
+        if (isConfirmed() || !clusterMap.hasCluster()) {
             return true;
         }
         // A backup has every node that held a replica then. Any other may have been left out of the restore.
-        boolean holder = holdsAnything(node, atlas.berths().stream());
+        boolean holder = holdsAnything(node, clusterMap.groupPlacements().stream());
         if (other.hasConfirmedMillis() && (holder || other.getLed())) {
             return holder || contradicting(news).findAny().isEmpty();
         }
         // If its map were true, the nodes that it names would have it too.
-        if (!holdsAnything(node, berthsAfter(news))) {
+        if (!holdsAnything(node, placementsAfter(news))) {
             if (holder && loop.nanoTime() - startedNanos > PROOF.toNanos() && refused.add(node)) {
                 LOG.error(
                         "Refused node {}: its map is later than this node's, and says that it was drained. If every node was restored from a backup, put its folder back too. If only this node has an old folder, wait and change nothing",
@@ -201,16 +202,18 @@ final class Vetting {
                 && (holder || loop.nanoTime() - startedNanos > PATIENCE.toNanos());
     }
 
-    private static boolean holdsAnything(int node, Stream<GroupPlacement> berths) {
-        return berths.anyMatch(berth -> GroupPlacements.nodesNeededBy(berth).contains(node));
+    private static boolean holdsAnything(int node, Stream<GroupPlacement> groupPlacements) {
+        return groupPlacements.anyMatch(
+                groupPlacement -> GroupPlacements.nodesNeededBy(groupPlacement).contains(node));
     }
 
-    private Stream<GroupPlacement> berthsAfter(News news) {
+    private Stream<GroupPlacement> placementsAfter(News news) {
         Set<GroupId> changed =
                 news.getBerthsList().stream().map(GroupPlacements::idOf).collect(Collectors.toSet());
         return Stream.concat(
                 news.getBerthsList().stream(),
-                atlas.berths().stream().filter(berth -> !changed.contains(GroupPlacements.idOf(berth))));
+                clusterMap.groupPlacements().stream()
+                        .filter(groupPlacement -> !changed.contains(GroupPlacements.idOf(groupPlacement))));
     }
 
     /** Whether a node's map has gone on recording a change of members that a group under this node's lead never made. */
@@ -227,8 +230,9 @@ final class Vetting {
         return stores.status().stream()
                 .filter(replica -> replica.ready()
                         && news.getBerthsList().stream()
-                                .anyMatch(berth -> GroupPlacements.idOf(berth).equals(replica.id())
-                                        && Memberships.isLater(berth.getRecorded(), replica.members())))
+                                .anyMatch(groupPlacement -> GroupPlacements.idOf(groupPlacement)
+                                                .equals(replica.id())
+                                        && Memberships.isLater(groupPlacement.getRecorded(), replica.members())))
                 .flatMap(replica -> Stream.ofNullable(replica.leadership()));
     }
 }

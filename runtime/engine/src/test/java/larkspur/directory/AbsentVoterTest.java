@@ -55,9 +55,9 @@ class AbsentVoterTest {
         town.cluster.start(away);
         town.run(5);
         town.awaitSettledOn(0, 1, 2);
-        assertThat(town.atlas(away).berths()).allSatisfy(berth -> {
-            assertThat(berth.getRecorded().getVotersList()).hasSize(3);
-            assertThat(berth.getAbsentList()).isEmpty();
+        assertThat(town.clusterMap(away).groupPlacements()).allSatisfy(groupPlacement -> {
+            assertThat(groupPlacement.getRecorded().getVotersList()).hasSize(3);
+            assertThat(groupPlacement.getAbsentList()).isEmpty();
         });
     }
 
@@ -138,10 +138,11 @@ class AbsentVoterTest {
     @Test
     void neitherRemainingVoterMayBeDeclaredGoneEvenBeforeTheMapHasRecordedTheRemoval() {
         town.cluster.kill(AWAY);
-        ClusterMap map = town.atlas(0);
-        town.simulation.runUntil(() -> map.berth(Directory.GROUP).getAbsentCount() > 0, Duration.ofMinutes(1));
+        ClusterMap map = town.clusterMap(0);
+        town.simulation.runUntil(() -> map.groupPlacement(Directory.GROUP).getAbsentCount() > 0, Duration.ofMinutes(1));
 
-        assertThat(map.berth(Directory.GROUP).getRecorded().getVotersList()).hasSize(3);
+        assertThat(map.groupPlacement(Directory.GROUP).getRecorded().getVotersList())
+                .hasSize(3);
         assertThat(town.directory(0).refusalOfGone(1)).get().asString().contains("might never elect");
         assertThat(town.submit(0, Command.newBuilder().setDeclareGone(AWAY))).isEqualTo(new Directory.Done());
     }

@@ -91,7 +91,7 @@ class ClusterVersionTest {
                 0,
                 Command.newBuilder()
                         .setChangeSettings(ChangeSettings.newBuilder()
-                                .setNumber(town.atlas(0).settings().getNumber())
+                                .setNumber(town.clusterMap(0).settings().getNumber())
                                 .putByName(ClusterVersion.NAME, ClusterVersion.settingOf(version))));
     }
 }

@@ -56,10 +56,10 @@ class DirectoryTest {
         assertThat(town.submit(
                         0,
                         Command.newBuilder()
-                                .setJoin(town.atlas(0).seats().get(3).getProfile())))
+                                .setJoin(town.clusterMap(0).seats().get(3).getProfile())))
                 .isEqualTo(DONE);
 
-        assertThat(town.atlas(0).stateOf(3)).isEqualTo(NodeRecord.State.DRAINING);
+        assertThat(town.clusterMap(0).stateOf(3)).isEqualTo(NodeRecord.State.DRAINING);
         town.awaitSettledOn(0, 1, 2);
     }
 
@@ -84,7 +84,7 @@ class DirectoryTest {
         Town town = new Town(1, 4);
         town.destroy(0);
         town.awaitSettledOn(1, 2, 3);
-        assertThat(town.atlas(1).stateOf(0)).isEqualTo(NodeRecord.State.LOST);
+        assertThat(town.clusterMap(1).stateOf(0)).isEqualTo(NodeRecord.State.LOST);
         town.cluster.start(0);
         town.run(5);
         town.awaitSettledOn(0, 1, 2, 3);
@@ -95,12 +95,12 @@ class DirectoryTest {
         Town town = new Town(1, 6);
         town.awaitSettledOn(0, 1, 2, 3, 4, 5);
         town.run(5);
-        long version = town.atlas(0).version();
+        long version = town.clusterMap(0).version();
         town.cluster.kill(4);
         town.run(5);
         town.cluster.start(4);
         town.run(20);
-        assertThat(town.atlas(0).version()).isEqualTo(version);
+        assertThat(town.clusterMap(0).version()).isEqualTo(version);
     }
 
     @Test
@@ -161,7 +161,7 @@ class DirectoryTest {
         SimulatedDisk disk = town.cluster.disk(3);
         disk.flipBit("map/" + disk.list("map").getFirst(), 20);
         town.cluster.start(3);
-        assertThat(town.atlas(3).version()).isZero();
+        assertThat(town.clusterMap(3).version()).isZero();
         town.awaitSettledOn(0, 1, 2, 3);
     }
 

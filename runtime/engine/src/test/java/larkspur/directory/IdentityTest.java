@@ -33,7 +33,7 @@ class IdentityTest {
     }
 
     private static String clusterOf(Town town, int node) {
-        return town.atlas(node).history().cluster();
+        return town.clusterMap(node).history().cluster();
     }
 
     @Test
@@ -158,7 +158,7 @@ class IdentityTest {
         FOUNDERS.forEach(town.cluster::start);
         town.run(60);
         assertNoneTakesPart(town, FOUNDERS);
-        assertThat(town.atlas(0).seats()).hasSize(errorPasses || !othersAreDown ? 6 : 3);
+        assertThat(town.clusterMap(0).seats()).hasSize(errorPasses || !othersAreDown ? 6 : 3);
         down.forEach(town.cluster::start);
         town.run(60);
         assertNoneTakesPart(town, FOUNDERS);
@@ -307,11 +307,11 @@ class IdentityTest {
         town.join(0, 3);
         DirectoryTest.drain(town, 1, 0);
         town.run(20);
-        assertThat(town.atlas(1).hasLeft(0)).isFalse();
+        assertThat(town.clusterMap(1).hasLeft(0)).isFalse();
         town.neverCaughtUp.clear();
         town.awaitSettledOn(1, 2, 3);
         town.run(15);
-        assertThat(town.atlas(1).hasLeft(0)).isTrue();
+        assertThat(town.clusterMap(1).hasLeft(0)).isTrue();
     }
 
     @Test
@@ -325,7 +325,10 @@ class IdentityTest {
                         .noneMatch(replica -> replica.members().getVotersList().contains(1)),
                 Duration.ofMinutes(1));
         town.destroy(0);
-        assertThat(town.atlas(2).berth(Directory.GROUP).getRecorded().getVotersList())
+        assertThat(town.clusterMap(2)
+                        .groupPlacement(Directory.GROUP)
+                        .getRecorded()
+                        .getVotersList())
                 .contains(1);
         town.neverCaughtUp.clear();
         List.of(0, 1).forEach(town.cluster::start);
@@ -349,7 +352,7 @@ class IdentityTest {
         assertThat(town.cluster.stores(2).status())
                 .extracting(replica -> replica.members().getVotersCount())
                 .containsExactlyInAnyOrder(2, 3);
-        assertThat(town.atlas(2).berths())
+        assertThat(town.clusterMap(2).groupPlacements())
                 .allMatch(group -> group.getRecorded().getVotersList().contains(1));
 
         town.destroy(0);
@@ -623,10 +626,10 @@ class IdentityTest {
             assertThat(town.leaders).doesNotContainAnyElementsOf(FOUNDERS);
             town.run(20);
             assertThat(FOUNDERS)
-                    .allMatch(node -> town.atlas(node)
+                    .allMatch(node -> town.clusterMap(node)
                             .history()
                             .eras()
-                            .equals(town.atlas(3).history().eras()));
+                            .equals(town.clusterMap(3).history().eras()));
         }
     }
 
@@ -701,12 +704,12 @@ class IdentityTest {
         DirectoryTest.movedHouse(town).restore(backup);
         FOUNDERS.forEach(town.cluster::start);
         town.awaitSettledOn(0, 1, 2);
-        OptionalLong leftOut = town.atlas(3).eraOfSeat(3);
+        OptionalLong leftOut = town.clusterMap(3).eraOfSeat(3);
         town.cluster.disk(3).wipe();
         town.join(0, 3);
         town.awaitSettledOn(0, 1, 2, 3);
-        assertThat(town.atlas(3).eraOfSeat(3))
-                .isEqualTo(town.atlas(0).eraOfSeat(3))
+        assertThat(town.clusterMap(3).eraOfSeat(3))
+                .isEqualTo(town.clusterMap(0).eraOfSeat(3))
                 .isNotEqualTo(leftOut);
         List.of(0, 1, 2, 3).forEach(town.cluster::kill);
         IntStream.range(0, 6).forEach(town.cluster::start);
@@ -732,7 +735,7 @@ class IdentityTest {
         town.cluster.start(drained);
         town.run(120);
         assertThat(town.stopped.keySet()).isSubsetOf(drained);
-        assertThat(others).allMatch(node -> town.atlas(node).stateOf(drained) != NodeRecord.State.DRAINING);
+        assertThat(others).allMatch(node -> town.clusterMap(node).stateOf(drained) != NodeRecord.State.DRAINING);
         town.cluster.kill(drained);
         town.cluster.disk(drained).wipe();
         town.cluster.start(drained);

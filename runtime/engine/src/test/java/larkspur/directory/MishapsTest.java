@@ -23,16 +23,17 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** What seeds of the whole cluster's simulation once broke. */
 class MishapsTest {
     /** Its one group is on nodes 0 to 2. */
-    private static ClusterMap atlasOf(int nodes) {
-        ClusterMap atlas = new ClusterMap(
+    private static ClusterMap clusterMapOf(int nodes) {
+        ClusterMap clusterMap = new ClusterMap(
                 new Founding(IntStream.range(0, 3).mapToObj(Town::profile).toList(), 1, List.of(), Map.of()));
         IntStream.range(3, nodes)
-                .forEach(node -> atlas.put(NodeRecord.newBuilder().setNode(node).build()));
-        return atlas;
+                .forEach(node ->
+                        clusterMap.put(NodeRecord.newBuilder().setNode(node).build()));
+        return clusterMap;
     }
 
-    private static Commands.Ruling judge(ClusterMap atlas, Command.Builder command) {
-        return Commands.judge(atlas, command.build(), atlas.version() + 1);
+    private static Commands.Ruling judge(ClusterMap clusterMap, Command.Builder command) {
+        return Commands.judge(clusterMap, command.build(), clusterMap.version() + 1);
     }
 
     @Test
@@ -69,20 +70,21 @@ class MishapsTest {
 
     @Test
     void anEmptyNodeThatAnEarlierDrainNeedsIsNotDrained() {
-        ClusterMap atlas = atlasOf(4);
-        assertThat(judge(atlas, Command.newBuilder().setDrain(3))).isInstanceOf(Commands.Granted.class);
+        ClusterMap clusterMap = clusterMapOf(4);
+        assertThat(judge(clusterMap, Command.newBuilder().setDrain(3))).isInstanceOf(Commands.Granted.class);
 
-        atlas.put(atlas.seats().get(0).toBuilder()
+        clusterMap.put(clusterMap.seats().get(0).toBuilder()
                 .setState(NodeRecord.State.DRAINING)
                 .build());
-        assertThat(judge(atlas, Command.newBuilder().setDrain(3))).isInstanceOf(Commands.Refused.class);
+        assertThat(judge(clusterMap, Command.newBuilder().setDrain(3))).isInstanceOf(Commands.Refused.class);
     }
 
     @Test
     void aNodeThatAnOldPlanMayStillAddIsNeededUntilTheGroupFollowsANewOne() {
-        GroupPlacement berth = atlasOf(5).berth(Directory.GROUP);
-        berth = GroupPlacements.retarget(berth, List.of(0, 1, 3), List.of(), 1).build();
-        GroupPlacement.Builder moved = GroupPlacements.retarget(berth, List.of(0, 1, 4), List.of(), 2);
+        GroupPlacement groupPlacement = clusterMapOf(5).groupPlacement(Directory.GROUP);
+        groupPlacement = GroupPlacements.retarget(groupPlacement, List.of(0, 1, 3), List.of(), 1)
+                .build();
+        GroupPlacement.Builder moved = GroupPlacements.retarget(groupPlacement, List.of(0, 1, 4), List.of(), 2);
         assertThat(GroupPlacements.nodesNeededBy(moved.build())).contains(3);
 
         moved.getRecordedBuilder().addLearners(4).setPlan(2);
@@ -91,24 +93,25 @@ class MishapsTest {
 
     @Test
     void aNodeThatAMoveWasCalledOffToIsNeededUntilTheGroupHasSaidSo() {
-        GroupPlacement berth = GroupPlacements.retarget(
-                        atlasOf(4).berth(Directory.GROUP), List.of(0, 1, 3), List.of(), 1)
+        GroupPlacement groupPlacement = GroupPlacements.retarget(
+                        clusterMapOf(4).groupPlacement(Directory.GROUP), List.of(0, 1, 3), List.of(), 1)
                 .build();
-        assertThat(GroupPlacements.nodesNeededBy(GroupPlacements.retarget(berth, List.of(0, 1, 2), List.of(), 2)
-                        .build()))
+        assertThat(GroupPlacements.nodesNeededBy(
+                        GroupPlacements.retarget(groupPlacement, List.of(0, 1, 2), List.of(), 2)
+                                .build()))
                 .contains(3);
 
         Town town = new Town(1, 3);
         town.loseAsksTo.add(3);
         town.join(0, 3);
         town.simulation.runUntil(
-                () -> town.atlas(0).berths().stream()
+                () -> town.clusterMap(0).groupPlacements().stream()
                         .anyMatch(each -> each.getTargetList().contains(3)),
                 Duration.ofMinutes(1));
         DirectoryTest.drain(town, 0, 3);
         town.awaitSettledOn(0, 1, 2);
         town.run(5);
-        assertThat(town.atlas(0).berths())
+        assertThat(town.clusterMap(0).groupPlacements())
                 .noneMatch(each -> GroupPlacements.nodesNeededBy(each).contains(3));
     }
 
@@ -120,7 +123,7 @@ class MishapsTest {
         IntStream.range(0, 6).forEach(town.cluster::start);
         town.awaitSettledOn(3, 4, 5);
         town.run(5);
-        assertThat(town.atlas(3).seats().get(4).getProfile().getPeer()).isEqualTo("elsewhere4");
+        assertThat(town.clusterMap(3).seats().get(4).getProfile().getPeer()).isEqualTo("elsewhere4");
     }
 
     @ParameterizedTest
@@ -208,7 +211,7 @@ class MishapsTest {
     void aNodeThatTheDirectoryStillHearsIsNotDeclaredGone() {
         Town town = new Town(1, 3);
         town.awaitSettledOn(0, 1, 2);
-        int leader = town.atlas(0).berth(Directory.GROUP).getTarget(0);
+        int leader = town.clusterMap(0).groupPlacement(Directory.GROUP).getTarget(0);
         int alive = (leader + 1) % 3;
 
         assertThat(town.submit((leader + 2) % 3, Command.newBuilder().setDeclareGone(alive)))
@@ -217,12 +220,14 @@ class MishapsTest {
 
     @Test
     void aVoterIsNotDeclaredGoneWhileAnotherMayHaveBeenRemoved() {
-        ClusterMap atlas = atlasOf(4);
-        assertThat(judge(atlas, Command.newBuilder().setDeclareGone(1))).isInstanceOf(Commands.Granted.class);
+        ClusterMap clusterMap = clusterMapOf(4);
+        assertThat(judge(clusterMap, Command.newBuilder().setDeclareGone(1))).isInstanceOf(Commands.Granted.class);
 
-        atlas.put(atlas.berth(Directory.GROUP).toBuilder().setTarget(0, 3).build());
-        assertThat(judge(atlas, Command.newBuilder().setDeclareGone(1))).isInstanceOf(Commands.Refused.class);
-        assertThat(judge(atlas, Command.newBuilder().setDeclareGone(0))).isInstanceOf(Commands.Granted.class);
+        clusterMap.put(clusterMap.groupPlacement(Directory.GROUP).toBuilder()
+                .setTarget(0, 3)
+                .build());
+        assertThat(judge(clusterMap, Command.newBuilder().setDeclareGone(1))).isInstanceOf(Commands.Refused.class);
+        assertThat(judge(clusterMap, Command.newBuilder().setDeclareGone(0))).isInstanceOf(Commands.Granted.class);
     }
 
     @Test

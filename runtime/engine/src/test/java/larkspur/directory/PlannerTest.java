@@ -23,9 +23,10 @@ class PlannerTest {
                 Collections.nCopies(nodes, Profile.getDefaultInstance()), shards, List.of("orders"), Map.of()));
     }
 
-    private static void seat(ClusterMap atlas, int from, int to, NodeRecord.State state, IntFunction<String> zone) {
+    private static void seat(
+            ClusterMap clusterMap, int from, int to, NodeRecord.State state, IntFunction<String> zone) {
         for (int node = from; node < to; node++) {
-            atlas.put(NodeRecord.newBuilder()
+            clusterMap.put(NodeRecord.newBuilder()
                     .setNode(node)
                     .setState(state)
                     .setProfile(Profile.newBuilder().setZone(zone.apply(node)))
@@ -34,20 +35,20 @@ class PlannerTest {
     }
 
     /** Moves everything to its goal, and returns how many replicas that copied. */
-    private static long settle(ClusterMap atlas) {
-        return settle(atlas, Map.of());
+    private static long settle(ClusterMap clusterMap) {
+        return settle(clusterMap, Map.of());
     }
 
-    private static long settle(ClusterMap atlas, Map<GroupId, Integer> hot) {
+    private static long settle(ClusterMap clusterMap, Map<GroupId, Integer> hot) {
         long copies = 0;
-        for (var goal : Planner.goals(atlas, Set.of(), Set.of(), hot).entrySet()) {
-            GroupPlacement berth = atlas.berth(goal.getKey());
+        for (var goal : Planner.goals(clusterMap, Set.of(), Set.of(), hot).entrySet()) {
+            GroupPlacement groupPlacement = clusterMap.groupPlacement(goal.getKey());
             if (!goal.getKey().equals(Directory.GROUP)) {
                 copies += goal.getValue().stream()
-                        .filter(node -> !berth.getTargetList().contains(node))
+                        .filter(node -> !groupPlacement.getTargetList().contains(node))
                         .count();
             }
-            atlas.put(berth.toBuilder()
+            clusterMap.put(groupPlacement.toBuilder()
                     .clearTarget()
                     .addAllTarget(goal.getValue())
                     .build());
@@ -55,25 +56,27 @@ class PlannerTest {
         return copies;
     }
 
-    private static List<List<Integer>> targets(ClusterMap atlas) {
-        return atlas.berths().stream()
-                .filter(berth -> berth.getService().equals("orders"))
+    private static List<List<Integer>> targets(ClusterMap clusterMap) {
+        return clusterMap.groupPlacements().stream()
+                .filter(groupPlacement -> groupPlacement.getService().equals("orders"))
                 .map(GroupPlacement::getTargetList)
                 .toList();
     }
 
-    private static List<List<Integer>> allTargets(ClusterMap atlas) {
-        return atlas.berths().stream().map(GroupPlacement::getTargetList).toList();
+    private static List<List<Integer>> allTargets(ClusterMap clusterMap) {
+        return clusterMap.groupPlacements().stream()
+                .map(GroupPlacement::getTargetList)
+                .toList();
     }
 
     /** The shards by themselves, and together with the directory. */
-    private static void assertEven(ClusterMap atlas) {
-        assertEven(atlas, targets(atlas));
-        assertEven(atlas, allTargets(atlas));
+    private static void assertEven(ClusterMap clusterMap) {
+        assertEven(clusterMap, targets(clusterMap));
+        assertEven(clusterMap, allTargets(clusterMap));
     }
 
-    private static void assertEven(ClusterMap atlas, List<List<Integer>> groups) {
-        var active = atlas.seats().stream()
+    private static void assertEven(ClusterMap clusterMap, List<List<Integer>> groups) {
+        var active = clusterMap.seats().stream()
                 .filter(seat -> seat.getState() == NodeRecord.State.ACTIVE)
                 .map(NodeRecord::getNode)
                 .toList();
@@ -97,9 +100,9 @@ class PlannerTest {
                         assertThat(nodes).hasSize(3).doesNotHaveDuplicates().isSubsetOf(active));
     }
 
-    private static int mostPeers(ClusterMap atlas) {
+    private static int mostPeers(ClusterMap clusterMap) {
         Map<Integer, Set<Integer>> peers = new HashMap<>();
-        targets(atlas)
+        targets(clusterMap)
                 .forEach(nodes -> nodes.forEach(node ->
                         peers.computeIfAbsent(node, _ -> new HashSet<>()).addAll(nodes)));
         return peers.values().stream().mapToInt(Set::size).max().orElseThrow() - 1;
@@ -116,86 +119,86 @@ class PlannerTest {
     @Test
     void anEvenClusterIsLeftAlone() {
         for (int nodes : List.of(1, 2, 3, 6, 12, 24)) {
-            ClusterMap atlas = founded(nodes, 24);
-            var before = targets(atlas);
-            settle(atlas);
-            assertThat(targets(atlas)).isEqualTo(before);
+            ClusterMap clusterMap = founded(nodes, 24);
+            var before = targets(clusterMap);
+            settle(clusterMap);
+            assertThat(targets(clusterMap)).isEqualTo(before);
         }
     }
 
     @Test
     void growingCopiesOnlyWhatTheNewNodesHoldAndKeepsTrios() {
-        ClusterMap atlas = founded(3, 24);
-        seat(atlas, 3, 12, NodeRecord.State.ACTIVE, _ -> "");
-        assertThat(settle(atlas)).isEqualTo(9 * 6);
-        assertEven(atlas);
-        assertThat(mostPeers(atlas)).isEqualTo(2);
+        ClusterMap clusterMap = founded(3, 24);
+        seat(clusterMap, 3, 12, NodeRecord.State.ACTIVE, _ -> "");
+        assertThat(settle(clusterMap)).isEqualTo(9 * 6);
+        assertEven(clusterMap);
+        assertThat(mostPeers(clusterMap)).isEqualTo(2);
     }
 
     @Test
     void aRepairCopiesOnlyWhatWasLost() {
-        ClusterMap atlas = founded(12, 24);
-        seat(atlas, 4, 5, NodeRecord.State.LOST, _ -> "");
-        assertThat(settle(atlas)).isEqualTo(6);
-        assertEven(atlas);
+        ClusterMap clusterMap = founded(12, 24);
+        seat(clusterMap, 4, 5, NodeRecord.State.LOST, _ -> "");
+        assertThat(settle(clusterMap)).isEqualTo(6);
+        assertEven(clusterMap);
     }
 
     @Test
     void withNowhereToGoALostNodeKeepsItsPlaceAndAGoneOneDoesNot() {
-        ClusterMap atlas = founded(3, 24);
-        seat(atlas, 0, 1, NodeRecord.State.LOST, _ -> "");
-        settle(atlas);
-        assertThat(targets(atlas))
+        ClusterMap clusterMap = founded(3, 24);
+        seat(clusterMap, 0, 1, NodeRecord.State.LOST, _ -> "");
+        settle(clusterMap);
+        assertThat(targets(clusterMap))
                 .allSatisfy(nodes -> assertThat(nodes).hasSize(3).endsWith(0));
-        seat(atlas, 0, 1, NodeRecord.State.GONE, _ -> "");
-        settle(atlas);
-        assertThat(targets(atlas)).allSatisfy(nodes -> assertThat(nodes).containsExactlyInAnyOrder(1, 2));
+        seat(clusterMap, 0, 1, NodeRecord.State.GONE, _ -> "");
+        settle(clusterMap);
+        assertThat(targets(clusterMap)).allSatisfy(nodes -> assertThat(nodes).containsExactlyInAnyOrder(1, 2));
     }
 
     @Test
     void aHotGroupStaysAndGetsItsNodesToItselfUntilItCools() {
-        ClusterMap atlas = founded(12, 24);
-        settle(atlas);
+        ClusterMap clusterMap = founded(12, 24);
+        settle(clusterMap);
         Map<GroupId, Integer> hot = Map.of(new GroupId("orders", 0), 16);
-        List<Integer> nodes = targets(atlas).getFirst();
+        List<Integer> nodes = targets(clusterMap).getFirst();
 
-        assertThat(settle(atlas, hot)).isEqualTo(5 * 3);
+        assertThat(settle(clusterMap, hot)).isEqualTo(5 * 3);
 
-        assertThat(targets(atlas))
+        assertThat(targets(clusterMap))
                 .filteredOn(target -> !Collections.disjoint(target, nodes))
                 .containsExactly(nodes);
-        assertThat(settle(atlas, hot)).isZero();
-        settle(atlas);
-        assertEven(atlas);
+        assertThat(settle(clusterMap, hot)).isZero();
+        settle(clusterMap);
+        assertEven(clusterMap);
     }
 
     @Test
     void aNodeThatIsShortOfDiskIsGivenNothing() {
-        ClusterMap atlas = founded(3, 24);
-        seat(atlas, 3, 5, NodeRecord.State.ACTIVE, _ -> "");
-        assertThat(Planner.goals(atlas, Set.of(3), Set.of(), Map.of()).values())
+        ClusterMap clusterMap = founded(3, 24);
+        seat(clusterMap, 3, 5, NodeRecord.State.ACTIVE, _ -> "");
+        assertThat(Planner.goals(clusterMap, Set.of(3), Set.of(), Map.of()).values())
                 .noneMatch(nodes -> nodes.contains(3))
                 .anyMatch(nodes -> nodes.contains(4));
     }
 
     @Test
     void replicasTakeDifferentZonesAndShareOneOnlyWhileTheThirdIsLost() {
-        ClusterMap atlas = founded(12, 24);
+        ClusterMap clusterMap = founded(12, 24);
         IntFunction<String> zone = node -> "zone" + node / 4;
-        Runnable distinct = () -> assertThat(targets(atlas))
+        Runnable distinct = () -> assertThat(targets(clusterMap))
                 .allSatisfy(nodes -> assertThat(nodes.stream().map(zone::apply)).doesNotHaveDuplicates());
-        seat(atlas, 0, 12, NodeRecord.State.ACTIVE, zone);
-        settle(atlas);
-        assertEven(atlas);
+        seat(clusterMap, 0, 12, NodeRecord.State.ACTIVE, zone);
+        settle(clusterMap);
+        assertEven(clusterMap);
         distinct.run();
 
-        seat(atlas, 0, 4, NodeRecord.State.LOST, zone);
-        assertThat(settle(atlas)).isBetween(24L, 26L);
-        assertEven(atlas);
+        seat(clusterMap, 0, 4, NodeRecord.State.LOST, zone);
+        assertThat(settle(clusterMap)).isBetween(24L, 26L);
+        assertEven(clusterMap);
 
-        seat(atlas, 0, 4, NodeRecord.State.ACTIVE, zone);
-        settle(atlas);
-        assertEven(atlas);
+        seat(clusterMap, 0, 4, NodeRecord.State.ACTIVE, zone);
+        settle(clusterMap);
+        assertEven(clusterMap);
         distinct.run();
     }
 
@@ -203,14 +206,14 @@ class PlannerTest {
     void aDrainFromSixLeavesEvenTotalsWhicheverNodeGoes() {
         for (int node = 0; node < 6; node++) {
             for (int zones : List.of(1, 6)) {
-                ClusterMap atlas = founded(3, 24);
-                seat(atlas, 0, 6, NodeRecord.State.ACTIVE, each -> "zone" + each % zones);
-                settle(atlas);
-                seat(atlas, node, node + 1, NodeRecord.State.DRAINING, _ -> "");
-                assertThat(settle(atlas))
+                ClusterMap clusterMap = founded(3, 24);
+                seat(clusterMap, 0, 6, NodeRecord.State.ACTIVE, each -> "zone" + each % zones);
+                settle(clusterMap);
+                seat(clusterMap, node, node + 1, NodeRecord.State.DRAINING, _ -> "");
+                assertThat(settle(clusterMap))
                         .as("its own 12, and two for each of its peers")
                         .isEqualTo(16);
-                assertEven(atlas);
+                assertEven(clusterMap);
             }
         }
     }
@@ -219,13 +222,13 @@ class PlannerTest {
     void totalsAreEvenWhenEachServiceHasGroupsOfItsOwn() {
         for (int nodes = 3; nodes < 20; nodes++) {
             List<Integer> all = IntStream.range(0, nodes).boxed().toList();
-            ClusterMap atlas = new ClusterMap(new Founding(
+            ClusterMap clusterMap = new ClusterMap(new Founding(
                     Collections.nCopies(nodes, Profile.getDefaultInstance()),
                     24,
                     List.of("orders"),
                     Map.of("payment", all, "stock", all)));
-            settle(atlas);
-            assertEven(atlas);
+            settle(clusterMap);
+            assertEven(clusterMap);
         }
     }
 
@@ -233,11 +236,11 @@ class PlannerTest {
     void totalsAreEvenOverZonesOfEqualSize() {
         for (int zones = 2; zones <= 5; zones++) {
             for (int nodes = 2 * zones; nodes <= 30; nodes += zones) {
-                ClusterMap atlas = founded(3, 24);
+                ClusterMap clusterMap = founded(3, 24);
                 int count = zones;
-                seat(atlas, 0, nodes, NodeRecord.State.ACTIVE, node -> "zone" + node % count);
-                settle(atlas);
-                assertEven(atlas);
+                seat(clusterMap, 0, nodes, NodeRecord.State.ACTIVE, node -> "zone" + node % count);
+                settle(clusterMap);
+                assertEven(clusterMap);
             }
         }
     }
@@ -246,18 +249,18 @@ class PlannerTest {
     void anyRunOfJoinsAndDrainsEndsEvenAndAtRest() {
         SplittableRandom random = new SplittableRandom(1);
         for (int run = 0; run < 300; run++) {
-            ClusterMap atlas = founded(random.nextInt(3, 9), run % 2 == 0 ? 24 : random.nextInt(1, 40));
+            ClusterMap clusterMap = founded(random.nextInt(3, 9), run % 2 == 0 ? 24 : random.nextInt(1, 40));
             for (int change = 0; change < 6; change++) {
-                int size = atlas.seats().size();
-                seat(atlas, size, size + random.nextInt(4), NodeRecord.State.ACTIVE, _ -> "");
+                int size = clusterMap.seats().size();
+                seat(clusterMap, size, size + random.nextInt(4), NodeRecord.State.ACTIVE, _ -> "");
                 IntStream.range(3, size)
                         .filter(_ -> random.nextInt(5) == 0)
-                        .forEach(node -> seat(atlas, node, node + 1, NodeRecord.State.DRAINING, _ -> ""));
-                settle(atlas);
-                assertEven(atlas);
-                var settled = allTargets(atlas);
-                settle(atlas);
-                assertThat(allTargets(atlas)).isEqualTo(settled);
+                        .forEach(node -> seat(clusterMap, node, node + 1, NodeRecord.State.DRAINING, _ -> ""));
+                settle(clusterMap);
+                assertEven(clusterMap);
+                var settled = allTargets(clusterMap);
+                settle(clusterMap);
+                assertThat(allTargets(clusterMap)).isEqualTo(settled);
             }
         }
     }
@@ -268,36 +271,36 @@ class PlannerTest {
         IntFunction<String> zone =
                 _ -> List.of("a", "a", "b", "b", "b", "b", "b", "c").get(random.nextInt(8));
         for (int run = 0; run < 1000; run++) {
-            ClusterMap atlas = founded(3, random.nextInt(4, 25));
-            seat(atlas, 0, 3, NodeRecord.State.ACTIVE, zone);
+            ClusterMap clusterMap = founded(3, random.nextInt(4, 25));
+            seat(clusterMap, 0, 3, NodeRecord.State.ACTIVE, zone);
             for (int nodes = 4; nodes <= 14; nodes++) {
-                seat(atlas, nodes - 1, nodes, NodeRecord.State.ACTIVE, zone);
-                settle(atlas);
+                seat(clusterMap, nodes - 1, nodes, NodeRecord.State.ACTIVE, zone);
+                settle(clusterMap);
                 List<Integer> leaders =
-                        targets(atlas).stream().map(List::getFirst).toList();
+                        targets(clusterMap).stream().map(List::getFirst).toList();
                 int most = Math.ceilDiv(leaders.size(), nodes);
                 assertThat(leaders).as("run %d", run).allMatch(node -> Collections.frequency(leaders, node) <= most);
-                assertThat(settle(atlas)).isZero();
+                assertThat(settle(clusterMap)).isZero();
             }
         }
     }
 
     @Test
     void triosFormAgainAfterRepairsAndAfterGrowingOneNodeAtATime() {
-        ClusterMap atlas = founded(3, 96);
+        ClusterMap clusterMap = founded(3, 96);
         for (int node = 3; node < 12; node++) {
-            seat(atlas, node, node + 1, NodeRecord.State.ACTIVE, _ -> "");
-            settle(atlas);
+            seat(clusterMap, node, node + 1, NodeRecord.State.ACTIVE, _ -> "");
+            settle(clusterMap);
         }
-        assertThat(mostPeers(atlas)).isEqualTo(2);
+        assertThat(mostPeers(clusterMap)).isEqualTo(2);
         for (int node : List.of(7, 4)) {
-            seat(atlas, node, node + 1, NodeRecord.State.LOST, _ -> "");
-            settle(atlas);
-            seat(atlas, node, node + 1, NodeRecord.State.ACTIVE, _ -> "");
-            assertThat(settle(atlas)).isLessThan(32);
-            assertThat(mostPeers(atlas)).isEqualTo(2);
-            assertEven(atlas);
-            assertThat(settle(atlas)).isZero();
+            seat(clusterMap, node, node + 1, NodeRecord.State.LOST, _ -> "");
+            settle(clusterMap);
+            seat(clusterMap, node, node + 1, NodeRecord.State.ACTIVE, _ -> "");
+            assertThat(settle(clusterMap)).isLessThan(32);
+            assertThat(mostPeers(clusterMap)).isEqualTo(2);
+            assertEven(clusterMap);
+            assertThat(settle(clusterMap)).isZero();
         }
     }
 }

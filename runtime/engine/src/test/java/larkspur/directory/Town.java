@@ -122,8 +122,11 @@ final class Town {
     }
 
     private boolean shakesHands(int from, int to) {
-        if (!atlas(from).hasLeft(to)
-                || atlas(from).history().cluster().equals(atlas(to).history().cluster())) {
+        if (!clusterMap(from).hasLeft(to)
+                || clusterMap(from)
+                        .history()
+                        .cluster()
+                        .equals(clusterMap(to).history().cluster())) {
             shookHands.add(List.of(from, to));
             return true;
         }
@@ -201,8 +204,9 @@ final class Town {
 
     void join(int via, int node) {
         assertThat(submit(via, Command.newBuilder().setJoin(profile(node)))).isEqualTo(new Directory.Done());
-        assertThat(atlas(via).seatAt("node" + node).orElseThrow().getNode()).isEqualTo(node);
-        MapFile.saveWelcome(cluster.disk(node), atlas(via).since(0));
+        assertThat(clusterMap(via).seatAt("node" + node).orElseThrow().getNode())
+                .isEqualTo(node);
+        MapFile.saveWelcome(cluster.disk(node), clusterMap(via).since(0));
         cluster.start(node);
     }
 
@@ -239,8 +243,8 @@ final class Town {
         return directories.get(node);
     }
 
-    ClusterMap atlas(int node) {
-        return directories.get(node).atlas();
+    ClusterMap clusterMap(int node) {
+        return directories.get(node).clusterMap();
     }
 
     void run(int seconds) {
@@ -255,15 +259,15 @@ final class Town {
     }
 
     private boolean holdsWhatItShould(int node, List<Integer> hosts) {
-        var berths = atlas(node).berths();
+        var groupPlacements = clusterMap(node).groupPlacements();
         var replicas = cluster.stores(node).status();
-        return berths.stream()
-                        .allMatch(berth -> GroupPlacements.isOnTarget(berth)
-                                && !berth.getUnfinished()
-                                && hosts.containsAll(berth.getTargetList()))
+        return groupPlacements.stream()
+                        .allMatch(groupPlacement -> GroupPlacements.isOnTarget(groupPlacement)
+                                && !groupPlacement.getUnfinished()
+                                && hosts.containsAll(groupPlacement.getTargetList()))
                 && !replicas.isEmpty()
                 && replicas.size()
-                        == berths.stream()
+                        == groupPlacements.stream()
                                 .map(GroupPlacement::getTargetList)
                                 .filter(target -> target.contains(node))
                                 .count()
@@ -271,7 +275,9 @@ final class Town {
                         .allMatch(replica -> replica.ready()
                                 && replica.leadership() != null
                                 && replica.leadership().node()
-                                        == atlas(node).berth(replica.id()).getTarget(0));
+                                        == clusterMap(node)
+                                                .groupPlacement(replica.id())
+                                                .getTarget(0));
     }
 
     Duration awaitCounting() {

@@ -14,7 +14,7 @@ class VettingTest {
     @Test
     void anOlderHistoryMustOutlastTheWaitAtEachMeeting() {
         Town town = new Town(1, 1);
-        Vetting vetting = new Vetting(town.simulation.loop(), town.atlas(0), town.cluster.stores(0), 0);
+        Vetting vetting = new Vetting(town.simulation.loop(), town.clusterMap(0), town.cluster.stores(0), 0);
         Stamp older = ledAndConfirmedFor(900_000);
         Stamp younger = ledAndConfirmedFor(60_000);
         for (int meeting = 0; meeting < 2; meeting++) {

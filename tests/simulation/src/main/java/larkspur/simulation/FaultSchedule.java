@@ -179,7 +179,7 @@ final class FaultSchedule {
             case ZONE_OUTAGE -> zoneOutage(fleet.profile(node).getZone());
             case DIRECTORY_OUTAGE -> {
                 List<Integer> holders =
-                        GroupPlacements.nodesOf(fleet.newestMap().berth(Directory.GROUP));
+                        GroupPlacements.nodesOf(fleet.newestMap().groupPlacement(Directory.GROUP));
                 yield outage(
                         fault,
                         holders.stream()
@@ -310,7 +310,7 @@ final class FaultSchedule {
     /** In random order, or none if the group that was drawn lacks a node. */
     private List<Integer> nodesOfAnyGroup() {
         List<Integer> nodes = dice.shuffled(
-                GroupPlacements.nodesOf(dice.pick(List.copyOf(fleet.newestMap().berths()))));
+                GroupPlacements.nodesOf(dice.pick(List.copyOf(fleet.newestMap().groupPlacements()))));
         return nodes.size() >= Layout.COPIES && nodes.stream().allMatch(fleet::isInService) ? nodes : List.of();
     }
 

@@ -203,7 +203,7 @@ final class Fleet {
     }
 
     ClusterMap map(int node) {
-        return node(node).directory().atlas();
+        return node(node).directory().clusterMap();
     }
 
     ClusterMap newestMap() {

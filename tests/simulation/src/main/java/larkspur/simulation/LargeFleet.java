@@ -99,7 +99,8 @@ final class LargeFleet {
         stage("Growth", this::isLaidOut);
         rest();
 
-        String doomed = fleet.profile(fleet.newestMap().berth(Directory.GROUP).getTarget(0))
+        String doomed = fleet.profile(
+                        fleet.newestMap().groupPlacement(Directory.GROUP).getTarget(0))
                 .getZone();
         List<Integer> zone = fleet.inService().stream()
                 .filter(node -> fleet.profile(node).getZone().equals(doomed))

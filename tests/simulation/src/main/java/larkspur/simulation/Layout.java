@@ -40,7 +40,7 @@ final class Layout {
     static List<String> flaws(Plan plan, Fleet fleet) {
         Layout layout = new Layout(plan, fleet);
         fleet.inService().forEach(layout::visit);
-        layout.map.berths().stream()
+        layout.map.groupPlacements().stream()
                 .collect(groupingBy(GroupPlacement::getService, TreeMap::new, toList()))
                 .forEach(layout::judgeService);
         layout.judgeTotals();
@@ -63,14 +63,15 @@ final class Layout {
             holders.computeIfAbsent(replica.id(), _ -> new TreeSet<>()).add(node);
             folders.remove(replica.id().toString());
             if (!replica.ready()
-                    || !replica.members().equals(map.berth(replica.id()).getRecorded())) {
+                    || !replica.members()
+                            .equals(map.groupPlacement(replica.id()).getRecorded())) {
                 flaws.add("node " + node + " has " + replica);
             }
         }
         folders.forEach(folder -> flaws.add("node " + node + " still has the folder of " + folder));
     }
 
-    private void judgeService(String service, List<GroupPlacement> berths) {
+    private void judgeService(String service, List<GroupPlacement> groupPlacements) {
         List<Integer> pool = map.seats().stream()
                 .filter(seat -> seat.getState() == NodeRecord.State.ACTIVE
                         && (!plan.serviceNodes().containsKey(service)
@@ -88,15 +89,15 @@ final class Layout {
             return;
         }
         long zones = Math.min(COPIES, zonesOf(pool));
-        berths.forEach(berth -> judgeGroup(berth, pool, zones));
+        groupPlacements.forEach(groupPlacement -> judgeGroup(groupPlacement, pool, zones));
 
         Map<Integer, Integer> replicas = new HashMap<>();
         Map<Integer, Integer> leaders = new TreeMap<>();
-        for (GroupPlacement berth : berths) {
-            berth.getTargetList().forEach(node -> replicas.merge(node, 1, Integer::sum));
-            leaders.merge(berth.getTarget(0), 1, Integer::sum);
+        for (GroupPlacement groupPlacement : groupPlacements) {
+            groupPlacement.getTargetList().forEach(node -> replicas.merge(node, 1, Integer::sum));
+            leaders.merge(groupPlacement.getTarget(0), 1, Integer::sum);
         }
-        if (Collections.max(leaders.values()) > Math.ceilDiv(berths.size(), pool.size())) {
+        if (Collections.max(leaders.values()) > Math.ceilDiv(groupPlacements.size(), pool.size())) {
             flaws.add("the leaders of " + service + " are uneven among " + pool.size() + " nodes: " + leaders);
         }
         // Zones come before an even count, so only the nodes of one zone are compared.
@@ -120,9 +121,9 @@ final class Layout {
                 .toList();
         int[] held = new int[map.seats().size()];
         int[] led = new int[held.length];
-        for (GroupPlacement berth : map.berths()) {
-            berth.getTargetList().forEach(node -> held[node]++);
-            berth.getTargetList().stream().limit(1).forEach(node -> led[node]++);
+        for (GroupPlacement groupPlacement : map.groupPlacements()) {
+            groupPlacement.getTargetList().forEach(node -> held[node]++);
+            groupPlacement.getTargetList().stream().limit(1).forEach(node -> led[node]++);
         }
         active.stream()
                 .collect(groupingBy(
@@ -144,17 +145,19 @@ final class Layout {
         return seats.isEmpty() || range.getMax() <= range.getMin() + 1;
     }
 
-    private void judgeGroup(GroupPlacement berth, List<Integer> pool, long zones) {
-        GroupId group = GroupPlacements.idOf(berth);
-        List<Integer> target = berth.getTargetList();
+    private void judgeGroup(GroupPlacement groupPlacement, List<Integer> pool, long zones) {
+        GroupId group = GroupPlacements.idOf(groupPlacement);
+        List<Integer> target = groupPlacement.getTargetList();
         Set<Integer> held = holders.getOrDefault(group, Set.of());
-        if (berth.getUnfinished() || !GroupPlacements.isOnTarget(berth) || !held.equals(Set.copyOf(target))) {
+        if (groupPlacement.getUnfinished()
+                || !GroupPlacements.isOnTarget(groupPlacement)
+                || !held.equals(Set.copyOf(target))) {
             flaws.add("%s is held by %s with voters %s, and its target%s is %s"
                     .formatted(
                             group,
                             held,
-                            berth.getRecorded().getVotersList(),
-                            berth.getUnfinished() ? " for now" : "",
+                            groupPlacement.getRecorded().getVotersList(),
+                            groupPlacement.getUnfinished() ? " for now" : "",
                             target));
         } else if (target.size() != COPIES || !pool.containsAll(target) || zonesOf(target) != zones) {
             flaws.add(group + " is on nodes " + target + ", and not on three active ones in " + zones + " zones");

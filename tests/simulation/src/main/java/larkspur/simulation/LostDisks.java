@@ -117,16 +117,16 @@ final class LostDisks {
     }
 
     private Stream<GroupId> groupsThatCountIt() {
-        return fleet.newestMap().berths().stream().filter(this::counts).map(GroupPlacements::idOf);
+        return fleet.newestMap().groupPlacements().stream().filter(this::counts).map(GroupPlacements::idOf);
     }
 
-    private boolean counts(GroupPlacement berth) {
-        return GroupPlacements.nodesOf(berth).contains(last)
+    private boolean counts(GroupPlacement groupPlacement) {
+        return GroupPlacements.nodesOf(groupPlacement).contains(last)
                 || fleet.inService().stream()
                         .flatMap(node -> fleet.replicas(node).stream())
-                        .filter(replica -> replica.id().equals(GroupPlacements.idOf(berth)))
+                        .filter(replica -> replica.id().equals(GroupPlacements.idOf(groupPlacement)))
                         .map(Stores.ReplicaStatus::members)
-                        .anyMatch(members -> Memberships.isLater(members, berth.getRecorded())
+                        .anyMatch(members -> Memberships.isLater(members, groupPlacement.getRecorded())
                                 && Memberships.includes(members, last));
     }
 }

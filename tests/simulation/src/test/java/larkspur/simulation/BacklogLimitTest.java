@@ -80,7 +80,7 @@ class BacklogLimitTest {
     @Test
     void lendingNeedsNoDirectoryAndGoesRoundShardsThatAreDown() {
         run(12, world -> {
-            List<Integer> down = GroupPlacements.nodesOf(world.fleet.newestMap().berth(Directory.GROUP));
+            List<Integer> down = GroupPlacements.nodesOf(world.fleet.newestMap().groupPlacement(Directory.GROUP));
             down.forEach(world.fleet.cluster()::kill);
             List<Exchange> placings = sell(world, SECONDS_TO_FILL + 6, 1);
             long reachable = LIMIT * (12L - down.size()) / 12;
@@ -106,8 +106,8 @@ class BacklogLimitTest {
             world.simulation.runFor(Duration.ofMinutes(2));
             world.providers.put(PAYMENT, "faults", "[{'fault':'refuse'}]");
             int borrower = Buckets.shardOf(Buckets.of(world.shoppers.customers().getFirst()), SHARDS);
-            List<Integer> down =
-                    GroupPlacements.nodesOf(world.fleet.newestMap().berth(world.plan.groupOf("intake", borrower)));
+            List<Integer> down = GroupPlacements.nodesOf(
+                    world.fleet.newestMap().groupPlacement(world.plan.groupOf("intake", borrower)));
             down.forEach(world.fleet.cluster()::kill);
 
             assertThat(beforeTheFirstRefusal(sell(world, 4 * SECONDS_TO_FILL, 0)))

@@ -396,9 +396,9 @@ class FullDiskTest {
                 default -> NODES.forEach(node -> disk(shop, node).setCapacity(Long.MAX_VALUE));
             }
             shop.idle(90);
-            assertThat(fleet.newestMap().berths()).allSatisfy(berth -> {
-                assertThat(GroupPlacements.isOnTarget(berth)).isTrue();
-                assertThat(berth.getTargetList()).hasSize(3).allMatch(fleet::isAlive);
+            assertThat(fleet.newestMap().groupPlacements()).allSatisfy(groupPlacement -> {
+                assertThat(GroupPlacements.isOnTarget(groupPlacement)).isTrue();
+                assertThat(groupPlacement.getTargetList()).hasSize(3).allMatch(fleet::isAlive);
             });
             NODES.forEach(node -> disk(shop, node).setCapacity(Long.MAX_VALUE));
             if (!fleet.isAlive(lost)) {

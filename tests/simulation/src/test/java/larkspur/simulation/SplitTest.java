@@ -258,7 +258,7 @@ class SplitTest {
             shop.world
                     .fleet
                     .leaders()
-                    .onSplitStep(_ -> votingNodes.add(shop.world.fleet.newestMap().berths().stream()
+                    .onSplitStep(_ -> votingNodes.add(shop.world.fleet.newestMap().groupPlacements().stream()
                             .flatMap(group -> group.getRecorded().getVotersList().stream())
                             .distinct()
                             .count()));
