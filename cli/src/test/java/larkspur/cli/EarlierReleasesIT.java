@@ -6,7 +6,9 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import larkspur.cli.Storefront.Basket;
 import org.junit.jupiter.api.io.TempDir;
@@ -16,7 +18,7 @@ import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
- * Every release must take over the data folders and the archive of every earlier one. {@code src/test/releases/keep} writes
+ * Every release must take over the data folders, the archive and the backup of every earlier one. {@code src/test/releases/keep} writes
  * such a cluster, and names each order's customer after the state that it was left in. Never change a file that it wrote.
  */
 class EarlierReleasesIT {
@@ -31,11 +33,50 @@ class EarlierReleasesIT {
         }
     }
 
+    static List<Path> releasesWithABackup() throws Exception {
+        List<Path> found = new ArrayList<>();
+        for (Path release : releases()) {
+            if (tar("-tzf", release.toString()).lines().anyMatch("backup/"::equals)) {
+                found.add(release);
+            }
+        }
+        return found;
+    }
+
     @ParameterizedTest
     @MethodSource("releases")
     void everyOrderIsReadAndKeepsItsKeyAndSettlesOnce(Path release, @TempDir Path dir) throws Exception {
-        Run.of(new ProcessBuilder("tar", "-xzf", release.toString(), "-C", dir.toString()), "")
-                .succeeded();
+        tar("-xzf", release.toString(), "-C", dir.toString());
+        try (var cluster = up(dir)) {
+            // Only releases from 0.4.0 on have fences, and the file that names them.
+            boolean upgraded = Files.notExists(dir.resolve("release"));
+            requireWhole(cluster, order -> upgraded && isStuck(order));
+        }
+    }
+
+    @ParameterizedTest
+    @MethodSource("releasesWithABackup")
+    void everyOrderComesBackFromTheBackupAndSettlesOnce(Path release, @TempDir Path dir) throws Exception {
+        tar("-xzf", release.toString(), "-C", dir.toString(), "--exclude=data/node-*");
+        Run.larkspur("restore", "--dir=" + dir, "--from=" + dir.resolve("backup")).succeeded();
+        try (var cluster = up(dir)) {
+            cluster.run("recover").succeeded();
+            requireWhole(cluster, _ -> true);
+        }
+    }
+
+    private static TestCluster up(Path dir) throws Exception {
+        return TestCluster.up(dir, "--archive=" + dir.resolve("archive"), "--backup=" + dir.resolve("backup"));
+    }
+
+    private static String tar(String... arguments) throws Exception {
+        List<String> command = Stream.concat(Stream.of("tar"), Stream.of(arguments)).toList();
+        return Run.of(new ProcessBuilder(command), "").succeeded().out();
+    }
+
+    /** @param recovered the orders whose versions a recovery has raised */
+    private static void requireWhole(TestCluster cluster, Predicate<JsonNode> recovered) throws Exception {
+        Path dir = cluster.dir();
         List<JsonNode> orders = Files.readAllLines(dir.resolve("orders.jsonl")).stream()
                 .map(Json.MAPPER::readTree)
                 .toList();
@@ -43,9 +84,6 @@ class EarlierReleasesIT {
                 .map(order -> order.path("status").asString())
                 .contains("pending", "stuck", "confirmed", "rejected", "cancelled");
 
-        // Only releases from 0.4.0 on have fences, and the file that names them.
-        boolean recovered = Files.notExists(dir.resolve("release"));
-        try (var cluster = TestCluster.up(dir, "--archive=" + dir.resolve("archive"))) {
             Storefront shop = cluster.storefront(0);
             for (JsonNode kept : orders) {
                 String customer = kept.path("customer").asString();
@@ -81,10 +119,9 @@ class EarlierReleasesIT {
                     assertThat(cluster.payment().executed(kept)).isEmpty();
                 } else {
                     shop.awaitField(kept, "charge", "charged");
-                    assertThat(cluster.payment().executed(kept)).containsExactly("authorize", "capture");
+                    assertThat(cluster.payment().executed(kept)).isEqualTo(kept.path("refunds").isEmpty() ? List.of("authorize", "capture") : List.of("authorize", "capture", "refund"));
                     assertThat(cluster.warehouse().executed(kept)).containsExactly("reserve", "book");
                 }
-            }
         }
     }
 
@@ -97,12 +134,11 @@ class EarlierReleasesIT {
     }
 
     /** An open order moves on as soon as the nodes start. Any order may have gained fields. */
-    private static void requireSame(JsonNode kept, JsonNode seen, boolean recovered) {
+    private static void requireSame(JsonNode kept, JsonNode seen, Predicate<JsonNode> recovered) {
         boolean open = kept.path("customer").asString().startsWith("open");
         ObjectNode expected = (ObjectNode) kept.deepCopy();
-        if (recovered && isStuck(kept)) {
-            // The start marks it as unchecked, which takes its version to the time of day, and the providers' answer
-            // clears the mark.
+        if (recovered.test(kept)) {
+            // Release 0.3.0 could raise a version to the time of day, so a recovery must pass that.
             assertThat(seen.path("version").asLong())
                     .isGreaterThan(
                             Instant.parse(kept.path("accepted_at").asString()).toEpochMilli());
