@@ -377,3 +377,14 @@ A model that wrote none of these read the changes from a33903a9 to edaf9b77 in t
 | `Leaders` forgets a dead child's term, and passes over groups beyond the shards' count | Accepted | It forgets only at a restore, and a child that the map has must still be led |
 | `Layout` waits for splits | Accepted, with a caveat | It asks for more. But it reads the wanted number from the map, so only `SplitTest` would notice a directory that forgot a request |
 | Both `Recoveries`, and `Gatherer` | Accepted | They find a customer's shard by the split map. The calls that `Gatherer` leaves out are of `check-provider`'s made-up orders |
+| `IdentityTest` cuts the directory for 15 s, where it was 5 | Accepted | The cut is there to cause elections, and no limit reads it. Both cases fail when `ColdStarts` ignores the directory's log |
+
+The same reader checked these later replacements.
+
+| Change | Verdict | Why |
+|---|---|---|
+| `ErasureTest`: a late file must never appear, where it had to be swept | Accepted | It asks for more, and fails when the store cancels no upload |
+| `SplitTest`: a shard takes every order after a power cut in its split | Accepted | It has the same faults and load, and the old test required the fault |
+| `split.pml` lost the mutant `CALLING_WHILE_SPLITTING` | Accepted | No copy forks after a cold start now. The model's own rule still makes no such call |
+| `Recollection`: a key's free and priced rivals may each have a first step | Accepted, as an edge | It needs an unannounced fork and exactly one effect with its undo. Each key is still charged once |
+| `StripeAdapterTest`, `ShipmentsTest`, `LiveSettingsTest` | Accepted | They follow a new clock, a note and a vote. No assertion is looser |

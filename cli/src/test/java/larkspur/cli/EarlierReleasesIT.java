@@ -58,7 +58,8 @@ class EarlierReleasesIT {
     @MethodSource("releasesWithABackup")
     void everyOrderComesBackFromTheBackupAndSettlesOnce(Path release, @TempDir Path dir) throws Exception {
         tar("-xzf", release.toString(), "-C", dir.toString(), "--exclude=data/node-*");
-        Run.larkspur("restore", "--dir=" + dir, "--from=" + dir.resolve("backup")).succeeded();
+        Run.larkspur("restore", "--dir=" + dir, "--from=" + dir.resolve("backup"))
+                .succeeded();
         try (var cluster = up(dir)) {
             cluster.run("recover").succeeded();
             requireWhole(cluster, _ -> true);
@@ -70,7 +71,8 @@ class EarlierReleasesIT {
     }
 
     private static String tar(String... arguments) throws Exception {
-        List<String> command = Stream.concat(Stream.of("tar"), Stream.of(arguments)).toList();
+        List<String> command =
+                Stream.concat(Stream.of("tar"), Stream.of(arguments)).toList();
         return Run.of(new ProcessBuilder(command), "").succeeded().out();
     }
 
@@ -84,44 +86,45 @@ class EarlierReleasesIT {
                 .map(order -> order.path("status").asString())
                 .contains("pending", "stuck", "confirmed", "rejected", "cancelled");
 
-            Storefront shop = cluster.storefront(0);
-            for (JsonNode kept : orders) {
-                String customer = kept.path("customer").asString();
-                Basket basket = isDeclined(kept) ? new Basket("TEAPOT-1", "tok_decline", "12345") : Basket.PLAIN;
-                if (isStuck(kept)) {
-                    shop.awaitField(kept, "charge", "uncharged");
-                }
-                requireSame(kept, shop.read(kept), recovered);
-                requireSame(kept, Storefront.body(shop.place(customer, "basket-1", basket), 202), recovered);
-                assertThat(shop.list(customer))
-                        .singleElement()
-                        .satisfies(listed -> requireSame(kept, listed, recovered));
+        Storefront shop = cluster.storefront(0);
+        for (JsonNode kept : orders) {
+            String customer = kept.path("customer").asString();
+            Basket basket = isDeclined(kept) ? new Basket("TEAPOT-1", "tok_decline", "12345") : Basket.PLAIN;
+            if (isStuck(kept)) {
+                shop.awaitField(kept, "charge", "uncharged");
             }
+            requireSame(kept, shop.read(kept), recovered);
+            requireSame(kept, Storefront.body(shop.place(customer, "basket-1", basket), 202), recovered);
+            assertThat(shop.list(customer)).singleElement().satisfies(listed -> requireSame(kept, listed, recovered));
+        }
 
-            if (Files.exists(dir.resolve("feed.json"))) {
-                assertThat(cluster.api().get("/v1/cluster").at("/feed/events").asLong())
-                        .isGreaterThanOrEqualTo(Json.MAPPER
-                                .readTree(dir.resolve("feed.json"))
-                                .path("events")
-                                .asLong());
+        if (Files.exists(dir.resolve("feed.json"))) {
+            assertThat(cluster.api().get("/v1/cluster").at("/feed/events").asLong())
+                    .isGreaterThanOrEqualTo(Json.MAPPER
+                            .readTree(dir.resolve("feed.json"))
+                            .path("events")
+                            .asLong());
+        }
+
+        cluster.awaitPaymentUp();
+        assertThat(cluster.run("dead-letters", "replay", "--yes", "--json")
+                        .succeeded()
+                        .json()
+                        .path("done")
+                        .asLong())
+                .isEqualTo(orders.stream().filter(EarlierReleasesIT::isStuck).count());
+        for (JsonNode kept : orders) {
+            if (isDeclined(kept) || kept.path("status").asString().equals("cancelled")) {
+                assertThat(cluster.payment().executed(kept)).isEmpty();
+            } else {
+                shop.awaitField(kept, "charge", "charged");
+                assertThat(cluster.payment().executed(kept))
+                        .isEqualTo(
+                                kept.path("refunds").isEmpty()
+                                        ? List.of("authorize", "capture")
+                                        : List.of("authorize", "capture", "refund"));
+                assertThat(cluster.warehouse().executed(kept)).containsExactly("reserve", "book");
             }
-
-            cluster.awaitPaymentUp();
-            assertThat(cluster.run("dead-letters", "replay", "--yes", "--json")
-                            .succeeded()
-                            .json()
-                            .path("done")
-                            .asLong())
-                    .isEqualTo(
-                            orders.stream().filter(EarlierReleasesIT::isStuck).count());
-            for (JsonNode kept : orders) {
-                if (isDeclined(kept) || kept.path("status").asString().equals("cancelled")) {
-                    assertThat(cluster.payment().executed(kept)).isEmpty();
-                } else {
-                    shop.awaitField(kept, "charge", "charged");
-                    assertThat(cluster.payment().executed(kept)).isEqualTo(kept.path("refunds").isEmpty() ? List.of("authorize", "capture") : List.of("authorize", "capture", "refund"));
-                    assertThat(cluster.warehouse().executed(kept)).containsExactly("reserve", "book");
-                }
         }
     }
 
