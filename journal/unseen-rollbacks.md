@@ -11,7 +11,7 @@ We first argued that one rule would fix both. A model showed that argument to be
 
 ## The designs
 
-[rollback.pml](../experiments/unseen-rollbacks/rollback.pml) has one group, one adapter, one client key, three entries and two calls on their way at a time. Calls and answers can be lost. It has no failover and no recovery. `check.sh` beside it takes under a minute.
+`experiments/unseen-rollbacks/rollback.pml` has one group, one adapter, one client key, three entries and two calls on their way at a time. Calls and answers can be lost. It has no failover and no recovery. `check.sh` beside it takes under a minute.
 
 | Design | A resumed group | A restored adapter |
 |---|---|---|
