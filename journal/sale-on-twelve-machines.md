@@ -148,3 +148,7 @@ The columns of rates have the accept p99 of the median second, in ms. A star mar
 | New | 46 | 171 | 20 | 23 | 48* | 102* |
 
 The CPU is 0.86 of the release's by the medians, against a goal of 0.5.
+
+## The fourth question
+
+[Hand-overs are cheaper](cost-of-a-hand-over.md), and [shards no longer pile up](piled-groups.md) on one heir. Both were aimed at stolen time, which only these machines have. Does the sale's worst minute hold now, and can a node return without leaving orders undecided?

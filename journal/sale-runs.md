@@ -215,7 +215,7 @@ after the sale 55,000 were left, and a minute later none.
 
 ### Larger fleets
 
-![Orders settled a second rise in line with nodes: 25,000 on 12, 100,000 on 48 and 319,000 on 192. Only the fast fleets held the latency limits](../docs/scaling.svg)
+![Orders settled a second rise in line with nodes: 25,000 on 12, 100,000 on 48 and 319,000 on 192. Only the fast fleets held the latency limits](scaling-0.1.0.svg)
 
 | Nodes | Commit | Offered a second | For | Settled a second, each node | Accept p99: typical; worst minute | No decision |
 |---|---|---|---|---|---|---|
