@@ -1,16 +1,19 @@
 package larkspur.testkit;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.time.Duration;
 import java.util.List;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import larkspur.testkit.SimulatedCluster.Twin;
 import larkspur.testkit.SimulatedNetwork.Conditions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Two processes claim one node's number. The clerks fail a test as soon as an acknowledged write is missing. */
 class TwinsTest {
@@ -107,6 +110,28 @@ class TwinsTest {
 
         assertThat(office.status(A))
                 .allSatisfy(replica -> assertThat(replica.waitingFor()).isEqualTo(List.of(C)));
+    }
+
+    @Test
+    @ExpectedToFail(value = "No third member can tell of the second process", withExceptions = KnownFailure.class)
+    void twoVotersLoseNothingIfAReplacedProcessAnswersAPeerThatLostItsDisk() {
+        Office office = new Office(1, 2, Office.TINY);
+        office.awaitLeader(A);
+        office.started = true;
+        Twin first = freezeAndReplace(office, B, office.cluster.disk(B).backUp());
+        office.awaitLeader(A);
+        office.run(1);
+        office.cluster.kill(A);
+        office.cluster.disk(A).wipe();
+        office.cluster.revertTo(first);
+        first.process().resume();
+        office.cluster.start(A);
+
+        Throwable loss = catchThrowable(() -> office.run(10));
+
+        assertThat(Stream.ofNullable(loss))
+                .allMatch(found -> found.toString().contains("An acknowledged write is missing"));
+        KnownFailure.of(() -> assertThat(loss).isNull());
     }
 
     @Test

@@ -214,6 +214,21 @@ class BeyondARestoreTest {
         KnownFailure.of(() -> assertThat(executed).containsOnlyOnce("capture"));
     }
 
+    /** The planted bug stands for the rows that the adapter has lost. */
+    @Test
+    @ExpectedToFail(value = "Both sides are as if the call had never arrived", withExceptions = KnownFailure.class)
+    void noCallIsRepeatedAtAnAdapterThatWasRestoredWithItsFences() {
+        List<String> executed = outcome(PATIENT, Bugs.NEW_KEY_ON_RETRY, shop -> {
+            shop.placeHeldUpBy("lose_reply authorize");
+            shop.heal();
+            shop.awaitRest();
+            return shop.executed();
+        });
+
+        assertThat(executed).startsWith("authorize").containsOnlyOnce("reserve", "book", "capture");
+        KnownFailure.of(() -> assertThat(executed).containsOnlyOnce("authorize"));
+    }
+
     private static List<String> executedForAKeyAcrossARollback(Plant plant) {
         return outcome(SMALL, plant, shop -> {
             Backups.Copy copy = shop.world.backups.take();
