@@ -371,3 +371,41 @@ What stalled in the lost run is unknown, and D5 in `five-nodes` did not come bac
 | `restore` | The same | Ran out of its 480 s in the final audit, and was not judged |
 
 C1 says that the check's own client was late, and D3, D11 and D13 were limits on time. Each D8 was an uneven count of leaders, as when starved nodes [hand groups on](leaving-a-sick-node.md). No answer was wrong.
+
+## The runs of release 0.4.0
+
+All had seed 1, on a virtual machine whose host at times stole up to half of the cores' time. Idle and stolen time were logged each second, so that a missed limit could be laid beside them.
+The first pass, at edaf9b77, ran two scenarios at a time on seven cores. Eleven of the 20 held. No order was lost, no effect was repeated, and no answer was wrong.
+
+### Faults of the pipeline
+
+| Scenario | What broke | Cause |
+|---|---|---|
+| `split` | D10: a shard kept orders waiting for 2.13 s after its leader died | It had a new leader in 60 ms. But a fence was still unanswered from an earlier cold start, and every new leader began the wait for it again. c56064f7 mended that |
+| `resharding` | D13: accepts had a p99 of 251 ms during four splits | A split held its shard for 100 to 550 ms, the longest when the new shard elected twice |
+
+The first looked like one more failure of busy cores, which were only 12% idle. What gave it away was that only one shard was slow, and that most of its accepts took almost exactly 2 s.
+
+### Faults of the check
+
+Shoppers had learned to cancel, ask for refunds and place free orders, and half of the scenarios had not run since. No limit was changed.
+
+| Scenario | What broke | The check's mistake |
+|---|---|---|
+| Nearly all | 90 s too long | It waited for as many bookings as captures, and a free order has no capture |
+| `restore`, `rollback` | A minute too long for each restore | It took a refund's 202 for no decision. One order's keys were sent 1,718 times, and most not at all |
+| `outage`, `lending` | P10, P11, P21 | It wanted sold-out orders to read `stuck`, and counted the warehouse's calls as a stampede of payment |
+| `lending` | D7: 5,998 orders at a limit of 6,000 | Two orders had gone on without a `check` that took over a second, and it counted them as rejected |
+| `poison` | P22 | It took a cancelled order for one that was held up |
+| `resharding` | D8 | It called the cluster idle while a thawed node took its shards back one by one. The last came 0.6 s later |
+| `backup`, which was new | Seven rows | It timed a split that a restore then forgot, held a recovery to the limit on look-ups, and lost track of an order that was erased after a restore |
+
+### Faults of the machine
+
+Two clusters of five or six nodes left the seven cores 0 to 6% idle at the moments in question. The same build then ran each scenario alone.
+
+| Scenario | Beside another | Alone |
+|---|---|---|
+| `elastic` | D13 at 1.72 s in a join, and D8 after starved nodes had handed shards on | Held, at 0.02 s |
+| `zones` | D11 for 38 accepts, and D8 as in `resharding` | Held |
+| `five-nodes` | D11 for 184 accepts, while a node warmed up | Held |
