@@ -70,3 +70,36 @@ I had blamed the compiler, whose share rises at each hand-over. A build with tim
 
 The heir does all that in one turn of its loop, so its own shards wait too. The log holds every change of the last seconds, mostly of orders that have ended. Items had no length, so each had to be decoded in full, by code that runs too seldom to be optimized.
 The seal then took the calls out of the queues again, logged every slot anew, and spilled to disk those for which the gate had no permit just then.
+
+## Making it cheap
+
+| Option | Why, or why not |
+|---|---|
+| The old leader logs every slot anew, which trims the log | It needs no new format. But it sends half a megabyte over a link that may be the trouble, and a failover gains nothing |
+| Followers keep the slots as they go | Every order would be decoded twice more, for the sake of a rare event |
+| **Each item has its length, and only live slots are decoded** | Chosen. It costs an item one or two bytes and a short copy, which I did not time |
+| **Recovered calls arrive as new ones do, 64 KiB of them in each entry** | Chosen too. They write no row, and stay within the gate's burst |
+
+Only the last two were built. A slot that is already in the present format is also no longer logged anew. Each row is one run of nine hand-overs, on a machine whose other cores were busy. The figures are the median and the greatest.
+
+| Build | Reading the log, ms | Requeueing | The heir's longest turn | That second's accept p99 | Its slowest accept |
+|---|---|---|---|---|---|
+| Before | 34, 122 | 9, 29 | 59, 211 | 85, 309 | 110, 335 |
+| With lengths, and no new images | 3, 7 | 2, 15 | 15, 44 | 28, 51 | 53, 95 |
+| Also with calls resumed in batches | 3, 10 | 0, 1 | 11, 43 | 22, 38 | 37, 73 |
+
+A second without a hand-over had a p99 of about 20 ms. The floor for the shard's own requests is the election's 15 ms. The longest turns were each node's first, with the compiler's wrong guesses on top.
+Two slow seconds were not traced. One reached 125 ms just after a hand-over of the last run, and one 350 ms at a hand-over after the second run's load had ended.
+
+## Making it rarer
+
+The old rules took every delay over 30 ms alike. But a slow disk, a slow link or a long stall holds up a node's last shard as much as its first, while a queue for the CPU shrinks with each shard that leaves, and grows at the heir.
+So the load monitor now also reports the delay of single turns and syncs. If that and the link's are within 20 ms together, and the whole is under 75, the node is *only short of CPU*, and two rules apply:
+
+- It waits until it has been slow for 5 s, and for as long after it has given or inherited a shard. That is about when waiting has cost as much as a hand-over did.
+- It gives only to an heir that will still be ten points less busy than it is itself.
+
+I first meant to apply both to any slight delay. But a node that stands still for 30 ms at a time is no busier than its peers once half of its shards are gone, and would keep the rest.
+
+In `SickNodeTest` a node that loses a quarter of its core in small slices gave three of four groups away within 4 s, and then the last. It now gives none in those 4 s, and keeps at least two. **That is the only test of these rules so far.**
+I assume that the fleet's hosts steal in slices of under 20 ms, which its logs could not show. The line that announces a hand-over now has that figure. The 5 s also come from the old price of a hand-over, and may now be too long.

@@ -48,7 +48,22 @@ Each row is one run at 6,250 orders/s on three one-core nodes, and adds to the r
 
 No order went undecided in any. In the second run, checkpoints, merges and the compiler took a quarter of the CPU beside the loop. One node handed five groups to peers that were as full, and they stood still for seconds. The brake is for that.
 
-On twelve separate machines a drain still held requests up for over 30 ms, and set off hand-overs. So work that can wait now shrinks at a usual delay of 25 ms, unless the loop is half idle. That has not been tried there.
+On twelve separate machines a drain still held requests up for over 30 ms, and set off hand-overs. So work that can wait was made to shrink at a usual delay of 25 ms, unless the loop was half idle.
+
+## The limit on delay, removed again
+
+Two [runs on twelve machines](sale-on-twelve-machines.md) had an outage of 90 s at 25,000 orders a second. The figures are the ranges of ten-second spans, in the first 80 s of each drain.
+
+| | Settled a second | Accept median, ms | The median second's p99 | Stolen | Idle | The drain |
+|---|---|---|---|---|---|---|
+| Without the limit | 47,000 to 53,000 | 30 to 33 | 62 to 135 | 1% to 3% | 20% to 28% | 95 s |
+| With it | 38,000 to 45,000 | 29 to 34 | 64 to 220 | 5% to 9% | 16% to 25% | 195 s |
+
+The second set of machines lost more to its hosts, so not all of the longer drain is the limit's. But it bought nothing: leaders changed about as often, and accepts still took 52 ms when only 3,000 old orders a second were going through.
+It is gone. The hand-overs that it was meant to prevent now have [a rule of their own](cost-of-a-hand-over.md), since a draining node's peers are as busy as it is.
+
+I looked for a cost to remove instead, and found none that is large. In a draining node's profile, reading and starting old calls took about 5%, merges 10% and checkpoints 8%. The rest is the ordinary work of twice as many orders.
+A drain as long as its outage gives each of these nodes the work of four shards, which is what fills one. **So on twelve such machines I expect no pace to meet both goals.** We keep the short drain. It takes more nodes or cheaper orders to keep 50 ms as well.
 
 ## What failed
 
@@ -57,5 +72,5 @@ It is `rest-before-a-collection.patch` in `experiments/provider-calls/`.
 
 ## Where it stands
 
-The product has the pace in bold. The drain is a little shorter than the outage, and the median second holds the limit. Of the 11 seconds that missed it, seven reached 54 to 71 ms, which fits a collection. Two at the start of the drain and two in its middle reached 139 to 235 ms, and were not traced.
+The product has the pace in bold, without the limit on delay. The rest of this section is about that run on one machine. The drain is a little shorter than the outage, and the median second holds the limit. Of the 11 seconds that missed it, seven reached 54 to 71 ms, which fits a collection. Two at the start of the drain and two in its middle reached 139 to 235 ms, and were not traced.
 The first 6 s still go to a probe and the gate's ramp. The first second of the outage misses the limit too, in code that is not compiled yet.
