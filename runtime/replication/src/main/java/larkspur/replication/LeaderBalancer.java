@@ -143,7 +143,7 @@ final class LeaderBalancer {
     /** Whether this node is gravely slow with time to spare, or its host takes its core. */
     private boolean isSickBeside(LoadReport peer) {
         LoadReport own = loads.own();
-        return (NodeLoads.delayMillis(own) >= GRAVE_MILLIS && own.getBusyShare() <= AT_EASE) || losesMoreCpu(own, peer);
+        return (NodeLoads.delayMillis(own) >= GRAVE_MILLIS && !isLoaded()) || losesMoreCpu(own, peer);
     }
 
     /** Near their capacity, each node in turn is a little slow for a moment. A hand-over would then overload its heir, and that one the next. */
@@ -222,9 +222,14 @@ final class LeaderBalancer {
         }
     }
 
+    /** A node that sheds orders may sleep for nearly half of the time, and yet have long queues. */
+    private boolean isLoaded() {
+        return loads.own().getBusyShare() > AT_EASE || loads.isMostlyQueueing();
+    }
+
     /** An overloaded node sheds orders, so its groups look far lighter than they will be on their heir. */
     private boolean mayBeLoad(LoadReport peer) {
-        return loads.own().getBusyShare() > AT_EASE && !losesMoreCpu(loads.own(), peer);
+        return isLoaded() && !losesMoreCpu(loads.own(), peer);
     }
 
     /** A peer that is slow itself may have room only because it is shedding orders. */
@@ -243,7 +248,7 @@ final class LeaderBalancer {
         boolean hotNow = replica.rate().bytesPerSecond() > peer.getWork() / 2.0 && priceAt(own) < 2 * priceAt(peer);
         boolean hotOfLate =
                 replica.rate().lastingBytesPerSecond() > HOT * usualLastingBytes && peer.getBusyShare() > AT_EASE / 3;
-        return (hotNow || hotOfLate) && own.getBusyShare() > AT_EASE && !losesMoreCpu(own, peer);
+        return (hotNow || hotOfLate) && isLoaded() && !losesMoreCpu(own, peer);
     }
 
     /** The share of a loop that leading the group adds. The cheaper node sets the price, since an idle or a starved one overstates it. */

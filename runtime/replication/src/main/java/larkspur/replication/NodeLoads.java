@@ -136,6 +136,11 @@ final class NodeLoads {
         return delayMillis(own) < GRAVE_MILLIS && stallMillis() + own.getLinkMillis() <= FIT_MILLIS;
     }
 
+    /** Whether most of this node's delay is work that queues for its CPU. */
+    boolean isMostlyQueueing() {
+        return 2 * (stallMillis() + own.getLinkMillis()) < delayMillis(own);
+    }
+
     /** See {@link LoadMonitor#usualStall}. */
     long stallMillis() {
         return monitor.usualStall().toMillis();

@@ -271,6 +271,19 @@ class SickNodeTest {
     }
 
     @Test
+    void aNodeWithLongQueuesLeavesNoPeerWithMoreThanHalfThoughItSleepsBetweenThem() {
+        cluster.kill(1);
+        run(9);
+        costOfOtherWrites = WRITE_COST.dividedBy(40);
+        run(6);
+        for (int queue = 0; queue < 30; queue++) {
+            cluster.process(0).loop().schedule(Duration.ofMillis(220L * queue), () -> stealSlices(40));
+        }
+
+        assertThat(mostLedBy(2, 6)).isEqualTo(6);
+    }
+
+    @Test
     void aStallMovesNothing() {
         cluster.process(0).spend(Duration.ofMillis(500));
         run(10);
