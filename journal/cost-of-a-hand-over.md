@@ -103,3 +103,26 @@ I first meant to apply both to any slight delay. But a node that stands still fo
 
 In `SickNodeTest` a node that loses a quarter of its core in small slices gave three of four groups away within 4 s, and then the last. It now gives none in those 4 s, and keeps at least two. **That is the only test of these rules so far.**
 I assume that the fleet's hosts steal in slices of under 20 ms, which its logs could not show. The line that announces a hand-over now has that figure. The 5 s also come from the old price of a hand-over, and may now be too long.
+
+## The sick nodes again
+
+These are single runs of `bench/sick-node`, with 24 shards at 6,250 orders a second. **They do not show that the limits still hold**, since the load itself ran late in most of them.
+
+| Fault | Build | The median second's p99, ms | Slowest accept, s | Undecided | The load's own lag, ms |
+|---|---|---|---|---|---|
+| A quarter of a core | Before | 30 | 0.6 | 0 | 8 |
+| | After | 31 | 0.5 | 0 | 8 |
+| Stopped for 30 ms in every 90 | Before | 44 | 0.5 | 0 | 10, and up to 111 |
+| | After | 67 | 0.9 | 0 | 12, and up to 373 |
+| | After | 815 | 9.8 | 0 | 202 |
+| Links delayed by 50 ms | After | 56 | 1.6 | 0 | 11 |
+| Syncs of 80 ms | After | 4,391 | 8.8 | 0 | 606 |
+| Killed | After | 836 | 9.8 | 0 | 60 |
+| The drain of a 40 s outage | After | 89 | 0.4 | 0 | 31 |
+| Half of 5,000 a second on one shard, from a cold start | After | 50 | 11 | 569 | 14, and up to 424 |
+
+During the three rows over 800 ms, the host was taking 30% to 47% of other cores of the same machine. That probably explains them, but the old build was not run beside them. With the stops of 30 ms, the first hand-overs came at the same intervals in both builds.
+`verify` was run for the hot shard and for the run that gave the first two rows marked "After", and passed. The drain moved no shard.
+
+The bad runs did show an older fault. A node with a grave delay counted as sick, and not as loaded, if its loop was at most 60% busy. One that sheds orders can be, so at 58% and 59% nodes gave 11 and 12 groups to one peer, and twice passed the hot shard on.
+A delay that is mostly a queue now counts as load too. `SickNodeTest` has the case, which has not been run again on real processes.
