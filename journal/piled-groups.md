@@ -53,3 +53,15 @@ two seconds with p99s of 1,081 and 569 ms. It gave that shard back, and its seco
 Of that run's undecided orders, about half were placed in the 15 s until the nodes worked, 30% in the next 12 s, when reads waited for seconds behind the retries, and 20% after that, when they were refused in about 50 ms.
 I profiled one node through such a start at 6,250 orders a second. The optimizing compiler took 19 s of its core and the first compiler 5. From 14 to 26 s after the kill, a fifth of the loop's samples were still in the
 interpreter, and no method had 1% to itself. So nothing there is waiting for the wrong thing, and [that goal](power-cut-under-load.md) is still missed: 137,079 orders went undecided, and the limits held after 44 s.
+
+## Single faults afterwards
+
+Three one-core nodes with 24 shards carried 6,250 orders a second. This one run of b366d140 passed `verify`, and left no order undecided. The load's own lag was 11 to 20 ms, so it is void as a test of the limit of 50 ms.
+
+| Fault | Slowest accept | The median second's p99 | Seconds over 50 ms |
+|---|---|---|---|
+| Frozen | 1,876 ms | 155 ms | 4 of 6 |
+| A quarter of a core | 1,221 ms | 60 ms | 9 of 12 |
+| Syncs of 80 ms | 216 ms | 48 ms | 7 of 14 |
+
+In an earlier run, whose nodes had not caught up with the load before the first fault, slow syncs cost 1,188 ms and a p99 of 286. With all three nodes on one core, its reads had a p99 of 1,126 ms, and 15,279 orders went undecided. Its `verify` ran out of time.

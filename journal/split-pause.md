@@ -15,3 +15,6 @@
 The parent noticed the child's commit only at its next pulse, 62 ms after that. A child whose preferred node is slow may still elect twice, which is now the shorter way.
 
 `SplitTest.aSplitWaitsForNoTimerOfRaft` holds the pause under 50 ms of simulated time.
+
+**On real processes** one run of the outside check's `resharding` then kept the limit for planned moves. It broke another once: a child's orders waited 2.0 to 2.1 s during its first 3 s. Those are the times for which a group holds requests until
+the providers have taken its fence, and that scenario's providers leave some requests hanging. Their ledgers don't record fences, so this cause is inferred.
