@@ -10,6 +10,7 @@ import larkspur.load.v1.Exchange;
 import larkspur.platform.Buckets;
 import larkspur.platform.ShardMap;
 import larkspur.simulators.Provider;
+import larkspur.spi.v1.RecoveryReport.Phase;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -150,12 +151,7 @@ class SplitTest {
         Shop.run(ONE_SHARD, Plant.NONE, shop -> {
             Backups.Copy splitting = copyWithinASplit(shop);
             shop.awaitShards(2);
-            String customer = shop.world.shoppers.customers().stream()
-                    .skip(1)
-                    .filter(name -> new ShardMap(1, 2).shardOf(Buckets.of(name)) == 1)
-                    .findFirst()
-                    .orElseThrow();
-            Exchange placing = shop.ask(shop.world.shoppers.newOrder(customer));
+            Exchange placing = placeInTheChild(shop);
             shop.awaitRest();
 
             shop.world.backups.rollBack(splitting, () -> {});
@@ -183,6 +179,29 @@ class SplitTest {
             shop.awaitRecovery();
 
             assertKeysFindTheirOrders(shop, placings);
+        });
+    }
+
+    @Test
+    void aChildRecoversFromAnUnsplitTwinThoughItsParentIsIdle() {
+        Shop.run(ONE_SHARD, Plant.NONE, shop -> {
+            shop.place(1);
+            shop.awaitRest();
+            Backups.Copy whole = shop.world.backups.take();
+            shop.splitTo(2);
+            shop.awaitRest();
+            Fleet twin = shop.world.backups.startTwin(whole, true);
+            Recoveries twinsOperator = new Recoveries(shop.world, twin);
+            shop.idle(15);
+            assertThat(twinsOperator.reports().getLast().getPhase()).isEqualTo(Phase.OPEN);
+            twinsOperator.stayAway();
+            shop.world.backups.stopTwin(twin);
+
+            Exchange placing = placeInTheChild(shop);
+            shop.idle(15);
+
+            assertThat(shop.world.recoveries.reports().getLast().getPhase()).isEqualTo(Phase.OPEN);
+            assertKeysFindTheirOrders(shop, List.of(placing));
         });
     }
 
@@ -303,6 +322,15 @@ class SplitTest {
         shop.world.fleet.leaders().onSplitStep(_ -> {});
         shop.heal();
         return shop.world.backups.take();
+    }
+
+    private static Exchange placeInTheChild(Shop shop) {
+        String customer = shop.world.shoppers.customers().stream()
+                .skip(1)
+                .filter(name -> new ShardMap(1, 2).shardOf(Buckets.of(name)) == 1)
+                .findFirst()
+                .orElseThrow();
+        return shop.ask(shop.world.shoppers.newOrder(customer));
     }
 
     private static void awaitFork(Shop shop) {

@@ -46,7 +46,9 @@ final class Fencing {
      */
     private record Survey(Region region, List<CallerFence> fences, List<CallerFence> usurpers) {
         Optional<CallerFence> of(String caller) {
-            return fences.stream().filter(each -> each.caller().equals(caller)).findFirst();
+            return Stream.concat(fences.stream(), usurpers.stream())
+                    .filter(each -> each.caller().equals(caller))
+                    .findFirst();
         }
     }
 
