@@ -92,6 +92,25 @@ class HoldTest {
     }
 
     @Test
+    void aSurvivorThatLosesPowerStillKnowsThatTheDeadVoterWasRemoved() {
+        town.idle = true;
+        town.destroy(DEAD);
+        awaitMembers(AWAY, members -> !members.getVotersList().contains(DEAD));
+        town.destroy(LEADER);
+        town.run(1);
+        assertThat(town.clusterMap(AWAY).groupPlacements())
+                .anyMatch(group -> group.getRecorded().getVotersList().contains(DEAD));
+
+        town.cluster.losePower(AWAY);
+        town.idle = false;
+        List.of(AWAY, LEADER, DEAD).forEach(town.cluster::start);
+        town.run(60);
+
+        assertThat(town.directory(LEADER).doubt()).isEmpty();
+        town.awaitSettledOn(LEADER, AWAY, DEAD);
+    }
+
+    @Test
     void besideAnEmptyLearnerItGoesOnAtAnOperatorsWord() {
         repairUpToTheLearner();
         town.restore(town.backUp(AWAY));

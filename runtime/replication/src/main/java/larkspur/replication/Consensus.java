@@ -424,6 +424,7 @@ final class Consensus {
                 || state.term() != log.term()) {
             throw new IllegalStateException("MicroRaft has failed in " + store + ". See the errors logged before this");
         }
+        recordCommitOfMembers();
 
         for (Outgoing next : outgoing) {
             int to = Member.nodeOf(next.to);
@@ -434,6 +435,14 @@ final class Consensus {
             }
         }
         outgoing.clear();
+    }
+
+    /** A removed node is waited for until its removal is known to be committed, and this replica may be the last that knows. */
+    private void recordCommitOfMembers() {
+        long index = group.members().getPosition().getIndex();
+        if (log.knownCommitted() < index && index <= commitIndex()) {
+            log.recordCommitted(commitIndex());
+        }
     }
 
     private void sendAppend(int to, long query, boolean heartbeat) {

@@ -148,7 +148,7 @@ public final class GroupLog {
         shared.barrier();
     }
 
-    /** What was known to be committed when the last entry was appended, or the last checkpoint written. */
+    /** What was known to be committed when the last entry, head or checkpoint was written. */
     public long knownCommitted() {
         return knownCommitted;
     }
@@ -181,6 +181,12 @@ public final class GroupLog {
             put(record(HEAD, 0), positionOf(index)).putLong(knownCommitted);
             dropFrom(index + 1);
         }
+    }
+
+    /** Records a commit that the next start must know of, even if no entry follows. */
+    public void recordCommitted(long index) {
+        knownCommitted = index;
+        put(record(HEAD, 0), last()).putLong(index);
     }
 
     /** Drops every entry, and goes on after a snapshot. */
