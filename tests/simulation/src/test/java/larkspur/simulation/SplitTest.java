@@ -11,9 +11,11 @@ import larkspur.platform.Buckets;
 import larkspur.platform.ShardMap;
 import larkspur.simulators.Provider;
 import larkspur.spi.v1.RecoveryReport.Phase;
+import larkspur.testkit.KnownFailure;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
 /** Each run ends with every promise judged, and with the backlog's counts compared with the orders. */
@@ -49,6 +51,31 @@ class SplitTest {
                             .orElseThrow())
                     .isLessThan(50_000);
         });
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A new shard's first term is a cold start, so it holds requests for the providers' first answers",
+            withExceptions = KnownFailure.class)
+    void aNewShardAcceptsWithinTwoSecondsThoughItsFirstFenceRequestHangs() {
+        List<Exchange> during = new ArrayList<>();
+        Shop.run(Shop.small(Duration.ofMinutes(15), Duration.ofSeconds(10), 10_000), Plant.NONE, shop -> {
+            shop.sell(1);
+            shop.askForShards(2);
+            awaitFork(shop);
+            shop.fail("hang fence");
+            during.addAll(shop.sell(4));
+            shop.heal();
+            shop.awaitShards(2);
+        });
+
+        assertThat(during).extracting(Exchange::getHttpStatus).containsOnly(202);
+        long slowestMicros = during.stream()
+                .mapToLong(placing -> placing.getAnsweredMicros() - placing.getSentMicros())
+                .max()
+                .orElseThrow();
+        assertThat(slowestMicros).isLessThan(2_500_000);
+        KnownFailure.of(() -> assertThat(slowestMicros).isLessThan(2_000_000));
     }
 
     @Test
