@@ -203,15 +203,18 @@ class Entry(NamedTuple):
     position: str | None = None  # of its caller, unless the call was turned away
     payment_reference: str | None = None
     decline_code: str | None = None
+    took_s: float = 0  # until its answer, if it had one
 
     @classmethod
     def of(cls, line: dict[str, Any]) -> Self:
-        times = (datetime.fromisoformat(line[name]).timestamp() for name in ("received_at", "executed_at"))
+        received, at = (datetime.fromisoformat(line[name]).timestamp() for name in ("received_at", "executed_at"))
         extras = line.get("undone", []), line.get("tracking_number"), line.get("fault")
         expires = datetime.fromisoformat(line["expires_at"]).timestamp() if "expires_at" in line else math.inf
         contents = {name: line["contents"][name] for name in CONTENTS + DETAILS if name in line["contents"]}
         words = map(line.get, ("position", "payment_reference", "decline_code"))
-        return cls(*_shared(line[name] for name in cls._fields[:6]), *times, contents, *extras, expires, *words)
+        answered = datetime.fromisoformat(line.get("answered_at") or line["received_at"]).timestamp()
+        names = _shared(line[name] for name in cls._fields[:6])
+        return cls(*names, received, at, contents, *extras, expires, *words, answered - received)
 
 
 class Setup(NamedTuple):

@@ -35,6 +35,11 @@ class OutageTest(unittest.TestCase):
         self.assertEqual(set(), broken_with(cold, refused("authorize", 29), timed_out("ship", 30)))
         self.assertEqual({"D5"}, broken_with(cold, refused("authorize", 69), timed_out("ship", 70)))
 
+    def test_a_sound_provider_excuses_a_503_only_while_it_sits_on_that_orders_note(self) -> None:
+        for order, took_s, expected in (("good", 2.2, set()), ("good", 1.9, {"D5"}), ("bad", 2.2, {"D5"})):
+            note = entry(order, "void", 30, executed=False, result="nothing", contents={"reason": "refund"})
+            self.assertEqual(expected, broken_with(note._replace(took_s=took_s), timed_out("refund", 30)))
+
     def test_only_calls_to_payment_count_as_its_stampede(self) -> None:
         for operation, expected in (("void", {"P21"}), ("reserve", set())):
             self.assertEqual(expected, broken_with(refused(operation, 20.1), refused(operation, 20.5)))

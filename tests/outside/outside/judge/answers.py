@@ -268,7 +268,7 @@ def unavailable_has_a_cause(evidence: Evidence, verdicts: Verdicts) -> None:
             caused = any(fault.start < call.end and since < fault.end for fault in causes)
             needed = _providers_needed(evidence, call, times["payment", False])
             troubled = any(_any_between(times[provider, True], call.start - RETURN_S, call.end) for provider in needed)
-            caused = caused or (troubled and _awaits_a_note(evidence, call))
+            caused = caused or ((troubled or _note_was_slow(evidence, call)) and _awaits_a_note(evidence, call))
             verdicts.expect("D5", caused, "unavailable with no fault to explain it", call)
 
 
@@ -279,6 +279,13 @@ def _providers_needed(evidence: Evidence, call: Call, payment_served: list[float
     cold = (fault for fault in evidence.node_faults if not fault.leaves_majority and fault.start < call.end)
     fenced = all(_any_between(payment_served, fault.end, call.start - RETURN_S) for fault in cold)
     return ("warehouse",) if fenced else PROVIDERS
+
+
+def _note_was_slow(evidence: Evidence, call: Call) -> bool:
+    """A sound provider's latency has a long tail too."""
+    entries = evidence.orders[call.order].entries if call.order in evidence.orders else []
+    slow = (entry for entry in entries if "reason" in entry.contents and entry.took_s >= NOTE_WAIT_S)
+    return any(note.received < call.end < note.received + note.took_s for note in slow)
 
 
 def _any_between(times: list[float], start: float, end: float) -> bool:
