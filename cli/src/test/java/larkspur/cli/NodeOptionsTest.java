@@ -89,6 +89,16 @@ class NodeOptionsTest {
                 .isEqualTo(Map.of("payment", List.of(0, 1), "stock", List.of(2)));
     }
 
+    @Test
+    void aNumberWithCommasGivesTheSameSettings() throws IOException {
+        assertThat(settings(FILE + "backlog-limit=4,000,000\n", Map.of())).isEqualTo(settings(FILE + "backlog-limit=4000000\n", Map.of()));
+    }
+
+    @Test
+    void aDefaultThatIsSpelledOutGivesTheClusterTheSameSettings() throws IOException {
+        assertThat(settings(FILE + "backlog-limit=5,000,000\n", Map.of()).cluster()).isEqualTo(settings(FILE, Map.of()).cluster());
+    }
+
     static Stream<String> theFileAsPeopleSaveIt() {
         return Stream.of(
                 "\uFEFF" + FILE,
@@ -98,7 +108,6 @@ class NodeOptionsTest {
                 FILE.replace("data-dir", "LARKSPUR_DATA_DIR").replace("payment-url", "--payment-url"),
                 FILE.replace("http://", ""),
                 FILE.replace(":", "\\:").replace(",", ",\\\n    "),
-                FILE + "backlog-limit=5,000,000\n",
                 FILE + "id=1\ndir=./elsewhere\n");
     }
 

@@ -135,7 +135,7 @@ final class Calls {
         add("stopReplay", api -> api.stopReplay(replay));
         add("stopCancellation", api -> api.stopCancellation(cancellation));
         add("stopDismissal", api -> api.stopDismissal(dismissal));
-        add("listActions", api -> api.listActions(100));
+        add("listActions", api -> api.listActions(100, null));
     }
 
     private void addCluster() {
