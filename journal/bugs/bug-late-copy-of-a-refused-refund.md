@@ -8,3 +8,10 @@ and they travelled as reads. If one copy was refused and another came after the 
 **Fix.** A service now says which of its requests are writes, and intake names these two as well.
 
 **Test.** `CancelAndRefundTest.aLateCopyOfARefundThatWasRefusedPaysNothing`. Without the fix, several of its 49 orders were refunded under a key that had got 409.
+
+## The same from outside the cluster
+
+A change of timing made that test fail again, for another reason. A client's try timed out, its resend under the same key got 409 `not_charged`, and the first try then arrived, just after the capture. The client had gone on to a new key, so the order was refunded twice.
+
+Orders have been safe from this since [nodes lend them a token](../lending-a-token.md), and we had not thought of it for refunds and shipments. Both now go through the same fence. Refusing a refused key for good would also have worked behind a proxy,
+but needs storage for each refusal, and would break the natural loop that resends one key until the order is charged. Callers can't yet carry the token themselves on these two routes, so a try that a proxy holds up can still take effect.

@@ -91,12 +91,14 @@ class NodeOptionsTest {
 
     @Test
     void aNumberWithCommasGivesTheSameSettings() throws IOException {
-        assertThat(settings(FILE + "backlog-limit=4,000,000\n", Map.of())).isEqualTo(settings(FILE + "backlog-limit=4000000\n", Map.of()));
+        assertThat(settings(FILE + "backlog-limit=4,000,000\n", Map.of()))
+                .isEqualTo(settings(FILE + "backlog-limit=4000000\n", Map.of()));
     }
 
     @Test
     void aDefaultThatIsSpelledOutGivesTheClusterTheSameSettings() throws IOException {
-        assertThat(settings(FILE + "backlog-limit=5,000,000\n", Map.of()).cluster()).isEqualTo(settings(FILE, Map.of()).cluster());
+        assertThat(settings(FILE + "backlog-limit=5,000,000\n", Map.of()).cluster())
+                .isEqualTo(settings(FILE, Map.of()).cluster());
     }
 
     static Stream<String> theFileAsPeopleSaveIt() {

@@ -6,7 +6,6 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.OptionalLong;
-import larkspur.intake.v1.PlaceOrder;
 import larkspur.intake.v1.Refusal;
 import larkspur.intake.v1.Reply;
 import larkspur.intake.v1.Request;
@@ -65,9 +64,16 @@ final class FencingTokens {
         return OptionalLong.of(token);
     }
 
-    /** Places an order for a caller that sent no token. The outcome is never a stale token. */
-    void placeFor(Call call, int shard, PlaceOrder.Builder order, Cluster.Listener then) {
-        Placing placing = new Placing(call, shard, order, then);
+    /** Whether the request makes something under a key, and came without a token. */
+    static boolean needsOne(Request request) {
+        return request.hasPlace()
+                ? !request.getPlace().hasFencingToken()
+                : request.hasRefund() || request.hasAddShipment();
+    }
+
+    /** Asks for a caller that sent no token. The outcome is never a stale token. */
+    void askFor(Call call, int shard, Request.Builder request, Cluster.Listener then) {
+        Placing placing = new Placing(call, shard, request, then);
         Known known = byShard.get(shard);
         // Token 0 overrides no refusal, so any request may carry it.
         placing.ask(known != null && known.learnedNanos - placing.sentAfterNanos <= 0 ? known.token : 0);
@@ -85,25 +91,29 @@ final class FencingTokens {
         private final long sentAfterNanos;
         private final Call call;
         private final int shard;
-        private final PlaceOrder.Builder order;
+        private final Request.Builder request;
         private final Cluster.Listener then;
         private int doubts;
 
-        Placing(Call call, int shard, PlaceOrder.Builder order, Cluster.Listener then) {
+        Placing(Call call, int shard, Request.Builder request, Cluster.Listener then) {
             this.arrivedNanos = loop.nanoTime()
                     - call.heldNanos()
                     - cluster.recentPause().plus(LoadMonitor.UNNOTICED_PAUSE).toNanos();
             this.sentAfterNanos = call.sentAfterNanos().orElse(arrivedNanos - LONGEST_TRANSIT.toNanos());
             this.call = call;
             this.shard = shard;
-            this.order = order;
+            this.request = request;
             this.then = then;
         }
 
         void ask(long token) {
-            Request request =
-                    Request.newBuilder().setPlace(order.setFencingToken(token)).build();
-            cluster.ask(shard, request, Duration.ZERO, this);
+            switch (request.getKindCase()) {
+                case REFUND -> request.setRefund(request.getRefund().toBuilder().setFencingToken(token));
+                case ADD_SHIPMENT ->
+                    request.setAddShipment(request.getAddShipment().toBuilder().setFencingToken(token));
+                default -> request.setPlace(request.getPlace().toBuilder().setFencingToken(token));
+            }
+            cluster.ask(shard, request.build(), Duration.ZERO, this);
         }
 
         @Override

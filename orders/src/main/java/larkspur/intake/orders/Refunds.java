@@ -45,7 +45,7 @@ public final class Refunds {
         String id = RefundKeys.idOf(order.ref(), request.getKey());
         return find(order.state().refunds, id)
                 .map(earlier -> repeat(order, earlier, request.getAmount()).setRepeated(!wished))
-                .orElseGet(() -> wish(order, id, request.getAmount()));
+                .orElseGet(() -> wish(tx, order, id, request));
     }
 
     /** The sum that has gone back to the card. */
@@ -103,17 +103,25 @@ public final class Refunds {
         return refunds.stream().filter(refund -> refund.getId().equals(id)).findFirst();
     }
 
-    private static Reply.Builder wish(StoredOrder order, String id, long asked) {
+    private static Reply.Builder wish(Transaction tx, StoredOrder order, String id, RefundOrder request) {
+        ClientKeys.Key key = RefusalFence.keyOf(request.getOrder(), request.getKey());
+        long asked = request.getAmount();
         OrderState state = order.state();
         if (state.charge != Charge.CHARGED) {
-            return Storefront.refuse(Refusal.NOT_CHARGED);
+            return RefusalFence.refuse(tx, key, Refusal.NOT_CHARGED);
         }
         long left = state.total - sum(state.refunds, status -> status != Refund.Status.FAILED);
         if (left <= 0 || asked > left) {
-            return Storefront.refuse(Refusal.REFUND_TOO_LARGE);
+            return RefusalFence.refuse(tx, key, Refusal.REFUND_TOO_LARGE);
         }
         if (state.refunds.size() >= MOST_PER_ORDER) {
-            return Storefront.refuse(Refusal.TOO_MANY_REFUNDS);
+            return RefusalFence.refuse(tx, key, Refusal.TOO_MANY_REFUNDS);
+        }
+        Optional<Reply.Builder> stale = request.hasFencingToken()
+                ? RefusalFence.refusalOf(tx, key, request.getFencingToken())
+                : Optional.empty();
+        if (stale.isPresent()) {
+            return stale.get();
         }
         Refund refund = Refund.newBuilder()
                 .setId(id)

@@ -2,14 +2,19 @@ package larkspur.intake.orders;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UInt64Value;
+import java.util.Optional;
 import java.util.OptionalLong;
 import larkspur.intake.tables.Tables;
 import larkspur.intake.v1.FenceBounds;
+import larkspur.intake.v1.OrderName;
+import larkspur.intake.v1.PlaceOrder;
+import larkspur.intake.v1.Refusal;
+import larkspur.intake.v1.Reply;
 import larkspur.spi.Bytes;
 import larkspur.spi.Transaction;
 
 /**
- * Keeps a try that was sent before its key was refused from making an order afterwards, however long it was on its way.
+ * Keeps a try that was sent before its key was refused from making an order, refund or shipment afterwards, however long it was on its way.
  *
  * <p>Each try carries a fencing token. A refusal raises the token that its key needs above all that have been issued. A try with
  * less is told the token and makes nothing, so only a sender that is still there can come back with it.
@@ -42,6 +47,29 @@ public final class RefusalFence {
             Tables.FENCES.put(tx, rowOf(key), UInt64Value.of(needed));
             Tables.FENCE_BOUNDS.set(tx, bounds.toBuilder().setNeeded(needed).build());
         }
+    }
+
+    /** The refusal for a try whose token won't do. */
+    static Optional<Reply.Builder> refusalOf(Transaction tx, ClientKeys.Key key, long token) {
+        OptionalLong newer = challenge(tx, key, token);
+        return newer.isEmpty()
+                ? Optional.empty()
+                : Optional.of(Storefront.refuse(Refusal.STALE_TOKEN)
+                        .setFencingToken(newer.getAsLong())
+                        .setUnrefusedMillis(unrefusedMillis(tx, key)));
+    }
+
+    /** What stands for the key of one of an order's refunds or shipments. */
+    static ClientKeys.Key keyOf(OrderName order, String key) {
+        return ClientKeys.keyOf(PlaceOrder.newBuilder()
+                .setCustomer(order.getCustomer())
+                .setIdempotencyKey(order.getId() + key)
+                .build());
+    }
+
+    static Reply.Builder refuse(Transaction tx, ClientKeys.Key key, Refusal refusal) {
+        raise(tx, key);
+        return Storefront.refuse(refusal);
     }
 
     /** The token to come back with, or nothing if this one will do. One that was never issued is from before a restore. */

@@ -36,7 +36,7 @@ public final class Shipments {
         Shipment shipment = request.getShipment();
         return find(all(order.state()), shipment)
                 .map(earlier -> repeat(order, earlier, shipment).setRepeated(!wished))
-                .orElseGet(() -> wish(order, shipment));
+                .orElseGet(() -> wish(tx, order, request));
     }
 
     static void noted(StoredOrder order, ShipmentNoted news) {
@@ -70,15 +70,23 @@ public final class Shipments {
         }
     }
 
-    private static Reply.Builder wish(StoredOrder order, Shipment shipment) {
+    private static Reply.Builder wish(Transaction tx, StoredOrder order, AddShipment request) {
+        Shipment shipment = request.getShipment();
+        ClientKeys.Key key = RefusalFence.keyOf(request.getOrder(), Long.toString(shipment.getKeyDigest()));
         if (order.status() != Status.CONFIRMED) {
-            return Storefront.refuse(Refusal.NOT_CONFIRMED);
+            return RefusalFence.refuse(tx, key, Refusal.NOT_CONFIRMED);
         }
         if (plus(all(order.state()), shipment).stream()
                         .mapToInt(ShipmentNotes::countFor)
                         .sum()
                 > MOST_PER_ORDER) {
-            return Storefront.refuse(Refusal.TOO_MANY_SHIPMENTS);
+            return RefusalFence.refuse(tx, key, Refusal.TOO_MANY_SHIPMENTS);
+        }
+        Optional<Reply.Builder> stale = request.hasFencingToken()
+                ? RefusalFence.refusalOf(tx, key, request.getFencingToken())
+                : Optional.empty();
+        if (stale.isPresent()) {
+            return stale.get();
         }
         order.changeUnseen(state -> state.wishedShipments = plus(state.wishedShipments, shipment));
         if (order.state().wishedShipments.size() == 1) {

@@ -4,7 +4,6 @@ import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import larkspur.events.OrderEvent.OrderPlaced;
@@ -73,16 +72,13 @@ public final class Storefront {
 
         boolean storageFull = shortOfDisk.test(tx.shard());
         if (storageFull || backlogs.isFull(tx)) {
-            RefusalFence.raise(tx, key);
-            return refuse(storageFull ? Refusal.STORAGE_FULL : Refusal.BACKLOG_FULL);
+            return RefusalFence.refuse(tx, key, storageFull ? Refusal.STORAGE_FULL : Refusal.BACKLOG_FULL);
         }
-        OptionalLong newer = request.hasFencingToken()
-                ? RefusalFence.challenge(tx, key, request.getFencingToken())
-                : OptionalLong.empty();
-        if (newer.isPresent()) {
-            return refuse(Refusal.STALE_TOKEN)
-                    .setFencingToken(newer.getAsLong())
-                    .setUnrefusedMillis(RefusalFence.unrefusedMillis(tx, key));
+        Optional<Reply.Builder> stale = request.hasFencingToken()
+                ? RefusalFence.refusalOf(tx, key, request.getFencingToken())
+                : Optional.empty();
+        if (stale.isPresent()) {
+            return stale.get();
         }
         boolean fed = turnFeed(tx);
         long stamp = Stamps.next(Backlogs.lastStamp(tx), tx.wallMillis(), tx.random());
