@@ -31,6 +31,18 @@ bench/compare --systems baseline larkspur --cores 2,4,6 --load-cores 8-31 --wind
 Larkspur's share was 0.62, 0.45 and 0.46 at 6,250 a second, against a goal of 0.3. At the highest rate it was 0.70, 0.74 and 0.88, against 0.5. The last pair had the quietest host.
 In the second round, the cold start and the climb past the limit left 8,991 of 690,351 orders undecided. No measured window left any.
 
+Why does the highest rate leave a core unused? We suspected the load or the simulators, and climbed once with `bench/cost --workload plain --warm 48 --window 5 --step 10` at 253418d6, which has six shards and pins each node.
+Another cluster ran beside it, and the host withheld 231 s.
+
+| Orders/s | Not accepted | Accept p99, ms | The load's lag | Cores of the nodes, and of their busiest thread | Of the load | Of the simulators |
+|---|---|---|---|---|---|---|
+| 15,000 | 0 | 23 | 6 | 1.25, 0.33 | 0.42, 0.19 | 1.42, 0.24 |
+| 20,000 | 0 | 30 | 7 | 1.49, 0.36 | 0.51, 0.23 | 1.79, 0.30 |
+| 25,000 | 23,673 | 10,813 | 117 | 2.33, 0.60 | 0.76, 0.31 | 2.40, 0.34 |
+| 30,000 | 27,485 | 9,830 | 289 | 2.93, 0.71 | 2.56, 0.67 | 2.06, 0.28 |
+
+No thread of the tools was full. The nodes went from half idle to answering `overloaded` within one step. The load's lag shows that the host stalled in that step too, so the question stays open.
+
 ## What the backup costs
 
 Commit 45cf7696. Three clusters had ten cores each, and changed places in each round. The backup was a folder in memory, so that it did not share the nodes' disk. An S3 store was not timed.
@@ -52,6 +64,21 @@ bench/cost --node-cores 0,1,2 --load-cores 3-9 --warm 80 --window 60 --verify --
 | | | Wait | 202.1 | 133.8, 7.7 | 34% | 17.0 | 27, 22, 22, 116 | 33 |
 
 The goal of 5% is missed in two rounds of three. Of the backup's 7 to 10 µs, 5 to 7 are spent on threads other than the loop and the compiler, which fits with the latency hardly moving.
+
+## Restoring ten million orders
+
+`RESTORE_CORES=2-7 bench/restore FOLDER` ran once at 253418d6, and the host withheld 273 s. Nine unpinned nodes with 24 shards took `flash` at 20,000 orders a second for 500 s, and were killed under that load.
+They had accepted 9,985,377 orders, which is 0.15% short of the goal's ten million. The backup had 6,322 MiB, and its shards were at most 0.94 s behind the kill.
+
+| Step, onto three nodes | Ended after |
+|---|---|
+| `restore` | 10 s |
+| `up` | 20 s |
+| `recover`, which found 27,297 calls and decided 24,716 orders | 32 s |
+
+Of the orders that the backup lacked, 8,081 came back from the providers without their baskets, and recovery cancelled 4,913. After a restart, `verify` found all 9,985,377 and passed.
+Each node's folder then had 2,384 MiB, and the largest node had reached 1,225 MiB of resident memory.
+The backup was a folder on the same disk, and small enough to stay in the page cache. A store that gives 100 MiB a second would add about a minute for each full reading.
 
 ## Real baskets, large baskets, nginx and an export
 
@@ -83,6 +110,13 @@ cost --warm 196 --export
 - The exports had 987,064, 986,216 and 988,221 orders, and took 30, 26 and 29 s. The goal was a million in a minute.
 - In `shop` at 3,000 a second, a cancellation took a median of 99 to 106 ms and a refund 169 to 174 ms. Each waits for a provider's call.
 - At 3,000 a second through nginx, 150,977, 127,345 and 150,396 orders were not accepted, while the nodes used only 1.4 to 1.6 of their three cores.
+
+### The collapse behind nginx
+
+A fourth run, at 253418d6 with steps of 24 s, sampled nginx too. It ran beside the climb of `plain` above. At 2,000 a second the accept p99 was 26 ms. After the step to 3,000, single seconds had 57 ms, 71 ms, 1.5 s and then about 15 s or more until the load ended.
+nginx logged "no live upstreams" 164,708 times, which with `max_fails=0` means that every node was at `max_conns=300`. Its one process went from between 50% and 70% of a core to 98%, while the nodes used 1.5 cores. The step left 45,370 orders unaccepted.
+
+So the limit that [prevents a storm of handshakes](ordinary-storefronts.md) is itself reached after a short delay, and the resends keep it there. We did not try more workers or a higher limit, so this is the capacity of that balancer's settings, and the nodes' own is unknown.
 
 ## What real orders cost the flash sale
 
