@@ -34,3 +34,16 @@ Until 0.4.0 is cut, `last-commit` says `HEAD`.
 | To the made-up release, with 11 stops of a node | 15,000 of 15,000 orders accepted, and `verify` passed |
 | From a build of the last commit | The same, with 9 stops |
 | A control, whose writer does not wait for the raise | Fails at the second node, since an old follower halts on "a log entry of format version 100" |
+
+## From the releases before fences
+
+`tests/upgrade/before-fences` ran twice for each release, the second time on 570f06df, at 100 orders a second on two shared cores. `verify` passed in all twelve upgrades. The table has the second runs.
+
+| Release | Orders at the SIGKILL: all, stuck, moving | Orders in the copy: all, decided by `recover`, lost |
+|---|---|---|
+| 0.1.0 | 4,535; 1,347; 56 | 3,550; 1,413; 0 |
+| 0.2.0 | 4,636; 1,212; 24 | 3,550; 1,264; 0 |
+| 0.3.0 | 4,138; 1,227; 79 | 3,550; 1,264; 0 |
+
+The old release went on settling orders after each copy, but accepted none, since those could not come back. Neither a feed nor a real adapter took part.
+One fault showed by hand. If only the nodes were stopped, `up` kept the old simulators, which take no fence. It now refuses to.
