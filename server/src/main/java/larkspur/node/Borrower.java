@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Fetches backlog allowance for the shards that this node leads and that run short. A shard asks those that lie 1, 2, 4, 8 …
  * after it, in turn. They run short in their turn, so allowance flows from any shard to any other in a few steps. One that
- * owes a part of a lowered limit asks every shard, since it needs what those would keep from each other.
+ * owes a part of a lowered limit, or has no allowance, asks every shard, since it needs what those would keep from each other.
  */
 final class Borrower {
     /** After a limit is lowered, many shards in a row may have nothing to lend. An order waits for room through only a few prompts. */
@@ -57,10 +57,10 @@ final class Borrower {
         private void askNext(Shortage shortage, int asksLeft) {
             int shards = shardCount.getAsInt();
             int lendersOfEach = Integer.SIZE - Integer.numberOfLeadingZeros(shards - 1);
-            boolean owes = shortage.getOwed() > 0;
-            for (int tries = owes ? shards - 1 : lendersOfEach; tries > 0; tries--) {
+            boolean asksAll = shortage.getOwed() > 0 || shortage.getWithoutAllowance();
+            for (int tries = asksAll ? shards - 1 : lendersOfEach; tries > 0; tries--) {
                 int lender =
-                        (shortage.getShard() + (owes ? nextOfAll(shards) : nextPowerOfTwo(lendersOfEach))) % shards;
+                        (shortage.getShard() + (asksAll ? nextOfAll(shards) : nextPowerOfTwo(lendersOfEach))) % shards;
                 if (!asked.get(lender)) {
                     borrow(shortage, lender, asksLeft - 1);
                     return;

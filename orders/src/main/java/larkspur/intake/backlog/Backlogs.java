@@ -252,7 +252,7 @@ public final class Backlogs {
     }
 
     /** By the limit that is set, whatever is still in force. */
-    private long allowance(Transaction tx) {
+    long allowance(Transaction tx) {
         return share(tx) + totals(tx).getNetBorrowed();
     }
 

@@ -32,6 +32,7 @@ public final class Loans {
                         .setSpare(backlogs.spare(tx))
                         .setOwed(backlogs.owed(tx))
                         .setShare(backlogs.share(tx))
+                        .setWithoutAllowance(backlogs.allowance(tx) <= 0)
                         .putAllBorrowed(Tables.LOAN_BOOK.get(tx).getBorrowedMap())
                         .build())
                 : Optional.empty();

@@ -133,6 +133,25 @@ class BacklogLimitTest {
         });
     }
 
+    /** A shard that has lent one of its two orders splits, so one half gets nothing. Shards with a share of one pass no loan on. */
+    @Test
+    void aShardThatASplitLeftWithoutAllowanceGetsItBackFromWhicheverShardHasIt() {
+        run(3, 2 * SHARDS, world -> {
+            Shop shop = new Shop(world);
+            // A split needs providers that take fences.
+            shop.heal();
+            shop.idle(10);
+            shop.fail("refuse authorize");
+            sell(world, 2, 1);
+            shop.splitTo(2 * SHARDS);
+            shop.heal();
+            shop.idle(120);
+
+            assertThat(moving(world)).isZero();
+            assertThat(shop.backlog("shards_backlog_full")).isZero();
+        });
+    }
+
     /** What is left of the loans is small beside the old shares, and more than the new ones. */
     @ParameterizedTest
     @ValueSource(doubles = {0, 1})
