@@ -81,6 +81,43 @@ class RealOrderPromisesTest {
                 .doctor("authorize", call -> call.setCaller("orders-0").setPaymentReference("pay_1"));
     }
 
+    @TestFactory
+    Stream<DynamicTest> checksOfErasedOrders() {
+        SeenOrder.Builder erased = free(Story.confirmed()).setErased(true);
+        return Stream.of(
+                breaks(
+                        "a check after the erasure lacks the metadata",
+                        gift().erase(400, 202).got(500, "check", "in_stock").end(erased)),
+                breaks(
+                        "a check before the erasure lacks it",
+                        gift().got(350, "check", "in_stock").erase(900, 202).end(erased),
+                        P19),
+                breaks(
+                        "a check lacks it after a refused erasure",
+                        gift().erase(250, 409)
+                                .got(350, "check", "in_stock")
+                                .erase(900, 202)
+                                .end(erased),
+                        P19),
+                breaks(
+                        "a check lacks it though the order was never erased",
+                        gift().erase(400, 0).got(500, "check", "in_stock").end(free(Story.confirmed())),
+                        P19),
+                breaks(
+                        "a check after the erasure has other metadata",
+                        gift().erase(400, 202)
+                                .got(500, "check", "in_stock")
+                                .doctor("check", call -> call.putMetadata("cart", "8"))
+                                .end(erased),
+                        P19),
+                breaks(
+                        "a booking lacks it after an erasure was sent",
+                        gift().erase(100, 0)
+                                .doctor("book", call -> call.clearMetadata())
+                                .end(erased),
+                        P19));
+    }
+
     private static Story gift() {
         return new Story()
                 .asking(place -> place.setContents(GIFT).clearPaymentToken())

@@ -51,6 +51,7 @@ final class Story {
             "authorize", "authorized",
             "capture", "captured",
             "void", "voided",
+            "check", "in_stock",
             "reserve", "reserved",
             "release", "released",
             "book", "booked",
@@ -250,6 +251,10 @@ final class Story {
     Story recovered(int times) {
         recoveries = new Recoveries(1, List.of(times));
         return this;
+    }
+
+    Story erase(long at, int status) {
+        return add(exchange(at, status).setErase(true).setProblem(status == 409 ? "not_erasable" : ""));
     }
 
     Story replayAll(long at) {

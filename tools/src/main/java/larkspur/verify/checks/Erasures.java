@@ -5,6 +5,7 @@ import static larkspur.verify.checks.Promise.P31;
 import java.util.List;
 import larkspur.load.history.OrderJson;
 import larkspur.load.v1.Exchange;
+import larkspur.simulators.v1.Call;
 import larkspur.verify.evidence.CustomerEvidence;
 import larkspur.verify.evidence.OrderEvidence;
 import larkspur.verify.evidence.Origin;
@@ -16,8 +17,7 @@ final class Erasures {
     private Erasures() {}
 
     static void check(CustomerEvidence customer, Terms terms, Findings findings) {
-        List<Exchange> requests =
-                customer.exchanges().stream().filter(Exchange::hasErase).toList();
+        List<Exchange> requests = requestsOf(customer);
         for (OrderEvidence order : customer.orders()) {
             findings.count(
                     P31, order.states().stream().anyMatch(state -> state.order().getErased()) ? 1 : 0);
@@ -32,6 +32,25 @@ final class Erasures {
         }
     }
 
+    /** Whether the order was seen erased, and an erasure that can explain that was asked for before the call. */
+    static boolean mayPrecede(Call call, CustomerEvidence customer, OrderEvidence order, Terms terms) {
+        long at = call.getReceivedMicros();
+        return order.states().stream().anyMatch(state -> state.order().getErased())
+                && mayHaveErasedBy(at, order, requestsOf(customer), terms);
+    }
+
+    private static List<Exchange> requestsOf(CustomerEvidence customer) {
+        return customer.exchanges().stream().filter(Exchange::hasErase).toList();
+    }
+
+    private static boolean mayHaveErasedBy(long micros, OrderEvidence order, List<Exchange> requests, Terms terms) {
+        long placedMicros = order.origin() == null ? 0 : order.origin().intent().firstSentMicros();
+        return requests.stream()
+                .filter(request -> request.getHttpStatus() != 409 && !terms.before(micros, request.getSentMicros()))
+                .anyMatch(request ->
+                        request.getHttpStatus() != 202 || !terms.before(request.getAnsweredMicros(), placedMicros));
+    }
+
     /** The evidence has given an order its contents back if it had lost only what an erasure takes. */
     private static void checkRest(OrderEvidence order, Sighting erased, Findings findings) {
         Origin origin = order.origin();
@@ -44,12 +63,7 @@ final class Erasures {
 
     private static void checkCause(
             OrderEvidence order, Sighting erased, List<Exchange> requests, Terms terms, Findings findings) {
-        long placedMicros = order.origin() == null ? 0 : order.origin().intent().firstSentMicros();
-        boolean explained = requests.stream()
-                .filter(request -> request.getHttpStatus() != 409
-                        && !terms.before(erased.answeredMicros(), request.getSentMicros()))
-                .anyMatch(request ->
-                        request.getHttpStatus() != 202 || !terms.before(request.getAnsweredMicros(), placedMicros));
+        boolean explained = mayHaveErasedBy(erased.answeredMicros(), order, requests, terms);
         // A customer with no such request on record may have been erased by hand.
         if (!erased.isFinal() || (!explained && !requests.isEmpty())) {
             findings.flag(P31, order, Words.of(erased) + " as erased, which no erasure explains");

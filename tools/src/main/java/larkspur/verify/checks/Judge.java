@@ -52,7 +52,7 @@ public final class Judge {
             Cancellations.check(order, findings);
             Refunds.check(order, own, findings);
             Shipments.check(order, terms, findings);
-            RightThings.check(order, own, findings);
+            RightThings.check(customer, order, own, findings);
             stock.check(order, own, findings);
         }
         Map<String, List<OrderEvidence>> ordersByKey = customer.ordersByKey();

@@ -8,6 +8,7 @@ import larkspur.load.history.OrderJson;
 import larkspur.load.v1.Contents;
 import larkspur.load.v1.Place;
 import larkspur.simulators.v1.Call;
+import larkspur.verify.evidence.CustomerEvidence;
 import larkspur.verify.evidence.OrderEvidence;
 import larkspur.verify.evidence.Origin;
 import larkspur.verify.evidence.Requests;
@@ -21,7 +22,7 @@ final class RightThings {
 
     private RightThings() {}
 
-    static void check(OrderEvidence order, Terms terms, Findings findings) {
+    static void check(CustomerEvidence customer, OrderEvidence order, Terms terms, Findings findings) {
         findings.count(P19, order.calls().size());
         Origin origin = order.origin();
         if (origin != null
@@ -31,7 +32,12 @@ final class RightThings {
             findings.flag(P19, order, "it shows other contents than were sent");
         }
         for (Call call : order.calls()) {
-            String wrong = origin == null ? unlikeOrder(order, call) : unlikeRequest(origin.request(), call);
+            // An order can finish, and so be erased, while its check is still being retried. It waits for every other
+            // call.
+            boolean mayBeErased =
+                    call.getOperation().equals("check") && Erasures.mayPrecede(call, customer, order, terms);
+            String wrong =
+                    origin == null ? unlikeOrder(order, call) : unlikeRequest(origin.request(), call, mayBeErased);
             if (!call.getCustomer().isEmpty() && !call.getCustomer().equals(order.customer())) {
                 wrong = "the customer " + call.getCustomer();
             }
@@ -50,10 +56,12 @@ final class RightThings {
         }
     }
 
-    private static @Nullable String unlikeRequest(Place request, Call call) {
+    private static @Nullable String unlikeRequest(Place request, Call call, boolean mayBeErased) {
         Contents asked = request.getContents();
         boolean authorizes = call.getOperation().equals("authorize");
-        if ((authorizes || movesGoods(call)) && !Requests.hasMetadataOf(asked, call)) {
+        if ((authorizes || movesGoods(call))
+                && !Requests.hasMetadataOf(asked, call)
+                && !(mayBeErased && Requests.hasMetadataOf(OrderJson.erased(asked), call))) {
             return "other metadata than was sent";
         }
         if (authorizes && !call.getAdjustmentsList().equals(Requests.adjustments(asked))) {
