@@ -40,7 +40,7 @@ public final class LostOrders {
             OrderRow archived = Bytes.decode(OrderRow.parser(), copy.getRow());
             OrderRow stored = Tables.ORDERS.lenient().get(tx, order.key());
             if (stored != null) {
-                giveBasket(tx, order, stored, archived.getBasket());
+                complete(tx, order, stored, archived);
                 noteFormerArchive(tx, found.getOtherArchive());
             } else if (found.getOtherArchive().isEmpty() && !ArchiveLookups.reach(tx, order.stamp())) {
                 bringBack(tx, order, archived);
@@ -83,19 +83,24 @@ public final class LostOrders {
         }
     }
 
-    private static void giveBasket(Transaction tx, OrderRef order, OrderRow stored, ByteString basket) {
+    /** Until now the order's time was that of its stamp, which is too late if a clock had been set back. */
+    private static void complete(Transaction tx, OrderRef order, OrderRow stored, OrderRow archived) {
+        ByteString basket = archived.getBasket();
         if (PackedBasket.hasLines(basket) && !PackedBasket.hasLines(stored.getBasket())) {
             Tables.ORDERS.put(
                     tx,
                     order.key(),
                     stored.toBuilder()
                             .setBasket(stored.getErased() ? PersonalData.removedFrom(basket) : basket)
+                            .setStampAheadMillis(archived.getStampAheadMillis())
                             .build());
             Subject subject = tx.subject(order.key());
             OrderState inSlot = tx.getIfInSlot(OrderLayout.ORDERS, subject);
             if (inSlot != null) {
-                carryIfMissing(subject, inSlot, basket);
-                tx.set(OrderLayout.ORDERS, subject, inSlot);
+                OrderState whole = inSlot.clone();
+                carryIfMissing(subject, whole, basket);
+                whole.stampAheadMillis = archived.getStampAheadMillis();
+                tx.set(OrderLayout.ORDERS, subject, whole);
             }
             if (UndecidedOrders.find(tx, order) != null) {
                 UndecidedOrders.take(tx, order, note -> note.setWasArchived(true));

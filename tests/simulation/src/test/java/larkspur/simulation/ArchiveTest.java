@@ -117,6 +117,29 @@ class ArchiveTest {
     }
 
     @Test
+    void aLostOrderGetsItsTimeFromTheArchiveThoughItsIdIsAheadOfTheClock() {
+        Shop.run(shop -> {
+            archiveAfter(shop, Optional.of(AGE));
+            shop.world.plan.founders().forEach(node -> shop.world.fleet.stepClock(node, 1));
+            placeOrders(shop, 1);
+            shop.world.plan.founders().forEach(node -> shop.world.fleet.stepClock(node, -1));
+            shop.awaitRest();
+            Backups.Copy copy = shop.world.backups.take();
+            List<Exchange> placed = placeOrders(shop, 3);
+            awaitOrdersOnNodes(shop, 1);
+            List<Long> times =
+                    shop.read(placed).stream().map(SeenOrder::getAcceptedMicros).toList();
+
+            shop.restore(copy);
+            shop.idle(1);
+
+            assertThat(shop.read(placed)).map(SeenOrder::getAcceptedMicros).isEqualTo(times);
+            shop.cutPower(() -> {});
+            assertThat(shop.read(placed)).map(SeenOrder::getAcceptedMicros).isEqualTo(times);
+        });
+    }
+
+    @Test
     void anArchivedOrderIsRefundedAndArchivedAgainWithItsRefund() {
         withArchivedOrder((shop, placed) -> {
             SeenOrder order = placed.getOrders(0);
