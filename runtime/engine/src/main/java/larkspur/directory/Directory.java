@@ -79,9 +79,6 @@ public final class Directory {
     private Function<GroupId, String> splitter = _ -> "";
     private Supplier<String> splitHold = () -> "";
 
-    /** The groups that this node has led. Of one that has been split off, that shows that its rows are on a majority. */
-    private final Set<GroupId> led = new HashSet<>();
-
     private Supplier<Map<String, Long>> proposals = Map::of;
     private BooleanSupplier aboutToVote = () -> false;
     private Runnable settingsListener = () -> {};
@@ -380,7 +377,6 @@ public final class Directory {
     }
 
     private Store.Leader lead(GroupId group, Store store) {
-        led.add(group);
         coldStarts.lead(group, store);
         catchUp.finish();
         return onLeading.apply(group, store);
@@ -440,7 +436,7 @@ public final class Directory {
             FolderFlag.rebuilding(self.disk()).clear();
         }
         for (Stores.ReplicaStatus replica : replicas) {
-            if (!clusterMap.has(replica.id()) && !led.contains(replica.id())) {
+            if (!clusterMap.has(replica.id()) && !stores.hasForkCommitted(replica.id())) {
                 continue;
             }
             GroupPlacement groupPlacement = clusterMap.groupPlacement(replica.id());

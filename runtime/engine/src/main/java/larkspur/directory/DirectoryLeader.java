@@ -155,7 +155,7 @@ final class DirectoryLeader implements Store.Leader {
         }
     }
 
-    /** A group that has been split off is reported once it has had a leader. */
+    /** A group that has been split off is reported once it has committed an entry. */
     private void admitChild(GroupPlacement besideParent, Heartbeat.Report report) {
         if (besideParent.getShard() == clusterMap.shardMap().count()) {
             ledger.put(besideParent.toBuilder()

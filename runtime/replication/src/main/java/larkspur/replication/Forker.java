@@ -2,8 +2,10 @@ package larkspur.replication;
 
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import larkspur.replication.v1.Fork;
 import larkspur.replication.v1.Membership;
 import larkspur.storage.GroupLog;
@@ -42,6 +44,7 @@ final class Forker {
     private final Host host;
     private final Siblings siblings;
     private final Map<GroupId, Replica> waitingParents = new HashMap<>();
+    private final Set<GroupId> committedChildren = new HashSet<>();
 
     Forker(Host host, Siblings siblings) {
         this.host = host;
@@ -70,10 +73,16 @@ final class Forker {
                     parent.gate().openedBefore(entry));
         }
         if (!atFork || siblings.committedIndex(child) > entry.index() || parent.hasCommittedWriteAfter(entry)) {
+            committedChildren.add(child);
             return true;
         }
         waitingParents.put(child, parent);
         return false;
+    }
+
+    /** See {@link Stores#hasForkCommitted}. */
+    boolean hasCommitted(GroupId child) {
+        return committedChildren.contains(child);
     }
 
     /** The group may have committed an entry. A parent that waits for that holds its shard's requests up, so it must not wait for a pulse. */

@@ -194,6 +194,11 @@ public final class RaftStores implements Stores {
         }
     }
 
+    @Override
+    public boolean hasForkCommitted(GroupId child) {
+        return forker.hasCommitted(child);
+    }
+
     private void giveUpMissedForks() {
         for (var each : List.copyOf(expectedForks.entrySet())) {
             ExpectedFork expected = each.getValue();

@@ -32,6 +32,9 @@ public interface Stores {
     /** Call it before a forked group is placed. If the parent's replica here has yet to reach the fork, the child's is then made from that. */
     void expectFork(GroupId parent, GroupId child);
 
+    /** Whether a forked group that is not placed yet is known to have its rows on a majority. Its parent shows that again after a restart. */
+    boolean hasForkCommitted(GroupId child);
+
     /** Takes an operator's word that a node's disk is gone for good. No replica waits for that node, or hears it, again. */
     void declareGone(int node);
 

@@ -133,6 +133,11 @@ public abstract class TappedStores implements Stores {
     }
 
     @Override
+    public boolean hasForkCommitted(GroupId child) {
+        return real.hasForkCommitted(child);
+    }
+
+    @Override
     public boolean hasRoomToFork() {
         return real.hasRoomToFork();
     }

@@ -4,14 +4,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import larkspur.api.Topology;
 import larkspur.load.v1.Exchange;
 import larkspur.platform.Buckets;
 import larkspur.platform.ShardMap;
+import larkspur.replication.GroupId;
 import larkspur.simulators.Provider;
 import larkspur.spi.v1.RecoveryReport.Phase;
 import larkspur.testkit.KnownFailure;
+import larkspur.testkit.SimulatedCluster;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -263,6 +266,53 @@ class SplitTest {
 
             assertThat(shop.place(60)).allMatch(placing -> placing.getHttpStatus() == 202);
             shop.world.fleet.startIfDead(victim);
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {5, 11, 14, 80})
+    void bothHalvesServeThoughTheirNodesLosePowerAndADiskBeforeTheMapHasTheChild(int millisAfterFork) {
+        Plan sixNodes = Plan.scripted(
+                Collections.nCopies(6, ""),
+                6,
+                1000,
+                Duration.ofMinutes(15),
+                Duration.ofSeconds(1),
+                SimulatedCluster.SMALL,
+                70);
+        GroupId parent = sixNodes.groupOf("intake", 1);
+        Shop.run(sixNodes, Plant.NONE, shop -> {
+            Fleet fleet = shop.world.fleet;
+            shop.awaitNodes();
+            shop.splitTo(7);
+            shop.idle(20);
+            List<Integer> nodes = fleet.newestMap().groupPlacement(parent).getTargetList();
+            shop.askForShards(8);
+            shop.world.simulation.runUntil(
+                    () -> fleet.leaders().mostShardsBy(Long.MAX_VALUE) == 8, Duration.ofMinutes(1));
+            shop.world.simulation.runFor(Duration.ofMillis(millisAfterFork));
+            nodes.forEach(fleet.cluster()::losePower);
+            shop.idle(1);
+            fleet.cluster().disk(nodes.getFirst()).wipe();
+            nodes.stream().skip(1).forEach(fleet::startIfDead);
+            shop.idle(70);
+            // The emptied node stays only until the parent can replace it, and so never reads of the fork.
+            fleet.startIfDead(nodes.getFirst());
+            shop.world.simulation.runUntil(
+                    () -> nodes.stream()
+                            .skip(1)
+                            .flatMap(node -> fleet.replicas(node).stream())
+                            .filter(replica -> replica.id().equals(parent))
+                            .noneMatch(replica -> replica.waitingFor().contains(nodes.getFirst())),
+                    Duration.ofMinutes(1));
+            fleet.cluster().losePower(nodes.getFirst());
+            shop.idle(70);
+
+            fleet.startIfDead(nodes.getFirst());
+
+            shop.awaitShards(8);
+            shop.awaitNodes();
+            assertThat(shop.place(60)).allMatch(placing -> placing.getHttpStatus() == 202);
         });
     }
 
