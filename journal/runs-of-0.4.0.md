@@ -11,6 +11,39 @@ The difference is large. One minute below has a median second of 13 ms and a p99
 **Variants run side by side.** The same cluster cost 151 µs an order in one run and 176 µs ten minutes earlier, so a cost of 5% can't be seen by taking turns. Clusters that run at the same time, each on cores of its own, share the host's drift.
 They also share the disk and the last cache, so each is dearer than it would be alone.
 
+## Against release 0.3.0
+
+Commit 075be974 alternated with 912a4ac4, each with its own load and simulators. Fixes to recovery, splits, membership and the backlog's loans landed afterwards, and were not timed. No try failed in any run.
+
+```sh
+bench/cost --node-cores 2,4,6 --load-cores 8-31 --warm 64 --window 30 --step 62 --climb 12500,15000,20000 --verify -- --warm-up 20s
+# For the release, add --larkspur with its launcher, and use --climb 7500,10000,12500
+```
+
+| In three rounds, at 6,250/s | Withheld, s | µs an order | The loop | The compiler | Other threads |
+|---|---|---|---|---|---|
+| 0.3.0 | 1, 1, 14 | 169.9, 182.4, 196.4 | 151, 162, 173 | 10, 11, 14 | 9, 9, 9 |
+| New | 1, 270, 12 | 170.2, 176.9, 185.5 | 136, 144, 145 | 14, 12, 17 | 20, 21, 24 |
+
+The rows for 6,250 cover 30 s, and the others a minute. Times are in ms.
+
+| Build | Orders/s | The nodes' cores | Median accept | Accept p99 | Read p99 | Settling p99 | The load's lag, p99 | Held |
+|---|---|---|---|---|---|---|---|---|
+| 0.3.0 | 6,250 | 1.06, 1.14, 1.23 | 13, 14, 15 | 38, 38, 42 | 40, 41, 45 | 110, 115, 129 | 5, 5, 6 | All |
+| | 7,500 | 1.21, 1.19, 1.33 | 15, 15, 16 | 39, 40, 46 | 41, 42, 48 | 119, 121, 145 | 6, 6, 6 | All |
+| | 10,000 | 1.45, 1.40, 1.59 | 16, 16, 19 | 45, 44, 58 | 47, 47, 58 | 133, 129, 157 | 7, 7, 8 | The first two |
+| | 12,500 | 1.85, 1.69, 1.93 | 20, 19, 23 | 69, 62, 510 | 72, 64, 393 | 183, 165, 754 | 9, 9, 12 | None |
+| New | 6,250 | 1.06, 1.11, 1.16 | 12, 12, 12 | 20, 20, 21 | 20, 20, 21 | 115, 118, 118 | 4, 5, 5 | All |
+| | 12,500 | 1.34, 1.24, 1.63 | 14, 13, 16 | 25, 23, 36 | 25, 23, 37 | 136, 129, 174 | 6, 6, 7 | All |
+| | 15,000 | 1.57, 1.56, 1.82 | 15, 15, 19 | 29, 30, 44 | 29, 30, 46 | 155, 152, 183 | 7, 7, 8 | All |
+| | 20,000 | 2.17, 2.15, 2.33 | 24, 26, 28 | 51, 121, 127 | 53, 121, 131 | 195, 475, 336 | 10, 11, 12 | None |
+
+**Both goals are missed.** At 6,250 a second an order costs 0.97 of what it did, against a goal of 0.5, and the ranges overlap. [An earlier, shorter window](sale-on-twelve-machines.md#beside-it-on-one-machine) gave 0.86, which did not repeat.
+The loop saves 18 µs by the medians, and the other threads take 11 more. A gain shows only at higher rates: at 12,500 a second an order costs 107 µs against 148, which is 0.72.
+Doubling the rate adds only a fifth to the new build's CPU, so most of its cost at 6,250 does not grow with the orders. Later steps also have warmer code, and we did not separate the two.
+
+The highest rate is 1.5 times the release's, against a goal of twice. No rate between 15,000 and 20,000 was tried, and at 20,000 the load's own lag was at or over the 10 ms that a valid run allows.
+
 ## Against PostgreSQL and Kafka
 
 Commit edaf9b77, with [the same method and differences](comparison.md#method) as before. The rows ran in this order.
