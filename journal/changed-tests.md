@@ -391,4 +391,7 @@ The same reader checked these later replacements.
 | Outside check: either provider's trouble excused a shipment's or a refund's 503 | **Tightened** | Only the provider that must take the note does now, and payment for a shipment just after a cold start |
 | Outside check: P8, P10, P11, P21 and P22 know of sold-out checks and cancellations (cf0d03c9) | Accepted | No limit changed. P21 counted calls to the provider that was up. A final order is no longer asked to be stuck, and P15 still holds its ending to the ledger |
 | Outside check: P23 passes over a fault that holds a recovery, and a continuous backup need not forget every kind of ending (36b9ce3c) | Accepted | A recovery looks orders up by design. Restores from copies are judged as before |
+| Outside check: a slow note explains a 503 (e7fae159) | Accepted | It must be that order's own note, take 2 s or more, and be unanswered at the 503 |
+| `verify`: a `check` may lack its metadata after an erasure (3184e732) | Accepted | Five cases show that no other call, time or metadata passes |
+| `NodeOptionsTest`'s number with commas became two tests | Accepted | A number that is not the default now shows that the value is read |
 | `LoadMonitorTest`: a backlog may grow while the loop's delays are long | Accepted | The limit that it asserted was removed on purpose. No fault test's limit changed with it |
