@@ -234,11 +234,10 @@ public final class Backlogs {
         long share = Math.max(half.whole().partOf(clusterLimit), whole.getShare());
         child.setShare(share / 2);
         parent.setShare(share - share / 2);
-        // The half that has more moving orders than its share borrows from the other. Stuck and finishing ones don't
-        // count here, since
-        // they may be past the allowance, and would take what the other half's moving orders still use.
-        long parentsSpare = parent.getShare() + whole.getNetBorrowed() - moving(parent.build());
-        child.setNetBorrowed(Math.max(moving(child.build()) - child.getShare(), Math.min(0, parentsSpare)));
+        // The half that has more pending orders than its share borrows from the other. No other orders count here,
+        // since they may be past the allowance, and would get one half more than the whole had.
+        long parentsSpare = parent.getShare() + whole.getNetBorrowed() - parent.getPending();
+        child.setNetBorrowed(Math.max(child.getPending() - child.getShare(), Math.min(0, parentsSpare)));
         parent.setNetBorrowed(whole.getNetBorrowed() - child.getNetBorrowed());
         Tables.TOTALS.set(tx, (half.isChild() ? child : parent).build());
     }

@@ -12,6 +12,7 @@ import larkspur.intake.v1.Totals;
 import larkspur.platform.ShardRange;
 import larkspur.spi.Half;
 import larkspur.spi.Transaction;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -37,6 +38,19 @@ class BacklogDivisionTest {
 
         assertThat(allowanceOfHalf(whole, childs, false)).isEqualTo(parentsAllowance);
         assertThat(allowanceOfHalf(whole, childs, true)).isEqualTo(childsAllowance);
+    }
+
+    @Test
+    void anOrderThatIsReplayedInAFullShardGetsNeitherHalfMoreThanTheWholeAllowance() {
+        Totals whole =
+                Totals.newBuilder().setAccepted(5).setPending(4).setReplaying(1).build();
+        Map<OrderRef, Tally> childs = new HashMap<>();
+        for (int order = 1; order <= 5; order++) {
+            childs.put(OrderRef.of("ada", order), order <= 4 ? Tally.PENDING : Tally.REPLAYING);
+        }
+
+        assertThat(allowanceOfHalf(whole, childs, false)).isZero();
+        assertThat(allowanceOfHalf(whole, childs, true)).isEqualTo(4);
     }
 
     private static long allowanceOfHalf(Totals whole, Map<OrderRef, Tally> childs, boolean isChild) {
