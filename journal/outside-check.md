@@ -409,3 +409,11 @@ Two clusters of five or six nodes left the seven cores 0 to 6% idle at the momen
 | `elastic` | D13 at 1.72 s in a join, and D8 after starved nodes had handed shards on | Held, at 0.02 s |
 | `zones` | D11 for 38 accepts, and D8 as in `resharding` | Held |
 | `five-nodes` | D11 for 184 accepts, while a node warmed up | Held |
+
+### The closing pass
+
+At 570f06df, on 14 cores, 17 of the 20 scenarios held and `chaos` passed. In `backup` and `rollback` a sound simulator took over 2 s for a note, and the check called the documented 503 unexplained. Mended, it passes both records.
+In `lending` one order got a 503 as a node took its shard back, 4.3 s after the fault's end. The limit is 3 s, and it stays.
+
+Twelve scenarios then ran on 3bc38fba, where refused refunds and shipments raise the same 1,024 rows of the fence as refused orders. Eight broke D5 or D11, and one of those D12: a few healthy orders in each got an instant 503, nearly all within
+0.4 s of another request's 409 in their shard. `outage` also missed P21 once. Its drain used 1,126 of 1,200 calls a second where 1,140 are wanted, because of a dip of about a second whose cause was not found.
