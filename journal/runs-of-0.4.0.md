@@ -44,6 +44,22 @@ Doubling the rate adds only a fifth to the new build's CPU, so most of its cost 
 
 The highest rate is 1.5 times the release's, against a goal of twice. No rate between 15,000 and 20,000 was tried, and at 20,000 the load's own lag was at or over the 10 ms that a valid run allows.
 
+## Against the first working version
+
+[The baseline](baseline.md), 7654510, and commit 075be974 ran once, side by side on 16 cores each, and the host withheld 4 s. Both used the baseline's own `bench/sale`, which pins each node only once it is warm.
+So each JVM started on 13 cores, and these figures can't be compared with those above.
+
+```sh
+NODE_CORES="0 1 2" taskset -c 3-15 bench/sale flash 3000 60
+```
+
+| Build | µs an order | Median accept, ms | p99 of accept, read, list, settling | Failed tries | Largest node |
+|---|---|---|---|---|---|
+| 7654510 | 610 | 22 | 135, 121, 125, 701 | 63 | 974 MiB |
+| 075be974 | 296 | 12 | 27, 26, 26, 115 | 0 | 1,144 MiB |
+
+Both settled all 180,000 orders.
+
 ## Against PostgreSQL and Kafka
 
 Commit edaf9b77, with [the same method and differences](comparison.md#method) as before. The rows ran in this order.
