@@ -15,3 +15,5 @@ A change of timing made that test fail again, for another reason. A client's try
 
 Orders have been safe from this since [nodes lend them a token](../lending-a-token.md), and we had not thought of it for refunds and shipments. Both now go through the same fence. Refusing a refused key for good would also have worked behind a proxy,
 but needs storage for each refusal, and would break the natural loop that resends one key until the order is charged. Callers can't yet carry the token themselves on these two routes, so a try that a proxy holds up can still take effect.
+
+The first version shared the fence's 1,024 rows with orders. Refunds are refused in a healthy shop too, so a few new orders then got 503, which the outside check found in six scenarios. They now have rows of their own.

@@ -104,21 +104,21 @@ public final class Refunds {
     }
 
     private static Reply.Builder wish(Transaction tx, StoredOrder order, String id, RefundOrder request) {
-        ClientKeys.Key key = RefusalFence.keyOf(request.getOrder(), request.getKey());
+        int row = RefusalFence.rowOf(request.getOrder(), request.getKey());
         long asked = request.getAmount();
         OrderState state = order.state();
         if (state.charge != Charge.CHARGED) {
-            return RefusalFence.refuse(tx, key, Refusal.NOT_CHARGED);
+            return RefusalFence.refuse(tx, row, Refusal.NOT_CHARGED);
         }
         long left = state.total - sum(state.refunds, status -> status != Refund.Status.FAILED);
         if (left <= 0 || asked > left) {
-            return RefusalFence.refuse(tx, key, Refusal.REFUND_TOO_LARGE);
+            return RefusalFence.refuse(tx, row, Refusal.REFUND_TOO_LARGE);
         }
         if (state.refunds.size() >= MOST_PER_ORDER) {
-            return RefusalFence.refuse(tx, key, Refusal.TOO_MANY_REFUNDS);
+            return RefusalFence.refuse(tx, row, Refusal.TOO_MANY_REFUNDS);
         }
         Optional<Reply.Builder> stale = request.hasFencingToken()
-                ? RefusalFence.refusalOf(tx, key, request.getFencingToken())
+                ? RefusalFence.refusalOf(tx, () -> row, request.getFencingToken())
                 : Optional.empty();
         if (stale.isPresent()) {
             return stale.get();

@@ -1,13 +1,12 @@
 package larkspur.intake.orders;
 
-import com.google.protobuf.ByteString;
 import com.google.protobuf.UInt64Value;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.IntSupplier;
 import larkspur.intake.tables.Tables;
 import larkspur.intake.v1.FenceBounds;
 import larkspur.intake.v1.OrderName;
-import larkspur.intake.v1.PlaceOrder;
 import larkspur.intake.v1.Refusal;
 import larkspur.intake.v1.Reply;
 import larkspur.spi.Bytes;
@@ -39,43 +38,35 @@ public final class RefusalFence {
                 tx, FenceBounds.newBuilder().setIssued(token).setNeeded(token).build());
     }
 
-    static void raise(Transaction tx, ClientKeys.Key key) {
-        tx.restartStopwatch(numberOf(key));
+    static void raise(Transaction tx, int row) {
+        tx.restartStopwatch(row);
         FenceBounds bounds = Tables.FENCE_BOUNDS.get(tx);
         long needed = bounds.getIssued() + 1;
-        if (neededBy(tx, key) < needed) {
-            Tables.FENCES.put(tx, rowOf(key), UInt64Value.of(needed));
+        if (neededBy(tx, row) < needed) {
+            Tables.FENCES.put(tx, Bytes.of(row), UInt64Value.of(needed));
             Tables.FENCE_BOUNDS.set(tx, bounds.toBuilder().setNeeded(needed).build());
         }
     }
 
     /** The refusal for a try whose token won't do. */
-    static Optional<Reply.Builder> refusalOf(Transaction tx, ClientKeys.Key key, long token) {
-        OptionalLong newer = challenge(tx, key, token);
+    static Optional<Reply.Builder> refusalOf(Transaction tx, IntSupplier row, long token) {
+        OptionalLong newer = challenge(tx, row, token);
         return newer.isEmpty()
                 ? Optional.empty()
                 : Optional.of(Storefront.refuse(Refusal.STALE_TOKEN)
                         .setFencingToken(newer.getAsLong())
-                        .setUnrefusedMillis(unrefusedMillis(tx, key)));
+                        .setUnrefusedMillis(unrefusedMillis(tx, row.getAsInt())));
     }
 
-    /** What stands for the key of one of an order's refunds or shipments. */
-    static ClientKeys.Key keyOf(OrderName order, String key) {
-        return ClientKeys.keyOf(PlaceOrder.newBuilder()
-                .setCustomer(order.getCustomer())
-                .setIdempotencyKey(order.getId() + key)
-                .build());
-    }
-
-    static Reply.Builder refuse(Transaction tx, ClientKeys.Key key, Refusal refusal) {
-        raise(tx, key);
+    static Reply.Builder refuse(Transaction tx, int row, Refusal refusal) {
+        raise(tx, row);
         return Storefront.refuse(refusal);
     }
 
     /** The token to come back with, or nothing if this one will do. One that was never issued is from before a restore. */
-    static OptionalLong challenge(Transaction tx, ClientKeys.Key key, long token) {
+    static OptionalLong challenge(Transaction tx, IntSupplier row, long token) {
         FenceBounds bounds = Tables.FENCE_BOUNDS.get(tx);
-        if (token <= bounds.getIssued() && (token == bounds.getNeeded() || token >= neededBy(tx, key))) {
+        if (token <= bounds.getIssued() && (token == bounds.getNeeded() || token >= neededBy(tx, row.getAsInt()))) {
             return OptionalLong.empty();
         }
         if (bounds.getIssued() != bounds.getNeeded()) {
@@ -86,20 +77,21 @@ public final class RefusalFence {
     }
 
     /** The key has not been refused for at least this long. */
-    static long unrefusedMillis(Transaction tx, ClientKeys.Key key) {
-        return tx.stopwatchMillis(numberOf(key));
+    static long unrefusedMillis(Transaction tx, int row) {
+        return tx.stopwatchMillis(row);
     }
 
-    private static long neededBy(Transaction tx, ClientKeys.Key key) {
-        return Tables.FENCES.getOrEmpty(tx, rowOf(key)).getValue();
+    private static long neededBy(Transaction tx, int row) {
+        return Tables.FENCES.getOrEmpty(tx, Bytes.of(row)).getValue();
     }
 
-    private static ByteString rowOf(ClientKeys.Key key) {
-        return Bytes.of(numberOf(key));
-    }
-
-    private static int numberOf(ClientKeys.Key key) {
+    static int rowOf(ClientKeys.Key key) {
         int digest = ClientKeys.digestOf(key.row()).asReadOnlyByteBuffer().getInt();
         return Math.floorMod(digest, ROWS);
+    }
+
+    /** Refunds and shipments are refused even in a healthy shop, so they have rows of their own, and cost new orders nothing. */
+    static int rowOf(OrderName order, String key) {
+        return ROWS + Math.floorMod((order.getId() + key).hashCode(), ROWS);
     }
 }

@@ -72,18 +72,18 @@ public final class Shipments {
 
     private static Reply.Builder wish(Transaction tx, StoredOrder order, AddShipment request) {
         Shipment shipment = request.getShipment();
-        ClientKeys.Key key = RefusalFence.keyOf(request.getOrder(), Long.toString(shipment.getKeyDigest()));
+        int row = RefusalFence.rowOf(request.getOrder(), Long.toString(shipment.getKeyDigest()));
         if (order.status() != Status.CONFIRMED) {
-            return RefusalFence.refuse(tx, key, Refusal.NOT_CONFIRMED);
+            return RefusalFence.refuse(tx, row, Refusal.NOT_CONFIRMED);
         }
         if (plus(all(order.state()), shipment).stream()
                         .mapToInt(ShipmentNotes::countFor)
                         .sum()
                 > MOST_PER_ORDER) {
-            return RefusalFence.refuse(tx, key, Refusal.TOO_MANY_SHIPMENTS);
+            return RefusalFence.refuse(tx, row, Refusal.TOO_MANY_SHIPMENTS);
         }
         Optional<Reply.Builder> stale = request.hasFencingToken()
-                ? RefusalFence.refusalOf(tx, key, request.getFencingToken())
+                ? RefusalFence.refusalOf(tx, () -> row, request.getFencingToken())
                 : Optional.empty();
         if (stale.isPresent()) {
             return stale.get();

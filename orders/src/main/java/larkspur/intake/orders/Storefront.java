@@ -72,10 +72,11 @@ public final class Storefront {
 
         boolean storageFull = shortOfDisk.test(tx.shard());
         if (storageFull || backlogs.isFull(tx)) {
-            return RefusalFence.refuse(tx, key, storageFull ? Refusal.STORAGE_FULL : Refusal.BACKLOG_FULL);
+            return RefusalFence.refuse(
+                    tx, RefusalFence.rowOf(key), storageFull ? Refusal.STORAGE_FULL : Refusal.BACKLOG_FULL);
         }
         Optional<Reply.Builder> stale = request.hasFencingToken()
-                ? RefusalFence.refusalOf(tx, key, request.getFencingToken())
+                ? RefusalFence.refusalOf(tx, () -> RefusalFence.rowOf(key), request.getFencingToken())
                 : Optional.empty();
         if (stale.isPresent()) {
             return stale.get();
