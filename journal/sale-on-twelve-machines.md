@@ -152,3 +152,17 @@ The CPU is 0.86 of the release's by the medians, against a goal of 0.5.
 ## The fourth question
 
 [Hand-overs are cheaper](cost-of-a-hand-over.md), and [shards no longer pile up](piled-groups.md) on one heir. Both were aimed at stolen time, which only these machines have. Does the sale's worst minute hold now, and can a node return without leaving orders undecided?
+
+No, and yes. Run 9 is of 253418d6 on a fourth set of machines. It had the 20-minute sale, and then faults for six minutes. **It was not verified:** so long a run left `verify` too little disk, and `bench/fleet` deleted the histories when that failed.
+The load's own lag had a p99 of 15 ms, and 30 in its worst minute, which voids its latencies. They were worse than run 6's, and this run can't say whether the hosts or the code were to blame.
+
+| Stage | Accept median, ms | Its p99 | In the worst minute | Retried | Undecided |
+|---|---|---|---|---|---|
+| The sale | 22 | 85 | 152 | 3,759 | 0 |
+| One node loses power, and starts 5 s later | 24 | 92 | 97 | 5,818 | 0 |
+| Payment is down for 90 s | 23 | 110 | 138 | 0 | 0 |
+| The backlog drains, with no cap on its pace | 27 | 2,474 | 4,129 | 57,655 | 6,036 |
+
+Nine tenths of the backlog were gone after about 105 s, and all of it after 190. The undecided orders and the slow remainder all belonged to one quarter of the customers. So removing the cap was no clear gain: run 8's drain, with the cap, had left none undecided.
+
+Run 10 repeated the sale with 570f06df on the same machines. They were switched off before its results had been copied, so it shows nothing.
