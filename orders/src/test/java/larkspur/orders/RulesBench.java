@@ -32,6 +32,7 @@ import larkspur.intake.v1.ReadOrder;
 import larkspur.intake.v1.Reply;
 import larkspur.intake.v1.Request;
 import larkspur.payment.Payment;
+import larkspur.platform.Releases;
 import larkspur.platform.ShardRange;
 import larkspur.shipping.Shipping;
 import larkspur.spi.Bytes;
@@ -65,6 +66,7 @@ public final class RulesBench {
     public final Place shipping = new Place(new StepService(new Shipping()));
     public final List<Place> places;
     public long wallMillis = 1_800_000_000_000L;
+    public int clusterVersion = Releases.CURRENT.getNewestVersion();
     public long elapsedMillis;
     public boolean shortOfDisk;
     public int shard;
@@ -484,6 +486,11 @@ public final class RulesBench {
         @Override
         public boolean hasHeardTime(Subject subject) {
             return true;
+        }
+
+        @Override
+        public int clusterVersion() {
+            return clusterVersion;
         }
 
         @Override

@@ -185,6 +185,7 @@ public record Node(
                         .map(customer -> poisoned(world, customer))
                         .orElse(world)
                         .withProviderTime(clocks)
+                        .withClusterVersion(directory::clusterVersion)
                         .withBackupWait(backup.waitOn(placement))
                         .withLineage(new ClusterLineage(
                                 () -> directory.clusterMap().history().cluster(),

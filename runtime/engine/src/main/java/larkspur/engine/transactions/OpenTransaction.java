@@ -294,6 +294,11 @@ public final class OpenTransaction implements Transaction {
     }
 
     @Override
+    public int clusterVersion() {
+        return store.world().clusterVersion().getAsInt();
+    }
+
+    @Override
     public long wallMillis() {
         if (wallMillis < 0) {
             wallMillis = store.wallMillis();
