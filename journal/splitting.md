@@ -15,12 +15,29 @@ Splits go one at a time, so the shards are always numbered without a gap. One th
 ## The rows
 
 Copying the upper half to a new group takes as long as the store is large. Instead the leader appends a *fork* entry, and each replica checkpoints there and links
-its files into the child's folder. Each half's first leader then deletes the other's finished orders by range, and reads and filters the open work in one entry.
-A split waits while a shard has over 10,000 open orders, which bounds that entry. Filtering lazily would lift the limit, but every queue and counter would then have to know of splits.
+its files into the child's folder. Each half's first leader then deletes the other's finished orders by range, and reads and filters the open work [in steps](#dividing-in-steps).
+A split waits while a shard has over 10,000 moving orders, 10,000 dead letters or 30,000 rows of queued work, which bounds that pause. Filtering lazily would lift the limit, but every queue and counter would then have to know of splits.
 
 - **The map hears of the child last.** Had the directory placed the child first, a node's death would have frozen the parent's repair, or needed a way to take the child back. So the parent's replicas open the child themselves, and a node that hears of a higher shard looks for it beside its parent.
 - **The parent applies nothing until the child has committed.** Otherwise two followers could skip the fork by a snapshot, and the upper half would be on one disk.
 - **A newborn replica waits for nobody.** An ordinary start gate needs all three nodes, so one death at the fork would have closed half a shard. A process whose parent gate opened before the fork can have forgotten nothing of the child. It takes the lowest epoch, so a frozen twin of it gives way.
+
+### Dividing in steps
+
+Release 0.4.0 divided all open work in one entry, and its guard [missed the calls of final orders](bugs/bug-split-after-cancellations-crashes-nodes.md). A better guard does not help a shard that has already forked.
+
+| Option | Why, or why not |
+|---|---|
+| Send a large entry in pieces | It is a new message, and 400,000 rows still stop the loop for 8 s, which loses the lead |
+| Delete by short ranges in place of long keys | The entry would be a sixth as large with the longest ids, but would still grow with the rows |
+| Serve at once, and have the queues skip the other half's calls | There is no pause. But a leader of 0.4.0 would make those calls, refunds included, and the counts need all rows read first |
+| Close the shard with a mark, and divide behind it | A recovery under 0.4.0 would open it undivided |
+| **Drop rows in steps before the services start, and divide the fence last** | Chosen. Each step leaves a fork that 0.4.0 could have made, so there is no new format and no cursor |
+
+The parent learns the child's open orders only from their work, so it keeps those rows until the last entry. Intake's limits bound them.
+
+We first thought that the steps could ignore the fence. But a term's first write ends a cold start, so an old copy whose leader took one step and died would never have drawn a new fence. The first step therefore draws it.
+The backup likewise took a term's first write for the division, and now asks the fence.
 
 ## The fences
 

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Parser;
 import java.time.Duration;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -52,8 +53,10 @@ import larkspur.spi.Message;
 import larkspur.spi.Recoverable;
 import larkspur.spi.RecoveryRow;
 import larkspur.spi.RequestHandler;
+import larkspur.spi.Rows;
 import larkspur.spi.Transaction;
 import larkspur.spi.Transactions;
+import larkspur.spi.WorkTable;
 
 /** Accepts orders, hears every outcome, and keeps the one status that customers read. Every replay passes through it. */
 public final class Intake implements RequestHandler<Request, Reply> {
@@ -181,8 +184,18 @@ public final class Intake implements RequestHandler<Request, Reply> {
     }
 
     @Override
-    public void divide(Transaction tx, Half half, Set<ByteString> withWork) {
-        IntakeSplit.divide(tx, half, withWork, backlogs);
+    public List<WorkTable<?>> workTables() {
+        return List.of(IntakeSplit.AWAITED_CHECKS);
+    }
+
+    @Override
+    public boolean countsAsOpen(Rows rows, ByteString subject) {
+        return IntakeSplit.isOpen(rows, subject);
+    }
+
+    @Override
+    public void divide(Transaction tx, Half half, Set<ByteString> openInChild) {
+        IntakeSplit.divide(tx, half, openInChild, backlogs);
     }
 
     @Override

@@ -23,7 +23,9 @@ import larkspur.intake.v1.DeadLetterFilter;
 import larkspur.intake.v1.LoanBook;
 import larkspur.spi.Half;
 import larkspur.spi.RecoveryRow;
+import larkspur.spi.Rows;
 import larkspur.spi.Transaction;
+import larkspur.spi.WorkTable;
 import larkspur.spi.v1.StoredRecovery;
 
 /**
@@ -34,7 +36,16 @@ final class IntakeSplit {
     /** Of each kind. Dividing so many takes a few hundredths of a second. */
     private static final int MOST_ROWS_READ = 10_000;
 
+    static final WorkTable<?> AWAITED_CHECKS =
+            WorkTable.of(Tables.AWAITED_CHECKS, (key, _) -> key.substring(Long.BYTES));
+
     private IntakeSplit() {}
+
+    static boolean isOpen(Rows rows, ByteString order) {
+        return StoredOrder.tallyOfRow(rows, order)
+                .filter(tally -> tally != Backlogs.Tally.FINISHED)
+                .isPresent();
+    }
 
     static Optional<String> waitsFor(Transaction tx, Backlogs backlogs) {
         Backlog.Builder backlog = backlogs.report(tx);
@@ -57,13 +68,11 @@ final class IntakeSplit {
         return Optional.of("its bulk jobs to end").filter(_ -> BulkJobs.isAnyAtWork(tx));
     }
 
-    static void divide(Transaction tx, Half half, Set<ByteString> withWork, Backlogs backlogs) {
+    static void divide(Transaction tx, Half half, Set<ByteString> openInChild, Backlogs backlogs) {
         // An order that is not finished has a call or an event outstanding, a dead letter, or a check that it waits
         // for.
-        Set<ByteString> open = new LinkedHashSet<>(withWork);
+        Set<ByteString> open = new LinkedHashSet<>(openInChild);
         open.addAll(DeadLetters.divide(tx, half));
-        open.addAll(
-                half.dropBySubject(tx, Tables.AWAITED_CHECKS, ByteString.EMPTY, (key, _) -> key.substring(Long.BYTES)));
         Map<OrderRef, Backlogs.Tally> childs = new LinkedHashMap<>();
         open.stream()
                 .filter(half::goesToChild)

@@ -5,10 +5,10 @@ import java.util.ArrayList;
 import java.util.List;
 import larkspur.spi.Backoff;
 import larkspur.spi.Bytes;
-import larkspur.spi.Half;
 import larkspur.spi.Subject;
 import larkspur.spi.Table;
 import larkspur.spi.Transaction;
+import larkspur.spi.WorkTable;
 import larkspur.step.v1.ReversalWait;
 
 /**
@@ -17,6 +17,8 @@ import larkspur.step.v1.ReversalWait;
  */
 final class ReversalWaits {
     private static final Table<ReversalWait> WAITS = new Table<>('w', ReversalWait.getDefaultInstance());
+
+    static final WorkTable<?> WORK = WorkTable.of(WAITS, (key, _) -> key.substring(Long.BYTES));
 
     /** @param outdated a recovery has dropped its void since, and the step's state of the order is about to be replaced */
     record Due(ByteString key, int replay, boolean outdated) {
@@ -53,9 +55,5 @@ final class ReversalWaits {
 
     static void remove(Transaction tx, Due wait) {
         WAITS.delete(tx, wait.key());
-    }
-
-    static void divide(Transaction tx, Half half) {
-        half.dropBySubject(tx, WAITS, ByteString.EMPTY, (key, _) -> key.substring(Long.BYTES));
     }
 }

@@ -41,6 +41,7 @@ import larkspur.spi.Subject;
 import larkspur.spi.Transaction;
 import larkspur.spi.Transactions;
 import larkspur.spi.UnreadableException;
+import larkspur.spi.WorkTable;
 import larkspur.spi.v1.Envelope;
 import larkspur.spi.v1.OutageClock;
 import larkspur.spi.v1.Verdict;
@@ -139,10 +140,14 @@ public final class StepService implements Caller {
     }
 
     @Override
-    public void divide(Transaction tx, Half half, Set<ByteString> withWork) {
+    public List<WorkTable<?>> workTables() {
+        return List.of(ReversalWaits.WORK);
+    }
+
+    @Override
+    public void divide(Transaction tx, Half half, Set<ByteString> openInChild) {
         StepLayout.divide(tx, half);
         StepRecovery.divide(tx, half);
-        ReversalWaits.divide(tx, half);
     }
 
     @Override

@@ -28,6 +28,7 @@ import larkspur.engine.transactions.BackupWait;
 import larkspur.engine.transactions.NodeContext;
 import larkspur.platform.Loop;
 import larkspur.replication.GroupId;
+import larkspur.replication.Store;
 import larkspur.replication.Stores;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -118,8 +119,12 @@ public final class Backup {
     }
 
     /** Call it as a term begins, with or without a backup. */
+    public static void beginTerm(Store store) {
+        new Ancestry(store).noteColdStart();
+    }
+
+    /** Call it once the term's services have started, with or without a backup. */
     public void lead(LedGroup group) {
-        new Ancestry(group.store()).noteColdStart();
         forgetEndedTerms();
         led.put(group.id(), group);
         ship(group);

@@ -289,8 +289,8 @@ final class Shipper {
     }
 
     private LogSegment stamped(LogSegment.Builder segment, ChainState.Builder state) {
-        // A term's first write is what divides a shard that has forked.
-        if (state.getLastWrite().getTerm() == tail.end().term()) {
+        if (state.getLastWrite().getTerm() == tail.end().term()
+                && group.fence().isDividedAt(state.getLastWrite().getIndex())) {
             state.setName(group.fence().name()).putAllChildren(group.fence().children());
         }
         return segment.setState(state.setAtMillis(to.clock().millis())

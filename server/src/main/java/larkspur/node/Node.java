@@ -43,7 +43,6 @@ import larkspur.platform.Releases;
 import larkspur.providers.LimiterWatch;
 import larkspur.providers.PaymentClocks;
 import larkspur.providers.RegionGates;
-import larkspur.replication.Store;
 import larkspur.replication.Stores;
 import larkspur.shipping.Shipping;
 import larkspur.step.StepService;
@@ -238,9 +237,8 @@ public record Node(
                 reports);
         directory.splitWith(saga::promptSplit, backup::holdsSplits);
         directory.start((group, store) -> {
-            Store.Leader leader = saga.lead(group, store);
-            backup.lead(LedGroup.of(saga, group, store));
-            return leader;
+            Backup.beginTerm(store);
+            return saga.lead(group, store, () -> backup.lead(LedGroup.of(saga, group, store)));
         });
         return new Node(cluster, directory, archive, backup, stores, requests, retryBudget, purgeAge, live);
     }

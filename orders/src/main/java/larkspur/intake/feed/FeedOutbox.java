@@ -1,5 +1,8 @@
 package larkspur.intake.feed;
 
+import com.google.protobuf.ByteString;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.Set;
 import larkspur.intake.backlog.Backlogs;
 import larkspur.intake.tables.Tables;
@@ -103,18 +106,25 @@ public final class FeedOutbox {
     /** The other half's events stay as blanks, so that the numbers in a report on an earlier page still fit. */
     public static void divide(Transaction tx, Half half) {
         FeedBounds bounds = bounds(tx);
-        for (long number = bounds.getGone() + 1; number <= bounds.getLast(); number++) {
-            FeedEvent event = event(tx, number);
-            if (!half.owns(event.getOrder())) {
-                Tables.FEED_EVENTS.put(
-                        tx,
-                        Bytes.of(number),
-                        FeedEvent.newBuilder()
-                                .setAt(event.getAt())
-                                .setSequence(Sequences.TOLD_ALREADY)
-                                .build());
-            }
-        }
+        // An event that is lost or unreadable is passed over, since a shard that has forked can only go on.
+        Map<ByteString, Long> others = new LinkedHashMap<>();
+        tx.scan(
+                Tables.FEED_EVENTS.lenient(),
+                Bytes.of(bounds.getGone() + 1),
+                Bytes.of(bounds.getLast() + 1),
+                (key, event) -> {
+                    if (!half.owns(event.getOrder())) {
+                        others.put(key, event.getAt());
+                    }
+                    return true;
+                });
+        others.forEach((key, at) -> Tables.FEED_EVENTS.put(
+                tx,
+                key,
+                FeedEvent.newBuilder()
+                        .setAt(at)
+                        .setSequence(Sequences.TOLD_ALREADY)
+                        .build()));
         Tables.FEED_BOUNDS.set(
                 tx,
                 bounds.toBuilder()

@@ -25,6 +25,7 @@ import larkspur.intake.v1.PlaceOrder;
 import larkspur.intake.v1.Status;
 import larkspur.spi.Bytes;
 import larkspur.spi.Layout;
+import larkspur.spi.Rows;
 import larkspur.spi.Subject;
 import larkspur.spi.Transaction;
 
@@ -45,9 +46,9 @@ public final class StoredOrder {
     }
 
     /** How an order that is in no slot counts in the backlog. A row that can't be understood must not stop a split, and gives nothing. */
-    public static Optional<Backlogs.Tally> tallyOfRow(Transaction tx, ByteString key) {
+    public static Optional<Backlogs.Tally> tallyOfRow(Rows store, ByteString key) {
         List<OrderRow> rows = new ArrayList<>();
-        tx.scan(Tables.ORDERS.lenient(), key, Bytes.next(key), (_, row) -> !rows.add(row));
+        store.scan(Tables.ORDERS.lenient(), key, Bytes.next(key), (_, row) -> !rows.add(row));
         try {
             return rows.stream()
                     .findFirst()

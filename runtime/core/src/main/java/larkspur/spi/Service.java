@@ -1,6 +1,7 @@
 package larkspur.spi;
 
 import com.google.protobuf.ByteString;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 
@@ -47,13 +48,23 @@ public interface Service {
         return Optional.empty();
     }
 
+    /** Its tables that a split must read row by row. The runtime divides them, and holds a split back while they are large. */
+    default List<WorkTable<?>> workTables() {
+        return List.of();
+    }
+
+    /** Whether it counts the subject as open, so that {@link #divide} must hear of it. This must not throw. */
+    default boolean countsAsOpen(Rows rows, ByteString subject) {
+        return false;
+    }
+
     /**
      * The first transaction after a split, in each of the two shards. Rows that it leaves are in both, but each shard gets only the events and
-     * requests of its own buckets.
+     * requests of its own buckets. Whatever it reads row by row, {@link #splitWaitsFor} must bound.
      *
-     * @param withWork the subjects of either half for which any service had a call or an event outstanding
+     * @param openInChild the child's open subjects for which any service had work outstanding
      */
-    default void divide(Transaction tx, Half half, Set<ByteString> withWork) {}
+    default void divide(Transaction tx, Half half, Set<ByteString> openInChild) {}
 
     /** False if it has background work that writes nothing for now. A store whose services are at rest does its upkeep only every few seconds. */
     default boolean isAtRest(Transaction tx) {

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import larkspur.engine.calls.Dispatcher;
 import larkspur.engine.calls.Provider;
@@ -35,7 +36,10 @@ final class GroupRuntime implements Store.Leader {
     private final GroupStore group;
     private final List<ServiceRuntime> services;
 
-    /** The others are the first store of each of the shard's other groups. */
+    /**
+     * @param others the first store of each of the shard's other groups
+     * @param finishSplit runs before the services start
+     */
     GroupRuntime(
             NodeContext world,
             Placement placement,
@@ -43,7 +47,8 @@ final class GroupRuntime implements Store.Leader {
             GroupId id,
             Store store,
             List<ServiceRuntime.Setup> setups,
-            List<StoreId> others) {
+            List<StoreId> others,
+            Consumer<Splitter> finishSplit) {
         LocalDelivery local = new LocalDelivery();
         boolean hasData = setups.stream()
                 .anyMatch(setup ->
@@ -68,7 +73,7 @@ final class GroupRuntime implements Store.Leader {
                 .map(setup -> new ServiceRuntime(world, router, group, local, providers, setup))
                 .toList();
         this.splitter = new Splitter(world, placement, id, store, fence, services);
-        fence.half().ifPresent(splitter::divide);
+        finishSplit.accept(splitter);
         placement.hearOfShards(1 + fence.children().keySet().stream().reduce(id.shard(), Math::max));
         Map<String, Inbox> inboxes = services.stream()
                 .collect(Collectors.toMap(service -> service.store.id().service(), service -> service.inbox));

@@ -1,5 +1,6 @@
 package larkspur.engine;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -7,8 +8,11 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 import larkspur.engine.calls.InheritedVerdicts;
+import larkspur.engine.fence.ForkedFence;
 import larkspur.engine.fence.GroupFence;
 import larkspur.engine.flow.Admission;
 import larkspur.engine.flow.Share;
@@ -26,6 +30,7 @@ import larkspur.engine.v1.SagaMessage;
 import larkspur.replication.GroupId;
 import larkspur.replication.Store;
 import larkspur.replication.Stores;
+import larkspur.spi.Half;
 import larkspur.spi.RequestHandler;
 import larkspur.spi.Service;
 import org.jspecify.annotations.Nullable;
@@ -84,6 +89,11 @@ public final class Saga {
 
     /** Sets the services whose stores a group holds to work on it. Give this to {@link Stores#place}. */
     public Store.Leader lead(GroupId group, Store store) {
+        return lead(group, store, () -> {});
+    }
+
+    /** The same, with a task that runs once the services have started. That is at once, unless a split takes several entries to divide the rows. */
+    public Store.Leader lead(GroupId group, Store store, Runnable onStarted) {
         List<ServiceRuntime.Setup> setups = new ArrayList<>();
         Map<GroupId, StoreId> others = new LinkedHashMap<>();
         List<Participant> participants = participantsOfShard.apply(group.shard());
@@ -102,11 +112,31 @@ public final class Saga {
                 others.putIfAbsent(placement.groupOf(id), id);
             }
         }
-        GroupRuntime runtime =
-                new GroupRuntime(world, placement, router, group, store, setups, List.copyOf(others.values()));
-        groups.put(group, runtime);
-        runtime.services().forEach(service -> runtimes.put(service.store.id(), service));
-        return runtime;
+        Optional<Half> half =
+                ForkedFence.undividedHalf(store, group, router.shardMap().founded());
+        Function<Set<ByteString>, Store.Leader> start = openInChild -> {
+            GroupRuntime runtime = new GroupRuntime(
+                    world,
+                    placement,
+                    router,
+                    group,
+                    store,
+                    setups,
+                    List.copyOf(others.values()),
+                    splitter -> half.ifPresent(own -> splitter.divide(own, openInChild)));
+            groups.put(group, runtime);
+            runtime.services().forEach(service -> runtimes.put(service.store.id(), service));
+            onStarted.run();
+            return runtime;
+        };
+        if (half.isEmpty()) {
+            return start.apply(Set.of());
+        }
+        List<Service> services =
+                setups.stream().map(setup -> setup.participant().service()).toList();
+        Division division = new Division(world, store, half.get(), services, start);
+        division.start();
+        return division;
     }
 
     /** The node that is believed to lead a store. */

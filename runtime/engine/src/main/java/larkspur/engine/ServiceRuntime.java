@@ -5,7 +5,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.stream.Stream;
 import larkspur.engine.calls.Dispatcher;
 import larkspur.engine.calls.InheritedVerdicts;
 import larkspur.engine.calls.LedgerSource;
@@ -26,7 +25,6 @@ import larkspur.engine.transactions.StoreId;
 import larkspur.engine.v1.RecoveryReply;
 import larkspur.platform.Loop;
 import larkspur.spi.Call;
-import larkspur.spi.Half;
 import larkspur.spi.Message;
 import larkspur.spi.RecoveryRules;
 import larkspur.spi.Service;
@@ -128,17 +126,6 @@ final class ServiceRuntime implements ServiceStore.Outputs {
         if (recovery != null) {
             recovery.take(reply);
         }
-    }
-
-    /** Drops the calls and events of the other half of a split, and returns the subjects of those of both halves. */
-    List<ByteString> divideWork(Half half) {
-        return Stream.of(
-                        outbox.divide(half),
-                        inbox.divide(half),
-                        store.divideParked(half),
-                        dispatcher == null ? List.<ByteString>of() : dispatcher.divide(half))
-                .flatMap(List::stream)
-                .toList();
     }
 
     boolean hasCallsInFlight() {

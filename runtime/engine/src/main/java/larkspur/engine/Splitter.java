@@ -3,7 +3,6 @@ package larkspur.engine;
 import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -14,6 +13,7 @@ import larkspur.engine.transactions.NodeContext;
 import larkspur.replication.GroupId;
 import larkspur.replication.Store;
 import larkspur.spi.Half;
+import larkspur.spi.Service;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -65,19 +65,18 @@ final class Splitter {
         this.giveUpNanos = world.loop().nanoTime() + PATIENCE.toNanos();
     }
 
-    /** Drops the other half's rows. Call it before the services start. */
-    void divide(Half half) {
+    /** Drops what a {@link Division} has left of the other half's rows. Call it before the services start. */
+    void divide(Half half, Set<ByteString> openInChild) {
         LOG.info(
                 "Shard {} has split. {} now owns buckets {} to {}",
                 half.whole().shard(),
                 id,
                 fence.range().first(),
                 fence.range().end() - 1);
-        Set<ByteString> withWork = new LinkedHashSet<>();
-        services.forEach(service -> withWork.addAll(service.divideWork(half)));
         for (ServiceRuntime service : services) {
+            service.inbox.divide(half);
             RuntimeException failure =
-                    service.store.attempt(tx -> service.store.service().divide(tx, half, withWork));
+                    service.store.attempt(tx -> service.store.service().divide(tx, half, openInChild));
             if (failure != null) {
                 throw failure;
             }
@@ -99,8 +98,14 @@ final class Splitter {
 
     /** Call it last as an entry is sealed, when no call is in flight that the rows don't show. */
     void forkIfReady() {
-        if (fence.isSplitting() && isReady()) {
+        if (!fence.isSplitting() || !isStill()) {
+            return;
+        }
+        if (objection().isEmpty()) {
             store.fork(fence.range().nextChild());
+        } else {
+            // No work drains while the calls stand still.
+            giveUpNanos = world.loop().nanoTime();
         }
     }
 
@@ -108,11 +113,8 @@ final class Splitter {
         return placement.wantsShard(fence.range().nextChild());
     }
 
-    private boolean isReady() {
-        return fence.isOpen()
-                && fence.holdsAll()
-                && services.stream().noneMatch(ServiceRuntime::hasCallsInFlight)
-                && objection().isEmpty();
+    private boolean isStill() {
+        return fence.isOpen() && fence.holdsAll() && services.stream().noneMatch(ServiceRuntime::hasCallsInFlight);
     }
 
     private void stepAfter(Duration pause) {
@@ -165,7 +167,7 @@ final class Splitter {
     }
 
     private void awaitFork() {
-        if (isReady()) {
+        if (isStill()) {
             services.getFirst().store.requestSeal();
         }
         if (world.loop().nanoTime() - giveUpNanos < 0) {
@@ -180,8 +182,18 @@ final class Splitter {
 
     private Optional<String> objection() {
         List<String> reasons = new ArrayList<>();
-        services.forEach(service -> service.store.attempt(
-                tx -> service.store.service().splitWaitsFor(tx).ifPresent(reasons::add)));
-        return reasons.stream().findFirst();
+        List<Service> rules =
+                services.stream().map(service -> service.store.service()).toList();
+        for (ServiceRuntime service : services) {
+            if (service.store.attempt(
+                            tx -> service.store.service().splitWaitsFor(tx).ifPresent(reasons::add))
+                    != null) {
+                reasons.add("an error in its leader's log to be mended");
+            }
+        }
+        return reasons.stream()
+                .findFirst()
+                .or(() -> Optional.of("its queued calls and events to drain")
+                        .filter(_ -> OutstandingWork.in(store, rules).isTooMuchToSplit()));
     }
 }

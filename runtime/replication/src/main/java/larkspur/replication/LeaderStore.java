@@ -11,6 +11,7 @@ import java.util.concurrent.Future;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import larkspur.platform.Network;
 import larkspur.replication.v1.ColdStart;
 import larkspur.replication.v1.Fork;
 import larkspur.replication.v1.LogPosition;
@@ -24,12 +25,19 @@ import larkspur.storage.Position;
 import larkspur.storage.Rows;
 import larkspur.storage.Worker;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A store during one term. Each entry is appended within the call that seals it, and the replica deposes this object before
  * anything else can run in a later term. So the log holds a term's entries without a gap, or a prefix of them.
  */
 final class LeaderStore implements Store {
+    private static final Logger LOG = LoggerFactory.getLogger(LeaderStore.class);
+
+    /** An entry travels in one message, which also needs room for its own fields. */
+    private static final int MOST_ENTRY_BYTES = Network.MOST_MESSAGE_BYTES - (1 << 20);
+
     /** One tick's tasks, which wait for an index to be applied and perhaps for a quorum's word. */
     private record Waiting(long index, @Nullable Future<?> confirmation, List<Runnable> tasks) {}
 
@@ -250,6 +258,14 @@ final class LeaderStore implements Store {
             }
         }
         ByteString effects = draft.seal();
+        if (effects != null && effects.size() > MOST_ENTRY_BYTES) {
+            // None of these writes has been answered, and the end of the term takes them back.
+            LOG.error(
+                    "A leader has written {} bytes at once, which no follower could take. It drops them and steps down",
+                    effects.size());
+            consensus.stepDown();
+            return;
+        }
         Future<?> confirmation = null;
         if (effects != null) {
             // To commit this entry, a majority must acknowledge this leader after every call of this tick.

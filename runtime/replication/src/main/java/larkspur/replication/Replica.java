@@ -170,7 +170,7 @@ final class Replica {
         }
         Position checkpoint = rows.checkpoint();
         if (group.hasPeers()) {
-            // Release 0.1.0 could seal an entry that was too large to send. No peer has it, so it never committed.
+            // Releases up to 0.4.0 could seal an entry too large to send. No peer has it, so it never committed.
             log.dropOversized(checkpoint.index(), Network.MOST_MESSAGE_BYTES);
         }
         group.roster().load(rows, log);
@@ -487,6 +487,7 @@ final class Replica {
         LeaderStore store = leaderStore();
         if (store != null) {
             store.seal();
+            followRole();
         }
         if (state instanceof Leading leading) {
             leading.term.considerHandOver(mustHandOver());

@@ -1,6 +1,5 @@
 package larkspur.engine.calls;
 
-import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -16,13 +15,16 @@ import larkspur.engine.transactions.ServiceStore;
 import larkspur.engine.transactions.Slot;
 import larkspur.spi.Call;
 import larkspur.spi.Caller;
-import larkspur.spi.Half;
 import larkspur.spi.RecordReader;
 import larkspur.spi.Subject;
+import larkspur.spi.WorkTable;
 import org.jspecify.annotations.Nullable;
 
 /** Decides when a store's calls are made: it queues them, lets them through the gate, and gives up those that have waited too long. */
 public final class Dispatcher {
+    /** The calls that wait, and their index. */
+    public static final WorkTable<?> WORK = TaskQueue.WORK;
+
     private static final int ABANDONS_AT_A_TIME = 200;
 
     /** Of recovered calls, in each entry. That is about 150 of them. More would hold up the node's other shards, and use up the gate's burst. */
@@ -160,11 +162,6 @@ public final class Dispatcher {
     /** Whether it has no call, and no outage to time. */
     public boolean isIdle() {
         return !outage.isDown() && !hasCallsInFlight() && operations.stream().allMatch(Lanes::isEmpty);
-    }
-
-    /** Drops what belongs to the other half of a split, and returns the subjects of both halves. */
-    public List<ByteString> divide(Half half) {
-        return TaskQueue.divide(store, half);
     }
 
     public boolean hasCallsInFlight() {

@@ -17,8 +17,8 @@ import larkspur.engine.transactions.ServiceStore;
 import larkspur.engine.v1.StoredTask;
 import larkspur.spi.Bytes;
 import larkspur.spi.Call;
-import larkspur.spi.Half;
 import larkspur.spi.Table;
+import larkspur.spi.WorkTable;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -34,6 +34,8 @@ final class TaskQueue {
 
     /** By subject, for the forward calls of a service that {@linkplain larkspur.spi.Caller#withdrawsAtOnce withdraws them at once}. */
     private static final Table<StoredTask> INDEX = TASKS.inSection('@');
+
+    static final WorkTable<?> WORK = WorkTable.of(TASKS, TaskQueue::subjectOf);
 
     private static final Logger LOG = LoggerFactory.getLogger(TaskQueue.class);
     /** The mark of the index, or else a queue's prefix and a place. */
@@ -101,11 +103,6 @@ final class TaskQueue {
                     case RETRY -> "/r";
                     case REPLAY -> "/p";
                 });
-    }
-
-    /** Drops what belongs to the other half of a split, and returns the subjects of both halves. */
-    static List<ByteString> divide(ServiceStore store, Half half) {
-        return half.dropBySubject(store.rows(), TASKS, ByteString.EMPTY, TaskQueue::subjectOf);
     }
 
     private static ByteString subjectOf(ByteString key, StoredTask row) {

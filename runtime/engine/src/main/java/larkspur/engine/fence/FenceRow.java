@@ -52,6 +52,10 @@ final class FenceRow {
         return redrawn.build();
     }
 
+    static StoredFence redrawn(StoredFence row, Fence next, LogPosition lastWrite) {
+        return redrawn(row, next, new Position(Fence.parse(row.getFence()), lastWrite.getTerm(), lastWrite.getIndex()));
+    }
+
     /** A cold start ends a split. The rows may be a copy whose original has forked, and only the child's own fence can show that. */
     static StoredFence afterColdStart(StoredFence row) {
         StoredFence.Builder started = row.toBuilder().clearRequestsReleased();

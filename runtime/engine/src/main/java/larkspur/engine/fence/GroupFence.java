@@ -8,7 +8,6 @@ import java.util.Optional;
 import java.util.random.RandomGenerator;
 import larkspur.engine.v1.StoredFence;
 import larkspur.platform.Loop;
-import larkspur.platform.ShardMap;
 import larkspur.platform.ShardRange;
 import larkspur.replication.GroupId;
 import larkspur.replication.Store;
@@ -16,7 +15,6 @@ import larkspur.replication.v1.Fork;
 import larkspur.replication.v1.LogPosition;
 import larkspur.spi.Fence;
 import larkspur.spi.Half;
-import larkspur.spi.Position;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -46,7 +44,7 @@ public final class GroupFence {
     private final Store store;
     private final GroupId id;
     private final ShardRange range;
-    private final Optional<Half> half;
+    private final long inheritedIndex;
     private final Loop loop;
     private final RandomGenerator random;
     private final Lineage lineage;
@@ -89,7 +87,8 @@ public final class GroupFence {
                 .setFence(new Fence(hasData ? 1 : 0, hasData ? 2 : 1, random.nextLong()).text())
                 .setUpgrading(hasData)
                 .build());
-        this.half = finishSplit(foundedShards);
+        this.inheritedIndex = store.lastWrite().getIndex();
+        ForkedFence.undividedHalf(store, id, foundedShards).ifPresent(this::finishSplit);
         this.range = FenceRow.rangeOf(row, foundedShards, id.shard());
         this.fence = Fence.parse(row.getFence());
         this.upgrading = row.getUpgrading();
@@ -115,21 +114,18 @@ public final class GroupFence {
         changed();
     }
 
-    /** If the rows have just been forked, makes the fence that of one half. */
-    private Optional<Half> finishSplit(int foundedShards) {
-        Fork fork = store.lastFork().orElse(Fork.getDefaultInstance());
-        int child = fork.getShard();
-        if (!row.getSplit().getChildName().startsWith(child + ".")) {
-            return Optional.empty();
-        }
-        boolean isChild = id.shard() == child;
-        save((isChild ? FenceRow.ofChild(row, fork.getPosition(), random) : FenceRow.ofParent(row, child)).toBuilder());
-        return Optional.of(new Half(new ShardMap(foundedShards, child).nextToSplit(), isChild));
+    /** Makes the fence that of one half. The same entry must divide the rows. */
+    private void finishSplit(Half half) {
+        Fork fork = store.lastFork().orElseThrow();
+        save((half.isChild()
+                        ? FenceRow.ofChild(row, fork.getPosition(), random)
+                        : FenceRow.ofParent(row, fork.getShard()))
+                .toBuilder());
     }
 
-    /** Present if this term's first entry must divide the rows. */
-    public Optional<Half> half() {
-        return half;
+    /** Whether the rows have the {@link #name} and {@link #children} as of this write of the term. The steps of a division come before that. */
+    public boolean isDividedAt(long index) {
+        return index > inheritedIndex;
     }
 
     /** See {@link StoredFence#getName}. */
@@ -413,10 +409,8 @@ public final class GroupFence {
     }
 
     private void draw(int timeline) {
-        LogPosition write = store.lastWrite();
-        Position last = new Position(fence, write.getTerm(), write.getIndex());
         fence = fence.next(timeline, random);
-        save(FenceRow.redrawn(row, fence, last).toBuilder());
+        save(FenceRow.redrawn(row, fence, store.lastWrite()).toBuilder());
         regions.forEach(RegionFence::suspend);
     }
 

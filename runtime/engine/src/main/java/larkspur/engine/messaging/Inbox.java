@@ -25,6 +25,7 @@ import larkspur.spi.Recoverable;
 import larkspur.spi.Service;
 import larkspur.spi.Table;
 import larkspur.spi.UnreadableException;
+import larkspur.spi.WorkTable;
 import larkspur.spi.v1.Envelope;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +36,9 @@ import org.jspecify.annotations.Nullable;
 public final class Inbox {
     /** Events that wait for another try, keyed by when it is due. */
     private static final Table<FailedEvent> FAILED = new Table<>('F', FailedEvent.getDefaultInstance());
+
+    public static final WorkTable<?> WORK =
+            WorkTable.of(FAILED, (_, row) -> row.getEvent().getSubject());
 
     private static final int TRIES = 3;
     private static final int FIRST_WAIT_MILLIS = 1000;
@@ -186,14 +190,9 @@ public final class Inbox {
         mayHaveFailed = true;
     }
 
-    /** Drops what belongs to the other half of a split, and returns the subjects of both halves. */
-    public List<ByteString> divide(Half half) {
+    /** Drops what is not {@link #WORK}, and belongs to the other half of a split. */
+    public void divide(Half half) {
         failedOutcomes.divide(half);
-        return half.dropBySubject(
-                store.rows(),
-                FAILED,
-                ByteString.EMPTY,
-                (_, row) -> row.getEvent().getSubject());
     }
 
     /** Returns false, and parks nothing, if the service can't report the event. No operator would then know to replay it. */

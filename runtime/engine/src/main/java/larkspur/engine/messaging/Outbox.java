@@ -1,10 +1,10 @@
 package larkspur.engine.messaging;
 
-import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import larkspur.engine.routing.LeaderRouter;
 import larkspur.engine.transactions.Header;
@@ -12,10 +12,10 @@ import larkspur.engine.transactions.ServiceStore;
 import larkspur.engine.v1.Batch;
 import larkspur.engine.v1.Receipt;
 import larkspur.spi.Bytes;
-import larkspur.spi.Half;
 import larkspur.spi.Message;
 import larkspur.spi.Service;
 import larkspur.spi.Table;
+import larkspur.spi.WorkTable;
 import larkspur.spi.v1.Envelope;
 
 /**
@@ -24,6 +24,19 @@ import larkspur.spi.v1.Envelope;
  */
 public final class Outbox {
     private static final Table<Batch> BATCHES = new Table<>('O', Batch.getDefaultInstance());
+
+    /** A batch that a split leaves empty stays, since its number is still to be taken. */
+    public static final WorkTable<?> WORK = new WorkTable<Batch>(
+            BATCHES,
+            (_, batch) ->
+                    batch.getEventsList().stream().map(Envelope::getSubject).toList(),
+            (batch, kept) -> Optional.of(batch.toBuilder()
+                    .clearEvents()
+                    .addAllEvents(batch.getEventsList().stream()
+                            .filter(event -> kept.test(event.getSubject()))
+                            .toList())
+                    .build()));
+
     private static final int BATCH_BYTES = 64 << 10;
     private static final int TRIMS_AT_A_TIME = 1000;
 
@@ -126,23 +139,6 @@ public final class Outbox {
             served &= relay.serveIfNeighbour();
         }
         return served;
-    }
-
-    /** Drops what belongs to the other half of a split, and returns the subjects of both halves. */
-    public List<ByteString> divide(Half half) {
-        List<ByteString> subjects = new ArrayList<>();
-        for (long sequence = trimmed() + 1; sequence <= last(); sequence++) {
-            Batch batch = BATCHES.getOrEmpty(store.rows(), Bytes.of(sequence));
-            Batch.Builder own = batch.toBuilder().clearEvents();
-            for (Envelope event : batch.getEventsList()) {
-                subjects.add(event.getSubject());
-                if (half.owns(event.getSubject())) {
-                    own.addEvents(event);
-                }
-            }
-            BATCHES.put(store.rows(), Bytes.of(sequence), own.build());
-        }
-        return subjects;
     }
 
     public void upkeep() {

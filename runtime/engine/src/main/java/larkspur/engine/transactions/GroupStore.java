@@ -4,6 +4,8 @@ import java.util.function.IntSupplier;
 import larkspur.engine.fence.GroupFence;
 import larkspur.engine.flow.Backpressure;
 import larkspur.replication.Store;
+import larkspur.spi.Rows;
+import larkspur.spi.Service;
 
 /** A Raft group's store during one term of leadership, and what the services on it share: the open entry and the slots. */
 public final class GroupStore {
@@ -26,6 +28,11 @@ public final class GroupStore {
         this.slots = new Slots(store, this::requestSeal);
         this.backpressure = new Backpressure(store, slots::unsealedBytes, groupsLed, 1);
         this.onSmallRequests = new Backpressure(store, slots::unsealedBytes, groupsLed, 2);
+    }
+
+    /** A service's tables outside any transaction, also before it has started. Its cells must not be used through these. */
+    public static Rows rowsOf(Store store, Service service) {
+        return new StoreRows(store, service.number(), () -> {}, new Scratch());
     }
 
     public GroupFence fence() {

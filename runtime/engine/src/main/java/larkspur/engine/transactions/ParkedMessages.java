@@ -3,14 +3,16 @@ package larkspur.engine.transactions;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import larkspur.engine.v1.ParkedEvents;
-import larkspur.spi.Half;
 import larkspur.spi.Rows;
 import larkspur.spi.Table;
+import larkspur.spi.WorkTable;
 import larkspur.spi.v1.Envelope;
 
 /** The events that a service has given up on, by subject. They stay until an operator's replay takes them. */
-final class ParkedMessages {
+public final class ParkedMessages {
     private static final Table<ParkedEvents> PARKED = new Table<>('P', ParkedEvents.getDefaultInstance());
+
+    public static final WorkTable<?> WORK = WorkTable.of(PARKED, (subject, _) -> subject);
 
     private ParkedMessages() {}
 
@@ -32,9 +34,5 @@ final class ParkedMessages {
             PARKED.delete(rows, subject);
         }
         return events;
-    }
-
-    static List<ByteString> divide(Rows rows, Half half) {
-        return half.dropBySubject(rows, PARKED, ByteString.EMPTY, (subject, _) -> subject);
     }
 }

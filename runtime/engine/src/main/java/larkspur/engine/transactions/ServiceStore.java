@@ -2,7 +2,6 @@ package larkspur.engine.transactions;
 
 import com.google.protobuf.ByteString;
 import java.time.Duration;
-import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -12,7 +11,6 @@ import larkspur.engine.flow.Backpressure;
 import larkspur.engine.flow.RoomWait;
 import larkspur.engine.flow.Share;
 import larkspur.spi.Call;
-import larkspur.spi.Half;
 import larkspur.spi.Message;
 import larkspur.spi.Rows;
 import larkspur.spi.Service;
@@ -113,11 +111,6 @@ public final class ServiceStore {
 
     public boolean hasChangedCells() {
         return rows.hasChangedCells();
-    }
-
-    /** Drops what belongs to the other half of a split, and returns the subjects of both halves. */
-    public List<ByteString> divideParked(Half half) {
-        return ParkedMessages.divide(rows, half);
     }
 
     public void requestSeal() {
