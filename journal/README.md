@@ -45,6 +45,7 @@ Each bug that was fixed has its story in [bugs](bugs/).
 - [Withdrawing a call that waits](withdrawing-a-call.md)
 - [The healthy path of a provider call](path-of-a-call.md)
 - [Refunds](refunds.md)
+- [Showing what waits for a note](pending-changes.md)
 - [Tracking that comes later](shipments.md)
 - [Erasing a customer](erasure.md)
 

@@ -291,3 +291,21 @@ test("a partial refund whose reply is lost is paid once", async () => {
   await sees(page, "$12.50 has been refunded");
   assert.deepEqual(await cluster.payments(id), ["authorize", "capture", "refund"]);
 });
+
+test("a refund in an outage of payment shows at once, and is not offered again", async () => {
+  const { id } = await cluster.place("returning-in-an-outage");
+  const page = await openConsole(browser, cluster, 0, DESKTOP);
+  await page.goto(`${cluster.url(0)}/console#/orders/returning-in-an-outage/${id}`);
+  await button(page, "Refund…").click();
+  await cluster.setFaults("payment", [{ fault: "refuse" }]);
+  await button(page, "Refund order").click();
+  await sees(page, "It may have started.");
+  await button(page, "Go back").click();
+
+  await sees(page, "is being refunded");
+  assert.equal(await button(page, "Refund…").count(), 0);
+
+  await cluster.setFaults("payment", []);
+  await sees(page, "has been refunded");
+  assert.deepEqual(await cluster.payments(id), ["authorize", "capture", "refund"]);
+});

@@ -376,9 +376,36 @@ test("a shopper cancels an order that is under way, and is not charged", async (
 test("a shopper who presses twice gets one refund", async () => {
   const { shop, orders } = await openShop();
   await place(shop);
-  await button(listOf(shop), "Get a refund").dblclick();
+  await button(listOf(shop), "Get a refund").click();
+  await button(listOf(shop), "Yes, refund it").dblclick();
   await sees(listOf(shop), "has been refunded");
   await inspect(shop, "shop-refunded");
 
   assert.deepEqual(await cluster.payments((await orders())[0].id), ["authorize", "capture", "refund"]);
+});
+
+test("clicks on the button that takes Cancel's place refund nothing", async () => {
+  const { shop, orders } = await openShop();
+  const asked = [];
+  shop.on("request", (request) => request.url().endsWith("/api/refunds") && asked.push(request));
+  await place(shop);
+
+  await button(listOf(shop), "Get a refund").dblclick();
+
+  await sees(listOf(shop), "This can't be undone.");
+  await inspect(shop, "shop-refund-question");
+  await button(listOf(shop), "No, go back").click();
+  assert.deepEqual(asked, []);
+  assert.deepEqual((await orders())[0].refunds, []);
+});
+
+test("a cancellation that no provider can note yet shows at once", async () => {
+  const setFaults = (rules) => Promise.all(["payment", "warehouse"].map((each) => cluster.setFaults(each, rules)));
+  await setFaults([{ fault: "refuse" }]);
+  const { shop } = await openShop();
+  await place(shop);
+  await button(listOf(shop), "Cancel order").click();
+
+  await sees(listOf(shop), "We're cancelling your order.").finally(() => setFaults([]));
+  assert.equal(await button(listOf(shop), "Cancel order").count(), 0);
 });

@@ -3,6 +3,7 @@ package larkspur.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -68,11 +69,21 @@ final class Storefront {
         body(post(path(order) + "/" + route, route, json), 202);
     }
 
+    /** The same, but only one try. Returns its status. */
+    int tryChange(JsonNode order, String route, String json) throws IOException, InterruptedException {
+        return http.send(posting(path(order) + "/" + route, route, json).build(), BodyHandlers.discarding())
+                .statusCode();
+    }
+
     HttpResponse<String> post(String path, String idempotencyKey, String json) {
-        return send(request(path)
+        return send(posting(path, idempotencyKey, json));
+    }
+
+    private HttpRequest.Builder posting(String path, String idempotencyKey, String json) {
+        return request(path)
                 .header("Idempotency-Key", idempotencyKey)
                 .header("Content-Type", "application/json")
-                .POST(BodyPublishers.ofString(json)));
+                .POST(BodyPublishers.ofString(json));
     }
 
     JsonNode read(JsonNode order) {

@@ -104,6 +104,39 @@ class StripeAdapterIT {
     }
 
     @Test
+    void aRefundAndACancellationShowWhileTheAdapterIsDownAndTakeEffectOnce() throws Exception {
+        try (var postgres = new Postgres();
+                var started = TestCluster.up(dir.resolve("cluster"), "--shards=1", "--warm-up=0s")) {
+            cluster = started;
+            shop = cluster.storefront(0);
+            foundAgainOnTheAdapter(postgres.createDatabase());
+            JsonNode charged = shop.awaitField(place("charged", GOOD_CARD, PARTLY_REFUNDED), "charge", "charged");
+            setWarehouseFaults("[{\"fault\": \"refuse\"}]");
+            JsonNode held = shop.awaitField(place("held", GOOD_CARD, NONE), "hold", "held");
+            adapter.destroyForcibly().waitFor();
+
+            assertThat(shop.tryChange(charged, "refunds", "{\"amount\": 500}")).isEqualTo(503);
+            assertThat(shop.tryChange(held, "cancel", "{}")).isEqualTo(503);
+
+            JsonNode waiting = shop.read(charged);
+            assertThat(waiting.at("/refunds/0/status").asString("")).isEqualTo("pending");
+            assertThat(waiting.at("/pending_changes/0/refund")).isEqualTo(waiting.at("/refunds/0/id"));
+            assertThat(shop.read(held).at("/pending_changes/0/kind").asString(""))
+                    .isEqualTo("cancellation");
+
+            adapter = adapterCommand.start();
+            setWarehouseFaults("[]");
+            assertThat(shop.awaitField(charged, "amount_refunded", "500").has("pending_changes"))
+                    .isFalse();
+            shop.awaitField(held, "hold", "none");
+            refund(charged);
+            requireExpectedMoney();
+        } finally {
+            Optional.ofNullable(adapter).ifPresent(Process::destroyForcibly);
+        }
+    }
+
+    @Test
     void aBadSettingIsRefusedInOneLineThatShowsNoPassword() throws Exception {
         Run mistyped = Run.of(adapterCommand(0, "postgres://shop:hunter2@127.0.0.1/adapter"), "");
         mistyped.failedWith("jdbc:postgresql://");

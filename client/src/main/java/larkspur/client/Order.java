@@ -30,6 +30,7 @@ public record Order(
         @Nullable Address shipTo,
         List<Shipment> shipments,
         List<Refund> refunds,
+        List<PendingChange> pendingChanges,
         List<Entry> history) {
 
     /** A stuck order is not final: it moves again if an operator replays or cancels it. */
@@ -64,6 +65,15 @@ public record Order(
         CHARGED,
         FAILED
     }
+
+    /**
+     * A change that takes effect by itself once a provider has a note of it.
+     *
+     * @param kind {@code cancellation}, {@code dismissal}, {@code refund} or {@code shipment}
+     * @param refund the id of one of the order's refunds
+     */
+    public record PendingChange(
+            String kind, @Nullable String refund, @Nullable Shipment shipment) {}
 
     /** Something that happened to the order. */
     public record Entry(Step step, String outcome, Instant at) {}

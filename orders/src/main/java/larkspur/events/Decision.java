@@ -1,8 +1,11 @@
 package larkspur.events;
 
+import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import larkspur.events.v1.Step;
 import larkspur.spi.CallKey;
 
 /**
@@ -31,9 +34,18 @@ public enum Decision {
                 .findFirst();
     }
 
-    /** The first key of a note. The number tells one order's notes apart. */
-    public CallKey noteKey(long timeline, long number) {
-        return CallKey.firstOf(timeline, word + number);
+    /** The first key of a note. The number tells one order's notes apart, and the steps are those that a dismissal is about. */
+    public CallKey noteKey(long timeline, long number, List<Step> steps) {
+        return CallKey.firstOf(
+                timeline,
+                word
+                        + number
+                        + steps.stream().map(step -> "-" + Steps.service(step)).collect(Collectors.joining()));
+    }
+
+    /** Whether the text of a note's key names the step. */
+    public static boolean names(String noteKey, Step step) {
+        return noteKey.contains("-" + Steps.service(step) + "-");
     }
 
     /** As it is sent and stored. */

@@ -1,6 +1,7 @@
 package larkspur.events;
 
 import com.google.protobuf.ByteString;
+import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import larkspur.events.OrderEvent.CheckWanted;
@@ -87,9 +88,11 @@ final class EventFormat {
                     boolean mayBeBooked,
                     long total,
                     String currency,
-                    boolean free) ->
+                    boolean free,
+                    List<Step> steps) ->
                 out.getNoteWantedBuilder()
                         .setFree(free)
+                        .addAllSteps(steps)
                         .setDecision(decision.word())
                         .setNumber(number)
                         .setKeyDigest(keyDigest)
@@ -212,7 +215,8 @@ final class EventFormat {
                         in.getNoteWanted().getMayBeBooked(),
                         in.getNoteWanted().getTotal(),
                         in.getNoteWanted().getCurrency(),
-                        in.getNoteWanted().getFree());
+                        in.getNoteWanted().getFree(),
+                        in.getNoteWanted().getStepsList());
             case PAYMENT_REPLAYED -> replayed(Step.PAYMENT, in.getPaymentReplayed(), subject);
             case STOCK_REPLAYED -> replayed(Step.STOCK, in.getStockReplayed(), subject);
             case SHIPPING_REPLAYED -> replayed(Step.SHIPPING, in.getShippingReplayed(), subject);

@@ -25,6 +25,7 @@ import larkspur.events.OrderEvent.PaymentStopped;
 import larkspur.events.OrderEvent.PaymentWaived;
 import larkspur.events.OrderEvent.RefundAnswered;
 import larkspur.events.OrderEvent.RefundWanted;
+import larkspur.events.OrderEvent.Replayed;
 import larkspur.events.OrderEvent.ShipmentBooked;
 import larkspur.events.OrderEvent.ShipmentCancelled;
 import larkspur.events.OrderEvent.ShipmentNoteWanted;
@@ -107,6 +108,20 @@ public final class Events {
             return switch (open(message)) {
                 case OrderPlaced placed -> placed.paymentToken();
                 case OrderRecovered recovered -> recovered.outcome().getPaymentToken();
+                default -> "";
+            };
+        } catch (UnreadableException _) {
+            return "";
+        }
+    }
+
+    /** The same for a token that an operator has given in place of the order's own. */
+    public static String newPaymentTokenIn(Message message) {
+        try {
+            return switch (open(message)) {
+                case Replayed replayed ->
+                    replayed.authorization().map(CallRequest::paymentToken).orElse("");
+                case OrderRecovered recovered -> recovered.outcome().getNewPaymentToken();
                 default -> "";
             };
         } catch (UnreadableException _) {

@@ -1,6 +1,7 @@
 package larkspur.events;
 
 import com.google.protobuf.ByteString;
+import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import larkspur.events.v1.Reason;
@@ -44,7 +45,8 @@ public sealed interface OrderEvent extends Message.Payload {
             boolean mayBeBooked,
             long total,
             String currency,
-            boolean free)
+            boolean free,
+            List<Step> steps)
             implements OrderEvent {}
 
     /**
@@ -69,6 +71,13 @@ public sealed interface OrderEvent extends Message.Payload {
             RENEW_HOLD,
             /** Forget the captures and undos that were refused. */
             DISMISS
+        }
+
+        /** This replay in place of one that the step had parked. What that one dismissed is not sent again, and its new token stays. */
+        public Replayed after(Replayed parked) {
+            return parked.scope == Scope.DISMISS
+                    ? parked
+                    : new Replayed(step, scope, holdExpiresAt, authorization.or(parked::authorization));
         }
 
         public boolean resumes() {

@@ -17,6 +17,7 @@ import larkspur.spi.Call;
 import larkspur.spi.CallKey;
 import larkspur.step.Phase.Calling;
 import larkspur.step.Phase.Done;
+import larkspur.step.Phase.FollowingUp;
 import larkspur.step.Phase.Parked;
 import larkspur.step.Phase.Reversing;
 import org.jspecify.annotations.Nullable;
@@ -114,6 +115,14 @@ record Replaying(OpenStep step) {
             new Undoing(step).dismiss(step.state.phase());
         } else if (isToRenew(replayed) && step.phase() instanceof Done(CallKey held)) {
             renewUncaptured(held);
+        } else if (replayed.authorization().isPresent()
+                && step.phase() instanceof FollowingUp(CallKey held, Call capture)
+                && held != null
+                && capture != null
+                && !capture.inDoubt()) {
+            // The hold may still stand, and its capture would charge the card that the operator has replaced.
+            authorizeWith(replayed.authorization().get());
+            renew(held, replayed.authorization().get());
         } else {
             replayed.authorization().ifPresent(this::authorizeWith);
             step.retryRefused();
@@ -173,7 +182,7 @@ record Replaying(OpenStep step) {
         step.amend(phase, authorization);
     }
 
-    private void renew(CallKey held, CallRequest authorization) {
+    void renew(CallKey held, CallRequest authorization) {
         step.callUndo(held, true);
         awaitReversal(held, step.newCall(step.rules.effect().operation, authorization.renewing()));
     }

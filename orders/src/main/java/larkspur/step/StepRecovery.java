@@ -23,6 +23,7 @@ import larkspur.spi.UnreadableException;
 import larkspur.step.Phase.Calling;
 import larkspur.step.Phase.FollowingUp;
 import larkspur.step.Phase.Parked;
+import larkspur.step.Phase.Reversing;
 import larkspur.step.v1.RecoveringOrder;
 import larkspur.step.v1.StepRow.Cancellation;
 import org.jspecify.annotations.Nullable;
@@ -53,21 +54,24 @@ final class StepRecovery implements Recoverable {
 
     @Override
     public void onDropped(Transaction tx, Message event) {
-        keepToken(tx, event.subject(), Events.paymentTokenIn(event));
+        keepToken(tx, event.subject(), Events.paymentTokenIn(event), Events.newPaymentTokenIn(event));
     }
 
     @Override
     public void onDropped(Transaction tx, Subject subject, Call call) {
-        keepToken(tx, subject, CallRequest.in(call).paymentToken());
+        keepToken(tx, subject, CallRequest.in(call).paymentToken(), "");
     }
 
     /** It reads nothing that could fail, since the token is in no other place. */
-    private void keepToken(Transaction tx, Subject order, String token) {
-        if (!token.isEmpty() && isPayment()) {
+    private void keepToken(Transaction tx, Subject order, String token, String newToken) {
+        if (!(token.isEmpty() && newToken.isEmpty()) && isPayment()) {
             RECOVERING.put(
                     tx,
                     order.key(),
-                    RecoveringOrder.newBuilder().setPaymentToken(token).build());
+                    RecoveringOrder.newBuilder()
+                            .setPaymentToken(token)
+                            .setNewPaymentToken(newToken)
+                            .build());
         }
     }
 
@@ -99,16 +103,21 @@ final class StepRecovery implements Recoverable {
             OrderWork work = OrderWork.on(tx, event);
             work.publish(recovered);
             OpenStep step = new OpenStep(rules, layout, work);
-            replace(step, outcome, takeToken(step, Stream.of(row.getPaymentToken(), outcome.getPaymentToken())));
+            String newToken = newToken(step, Stream.of(outcome.getNewPaymentToken(), row.getNewPaymentToken()));
+            String token = takeToken(step, Stream.of(row.getPaymentToken(), outcome.getPaymentToken()));
+            replace(step, outcome, newToken.isEmpty() ? token : newToken, !newToken.isEmpty());
         }
     }
 
-    private void replace(OpenStep step, RecoveryOutcome outcome, String token) {
+    private void replace(OpenStep step, RecoveryOutcome outcome, String token, boolean tokenIsNew) {
         StepPlan plan = outcome.getPlans(rules.step().getNumber());
         Operation forward = rules.effect().operation;
 
         CallRequest request = forwardRequest(outcome, token);
         CallKey made = keyOf(step, plan);
+        // A hold that a replay has given up is never captured, since it may be on a card that the operator has
+        // replaced.
+        boolean givenUp = (tokenIsNew || step.phase() instanceof Reversing) && isOwn(step, made);
         // Keys name the timeline, so their counts begin again.
         step.tries = StepState.Tries.NONE;
         step.cancellation = Cancellation.NOT_CANCELLED;
@@ -124,14 +133,20 @@ final class StepRecovery implements Recoverable {
             }
             case PARK ->
                 park(step, step.newCall(forward, request), plan.getKey().isEmpty() ? null : made);
-            case CAPTURE -> {
+            case CAPTURE, PARK_CAPTURE -> {
+                boolean parked = plan.getAction() == StepPlan.Action.PARK_CAPTURE;
+                step.hold = step.hold.ofConfirmedOrder();
                 step.enterDone(made, kept);
-                step.submit(capture(step, made, outcome));
-                step.amend(new FollowingUp(made, null));
-            }
-            case PARK_CAPTURE -> {
-                step.enterDone(made, kept);
-                step.amend(new FollowingUp(made, capture(step, made, outcome)));
+                if (givenUp && parked) {
+                    step.reverse(made, step.newCall(forward, request.renewing()));
+                } else if (givenUp) {
+                    new Replaying(step).renew(made, request);
+                } else if (parked) {
+                    step.amend(new FollowingUp(made, capture(step, made, outcome)));
+                } else {
+                    step.submit(capture(step, made, outcome));
+                    step.amend(new FollowingUp(made, null));
+                }
             }
             case UNDO -> step.undo(made);
             case UNRECOGNIZED -> throw new UnreadableException("a plan that this version doesn't know");
@@ -158,7 +173,6 @@ final class StepRecovery implements Recoverable {
     }
 
     private static Call capture(OpenStep step, CallKey hold, RecoveryOutcome outcome) {
-        step.hold = step.hold.ofConfirmedOrder();
         return step.newCall(
                 Operation.CAPTURE,
                 CallRequest.toPay(outcome.getTotal(), outcome.getCurrency(), "", outcome.getKeyDigest())
@@ -174,6 +188,21 @@ final class StepRecovery implements Recoverable {
         return CallKey.parse(plan.getKey(), new OrderRef(step.subject.key()).id(), rules.effect().operation);
     }
 
+    /** Whether the step's state is about this effect, and not about one that the lost history has replaced. */
+    private boolean isOwn(OpenStep step, CallKey made) {
+        CallKey own = step.state == null ? null : step.state.phase().made();
+        String order = new OrderRef(step.subject.key()).id();
+        Operation forward = rules.effect().operation;
+        return own != null && own.text(order, forward).equals(made.text(order, forward));
+    }
+
+    /** That of a replay which the step has not carried out, or "". */
+    private String newToken(OpenStep step, Stream<String> dropped) {
+        Stream<String> parked = step.tx.parked(step.subject.key()).stream()
+                .map(event -> Events.newPaymentTokenIn(new Message(step.subject, event)));
+        return firstOf(Stream.concat(dropped, parked));
+    }
+
     /** Also removes the order's parked events. */
     private String takeToken(OpenStep step, Stream<String> dropped) {
         Stream<String> inState = Stream.ofNullable(step.state)
@@ -183,9 +212,11 @@ final class StepRecovery implements Recoverable {
                 .map(CallRequest::paymentToken);
         Stream<String> parked = step.tx.takeParked(step.subject.key()).stream()
                 .map(event -> Events.paymentTokenIn(new Message(step.subject, event)));
-        return Stream.of(inState, dropped, parked)
-                .flatMap(tokens -> tokens)
-                .filter(token -> isPayment() && !token.isEmpty())
+        return firstOf(Stream.of(inState, dropped, parked).flatMap(tokens -> tokens));
+    }
+
+    private String firstOf(Stream<String> tokens) {
+        return tokens.filter(token -> isPayment() && !token.isEmpty())
                 .findFirst()
                 .orElse("");
     }

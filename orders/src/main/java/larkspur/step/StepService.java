@@ -312,9 +312,8 @@ public final class StepService implements Caller {
     private void replay(OrderWork work, Replayed replay) {
         Replayed standing = replay;
         for (Envelope parked : work.tx().takeParked(work.subject().key())) {
-            // What an operator has dismissed is not sent again.
             standing = replayIn(new Message(work.subject(), parked))
-                    .filter(earlier -> earlier.scope() == Replayed.Scope.DISMISS)
+                    .map(standing::after)
                     .orElse(standing);
             // This replay stands in for earlier ones, and an order that is not resuming has ended and must not start.
             boolean stale =

@@ -60,7 +60,8 @@ public final class StepWork {
             CallRequest request =
                     CallRequest.toPay(amount, currency, "", kept == null ? ByteString.EMPTY : kept.keyDigest());
             step.submit(step.newCall(Operation.CAPTURE, request.aimedAt(hold)));
-            step.hold = step.hold.ofConfirmedOrder();
+            // A replay from before the confirmation was no decision to pay for a capture that fails.
+            step.hold = step.hold.heldIn(step.replay).ofConfirmedOrder();
             step.amend(new FollowingUp(hold, null));
         }
     }
@@ -119,7 +120,7 @@ public final class StepWork {
                 step.rules.effect().undo,
                 CallRequest.toNote(wanted.decision(), wanted.keyDigest(), wanted.mayBeBooked())
                         .withTotal(wanted.total(), wanted.currency()),
-                wanted.decision().noteKey(step.tx.timeline(), wanted.number())));
+                wanted.decision().noteKey(step.tx.timeline(), wanted.number(), wanted.steps())));
     }
 
     void start(CallRequest request) {

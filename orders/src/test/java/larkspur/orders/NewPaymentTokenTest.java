@@ -25,7 +25,6 @@ class NewPaymentTokenTest {
                 .toByteString());
 
         bench.ask(replay(failed, "tok_new"));
-        bench.payment.answer("no_hold");
         bench.payment.answer("nothing");
 
         assertPaidWith("tok_new", failed);
@@ -51,6 +50,60 @@ class NewPaymentTokenTest {
         bench.payment.abandon(false);
 
         assertThat(bench.ask(replay(order, "tok_new")).getRefusal()).isEqualTo(Refusal.CAPTURE_NOT_FAILED);
+    }
+
+    @Test
+    void theOldCardsHoldIsVoidedAndNotCapturedAgain() {
+        Order failed = refuseCapture();
+
+        bench.ask(replay(failed, "tok_new"));
+
+        assertOldHoldIsVoided();
+        assertPaidWith("tok_new", failed);
+    }
+
+    @Test
+    void aNewTokenOutlastsTheParkingOfItsReplay() {
+        Order failed = refuseCapture();
+        bench.ask(replay(failed, "tok_new"));
+        bench.payment.park(bench.payment.waitingSenders().getFirst().remove());
+        bench.deliverAll();
+
+        bench.ask(replay(failed, ""));
+
+        assertOldHoldIsVoided();
+        assertPaidWith("tok_new", failed);
+    }
+
+    @Test
+    void aReplayFromBeforeTheConfirmationPaysForNoLaterHold() {
+        Order order = bench.place("key");
+        bench.payment.answer("authorized");
+        bench.stock.abandon(false);
+        bench.ask(replay(order, ""));
+        bench.stock.answer("reserved");
+        bench.shipping.answer("booked");
+
+        bench.payment.answer("no_hold");
+
+        assertThat(bench.read(order).getCharge()).isEqualTo(Charge.FAILED);
+        assertThat(bench.payment.calls).isEmpty();
+    }
+
+    private Order refuseCapture() {
+        Order order = bench.place("key");
+        bench.payment.answer("authorized");
+        bench.stock.answer("reserved");
+        bench.shipping.answer("booked");
+        bench.payment.refuse("400");
+        bench.deliverAll();
+        return order;
+    }
+
+    private void assertOldHoldIsVoided() {
+        bench.deliverAll();
+        assertThat(bench.payment.calls).map(RulesBench.Sent::operation).containsExactly("void");
+        bench.payment.answer("voided");
     }
 
     private void assertPaidWith(String token, Order order) {

@@ -11,6 +11,7 @@ import larkspur.intake.v1.Charge;
 import larkspur.intake.v1.HistoryEntry;
 import larkspur.intake.v1.Job;
 import larkspur.intake.v1.Order;
+import larkspur.intake.v1.PendingChange;
 import larkspur.intake.v1.Refusal;
 import larkspur.intake.v1.Reply;
 import larkspur.intake.v1.Request;
@@ -25,7 +26,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A cancellation or a dismissal is shown, answered and carried out only once a provider has a note of it. */
+/** A cancellation or a dismissal shows as pending, and is answered and carried out only once a provider has a note of it. */
 class NotesTest {
     private final RulesBench bench = new RulesBench(1, 1000);
 
@@ -39,7 +40,7 @@ class NotesTest {
         assertThat(bench.payment.calls)
                 .map(sent -> CallRequest.in(sent.call()).reason())
                 .containsExactly(Decision.DISMISSED);
-        assertThat(bench.read(failed)).isEqualTo(failed);
+        assertThat(bench.read(failed)).isEqualTo(awaiting(failed, PendingChange.Kind.DISMISSAL));
         assertThat(deadLetters()).isOne();
 
         bench.payment.takeNotes();
@@ -66,7 +67,7 @@ class NotesTest {
 
         assertThat(bench.ask(cancel(stuck)).getRefusal()).isEqualTo(Refusal.NOT_NOTED);
         bench.deliverAll();
-        assertThat(bench.read(stuck)).isEqualTo(stuck);
+        assertThat(bench.read(stuck)).isEqualTo(awaiting(stuck, PendingChange.Kind.CANCELLATION));
         assertThat(bench.payment.calls).as("no real undo yet").isEqualTo(bench.payment.notes());
 
         (payments ? bench.payment : bench.shipping).takeNotes();
@@ -239,5 +240,12 @@ class NotesTest {
 
     private static Request.Builder replay(Order order) {
         return Request.newBuilder().setReplay(RulesBench.nameOf(order));
+    }
+
+    private static Order awaiting(Order order, PendingChange.Kind kind) {
+        return order.toBuilder()
+                .setVersion(order.getVersion() + 1)
+                .addPendingChanges(PendingChange.newBuilder().setKind(kind))
+                .build();
     }
 }

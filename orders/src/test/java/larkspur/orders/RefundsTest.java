@@ -26,13 +26,14 @@ class RefundsTest {
     }
 
     @Test
-    void aRefundIsShownAndPaidOnlyOnceTheProviderHasItsNote() {
+    void aRefundIsShownAtOnceAndPaidOnlyOnceTheProviderHasItsNote() {
         charge();
         Order charged = bench.read(order);
 
         assertThat(bench.ask(refund("a", 500)).getRefusal()).isEqualTo(Refusal.NOT_NOTED);
         bench.deliverAll();
-        assertThat(bench.read(order)).isEqualTo(charged);
+        assertThat(statuses()).containsExactly(Refund.Status.PENDING);
+        assertThat(bench.read(order).getVersion()).isEqualTo(charged.getVersion() + 1);
         assertThat(bench.payment.calls).map(Sent::operation).containsExactly("void");
         assertThat(bench.ask(refund("b", TOTAL)).getRefusal()).isEqualTo(Refusal.REFUND_TOO_LARGE);
 
@@ -40,7 +41,7 @@ class RefundsTest {
         assertThat(statuses()).containsExactly(Refund.Status.PENDING);
         bench.payment.answer("refunded");
         assertThat(statuses()).containsExactly(Refund.Status.REFUNDED);
-        assertThat(bench.read(order).getVersion()).isEqualTo(charged.getVersion() + 2);
+        assertThat(bench.read(order).getVersion()).isEqualTo(charged.getVersion() + 3);
     }
 
     @Test

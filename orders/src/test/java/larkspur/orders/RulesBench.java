@@ -230,7 +230,11 @@ public final class RulesBench {
         }
 
         public void hear(Envelope event) {
-            service.onEvent(this, new Message(subject(event.getSubject()), event));
+            Message message = new Message(subject(event.getSubject()), event);
+            service.recovery()
+                    .filter(recovery -> recovery.isOutcome(message))
+                    .ifPresentOrElse(
+                            recovery -> recovery.onOutcome(this, message), () -> service.onEvent(this, message));
         }
 
         /** From now until {@link #spill}, a state that changes stays out of its row, as while a call is in flight. */

@@ -25,13 +25,13 @@ class ShipmentsTest {
     }
 
     @Test
-    void eachShipmentRaisesTheVersionByOneBeforeAndAfterTheCapture() {
+    void eachShipmentRaisesTheVersionForItsWishAndItsNoteBeforeAndAfterTheCapture() {
         confirm();
         long confirmed = bench.read(order).getVersion();
 
-        assertThat(add(2, "JD02").getOrder().getVersion()).isEqualTo(confirmed + 1);
+        assertThat(add(2, "JD02").getOrder().getVersion()).isEqualTo(confirmed + 2);
         bench.payment.answer("captured");
-        assertThat(add(1, "JD01").getOrder().getVersion()).isEqualTo(confirmed + 3);
+        assertThat(add(1, "JD01").getOrder().getVersion()).isEqualTo(confirmed + 5);
 
         assertThat(bench.read(order).getShipmentsList())
                 .map(Shipment::getTrackingNumber)
@@ -61,7 +61,7 @@ class ShipmentsTest {
     }
 
     @Test
-    void shipmentsAreNotedOneAtATimeAndShownOnlyThen() {
+    void shipmentsAreNotedOneAtATimeAndArePendingUntilThen() {
         confirm();
         Order before = bench.read(order);
 
@@ -70,7 +70,11 @@ class ShipmentsTest {
         assertThat(ask(2, "other", false).getRefusal()).isEqualTo(Refusal.KEY_REUSED);
         bench.deliverAll();
 
-        assertThat(bench.read(order)).isEqualTo(before);
+        assertThat(bench.read(order).getShipmentsList()).isEmpty();
+        assertThat(bench.read(order).getVersion()).isEqualTo(before.getVersion() + 2);
+        assertThat(bench.read(order).getPendingChangesList())
+                .map(change -> change.getShipment().getTrackingNumber())
+                .containsExactly("JD01", "JD02");
         assertThat(bench.shipping.notes()).hasSize(1);
         bench.shipping.answer("nothing");
         assertThat(bench.read(order).getShipmentsList())

@@ -20,6 +20,7 @@ import larkspur.intake.v1.HistoryEntry.Outcome;
 import larkspur.intake.v1.Hold;
 import larkspur.intake.v1.Order;
 import larkspur.intake.v1.OrderPage;
+import larkspur.intake.v1.PendingChange;
 import larkspur.intake.v1.Shipment;
 import larkspur.intake.v1.Status;
 
@@ -51,6 +52,10 @@ final class OrderJson {
     private static final byte[] REFUNDS = fragment(",'refunds':[");
     private static final byte[] AMOUNT = fragment(",'amount':");
     private static final Words<Refund.Status> REFUND_STATUS = new Words<>(Refund.Status.class, ",'status':");
+    private static final byte[] PENDING_CHANGES = fragment(",'pending_changes':[");
+    private static final Words<PendingChange.Kind> KIND = new Words<>(PendingChange.Kind.class, "{'kind':");
+    private static final byte[] REFUND = fragment(",'refund':");
+    private static final byte[] SHIPMENT = fragment(",'shipment':");
     private static final byte[] HISTORY = fragment(",'history':[");
     /** By step, each entry up to its time. */
     private static final List<Words<Outcome>> ENTRIES = IntStream.rangeClosed(0, Step.DONE_VALUE)
@@ -119,6 +124,9 @@ final class OrderJson {
         basket.address();
         shipments(order.getShipmentsList());
         refunds(order.getRefundsList());
+        if (order.getPendingChangesCount() > 0) {
+            pendingChanges(order.getPendingChangesList());
+        }
         history(order);
     }
 
@@ -136,10 +144,30 @@ final class OrderJson {
     private void shipments(List<Shipment> shipments) {
         json.raw(SHIPMENTS);
         for (int i = 0; i < shipments.size(); i++) {
-            json.beforeEntry(i).raw(CARRIER).string(shipments.get(i).getCarrier());
-            json.raw(TRACKING_NUMBER)
-                    .string(shipments.get(i).getTrackingNumber())
-                    .raw('}');
+            json.beforeEntry(i);
+            shipment(shipments.get(i));
+        }
+        json.raw(']');
+    }
+
+    private void shipment(Shipment shipment) {
+        json.raw(CARRIER).string(shipment.getCarrier());
+        json.raw(TRACKING_NUMBER).string(shipment.getTrackingNumber()).raw('}');
+    }
+
+    private void pendingChanges(List<PendingChange> changes) {
+        json.raw(PENDING_CHANGES);
+        for (int i = 0; i < changes.size(); i++) {
+            PendingChange change = changes.get(i);
+            json.beforeEntry(i).raw(KIND.of(change.getKind()));
+            if (!change.getRefund().isEmpty()) {
+                json.raw(REFUND).string(change.getRefund());
+            }
+            if (change.hasShipment()) {
+                json.raw(SHIPMENT);
+                shipment(change.getShipment());
+            }
+            json.raw('}');
         }
         json.raw(']');
     }

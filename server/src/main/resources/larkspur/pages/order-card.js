@@ -49,9 +49,10 @@ function refunds({ refunds = [], currency }) {
   return rows.length > 0 ? html`<dt>Refunds</dt><dd>${rows}</dd>` : "";
 }
 
-function tracking({ tracking_number, shipments = [] }) {
+function tracking({ tracking_number, shipments = [], pending_changes = [] }) {
+  const coming = pending_changes.flatMap((change) => change.shipment ?? []);
   const booked = tracking_number && !shipments.some((each) => each.tracking_number === tracking_number);
-  const rows = [...(booked ? [{ tracking_number }] : []), ...shipments].map(
+  const rows = [...(booked ? [{ tracking_number }] : []), ...shipments, ...coming].map(
     (each) => html`<div><bdi>${each.carrier}</bdi> <code>${each.tracking_number}</code></div>`,
   );
   return rows.length > 0 ? html`<dt>Tracking</dt><dd>${rows}</dd>` : "";

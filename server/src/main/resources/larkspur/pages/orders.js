@@ -4,7 +4,7 @@ import { counted, moment, money } from "./format.js";
 import { pause, request, tabSecret, url } from "./http.js";
 import { html, render } from "./lit-html.js";
 import { message, receipt, steps, timeline } from "./order-card.js";
-import { isFinal, mayChange, standing } from "./wording.js";
+import { awaits, isFinal, mayChange, standing } from "./wording.js";
 
 const PAGE = 10;
 /** A browser opens six connections to a server, and each waiting read holds one. The other open orders are polled. */
@@ -53,6 +53,7 @@ function takeToken() {
       wanted: Number(fragment.get("orders")),
       offered: fragment.get("offer")?.split(",") ?? [],
       shopSaid: new Map(),
+      refunding: null,
     };
   }
   if (account) {
@@ -70,14 +71,41 @@ function tellShop() {
 
 /** A customer's token only reads, so a cancellation or a refund is asked of the shop that frames this page, if it offers that. */
 function askingShop(order) {
-  const refundable = order.charge === "charged" && order.refunds.length === 0;
-  const [ask, words] = !isFinal(order) ? ["cancel", "Cancel order"] : refundable ? ["refund", "Get a refund"] : [];
-  const said = account.shopSaid.get(order.id);
-  return html`${
-    account.offered.includes(ask)
-      ? html`<div><button @click=${() => parent.postMessage({ ask, order: order.id }, "*")}>${words}</button></div>`
-      : ""
-  }${said ? html`<p class="notice warn" role="alert">${said}</p>` : ""}`;
+  const offers = (ask) => account.offered.includes(ask);
+  const cancellable = offers("cancel") && !isFinal(order) && !awaits(order, "cancellation");
+  const refundable = offers("refund") && order.charge === "charged" && order.refunds.length === 0;
+  // Once the order shows the change, the shop's doubt about it is out of date.
+  const shown = order.status === "cancelled" || awaits(order, "cancellation") || order.refunds.length > 0;
+  const said = !shown && account.shopSaid.get(order.id);
+  return html`${cancellable ? html`<div><button @click=${() => askShop("cancel", order)}>Cancel order</button></div>` : ""}
+    ${refundable ? refundOffer(order) : ""}${said ? html`<p class="notice warn" role="alert">${said}</p>` : ""}`;
+}
+
+/** The first button appears where Cancel was, so it only asks. It then stays, so that a second click there can't land on the answer. */
+function refundOffer(order) {
+  const open = account.refunding === order.id;
+  const show = (id) => {
+    account.refunding = id;
+    draw();
+  };
+  const answer = (event, yes) => {
+    event.target.closest("article").focus();
+    show(null);
+    if (yes) {
+      askShop("refund", order);
+    }
+  };
+  const question = html`<p>Refund all ${money(order.total, order.currency)} to your card? This can't be undone.</p>
+    <div class="row">
+      <button @click=${(event) => answer(event, false)}>No, go back</button>
+      <button class="filled bad" @click=${(event) => answer(event, true)}>Yes, refund it</button>
+    </div>`;
+  return html`<div><button aria-expanded=${open} @click=${() => show(order.id)}>Get a refund</button></div>
+    ${open ? question : ""}`;
+}
+
+function askShop(ask, order) {
+  parent.postMessage({ ask, order: order.id }, "*");
 }
 
 function hearShop({ source, data }) {

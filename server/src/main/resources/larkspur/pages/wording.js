@@ -55,7 +55,12 @@ function isFree(order) {
 export function mayChange(order) {
   const toBePaid = order.status === "confirmed" && !isFree(order);
   const unsettled = toBePaid ? order.charge !== "charged" : !isFinal(order) || order.hold !== "none";
-  return unsettled || refundSum(order, "pending") > 0;
+  return unsettled || refundSum(order, "pending") > 0 || Boolean(order.pending_changes);
+}
+
+/** Whether such a change has been asked for, and will take effect once a provider has a note of it. */
+export function awaits({ pending_changes = [] }, kind) {
+  return pending_changes.some((change) => change.kind === kind);
 }
 
 export function refundSum({ refunds = [] }, status) {
@@ -64,6 +69,9 @@ export function refundSum({ refunds = [] }, status) {
 
 /** The tone, a word or two for the badge, and what is going on. */
 export function standing(order) {
+  if (awaits(order, "cancellation")) {
+    return { tone: "plain", badge: "Being cancelled", headline: "We're cancelling your order." };
+  }
   const reason = DECLINES.get(order.decline_code) ?? REASONS[order.reason];
   switch (order.status) {
     case "confirmed":
@@ -87,6 +95,9 @@ export function standing(order) {
 
 /** What happens next; empty if the headline says it all. */
 export function outlook(order, nowMs) {
+  if (awaits(order, "cancellation")) {
+    return "";
+  }
   if (order.status === "stuck") {
     const cause = REASONS[order.reason]?.replace("isn't", "wasn't") ?? "";
     const restart =

@@ -15,6 +15,7 @@ import static larkspur.verify.checks.Promise.P16;
 import static larkspur.verify.checks.Promise.P17;
 import static larkspur.verify.checks.Promise.P18;
 import static larkspur.verify.checks.Promise.P2;
+import static larkspur.verify.checks.Promise.P29;
 import static larkspur.verify.checks.Promise.P3;
 import static larkspur.verify.checks.Promise.P4;
 import static larkspur.verify.checks.Promise.P5;
@@ -22,6 +23,7 @@ import static larkspur.verify.checks.Promise.P6;
 
 import java.util.stream.Stream;
 import larkspur.load.v1.SeenOrder;
+import larkspur.load.v1.SeenRefund;
 import org.junit.jupiter.api.DynamicTest;
 import org.junit.jupiter.api.TestFactory;
 
@@ -52,6 +54,31 @@ class RestoresTest {
                         P2),
                 breaks("the backup had a later order", withALaterOrderWhole(accepted()), P2),
                 breaks("its key is placed again", placedAgain(accepted())));
+    }
+
+    @TestFactory
+    Stream<DynamicTest> lostRefunds() {
+        return Stream.of(
+                breaks(
+                        "it awaited its note",
+                        showsARefund(true).end(anew(confirmed())).recovered()),
+                breaks(
+                        "it had its note",
+                        showsARefund(false).end(anew(confirmed())).recovered(),
+                        P29),
+                breaks(
+                        "there was no recovery",
+                        showsARefund(true).end(confirmed().setVersion(52)),
+                        P29));
+    }
+
+    private static Story showsARefund(boolean awaitsNote) {
+        SeenRefund.Builder refund = SeenRefund.newBuilder()
+                .setId("ref_1")
+                .setAmount(1)
+                .setStatus("pending")
+                .setAwaitsNote(awaitsNote);
+        return accepted().served(100).read(1_000, confirmed().setVersion(51).addRefunds(refund));
     }
 
     @TestFactory

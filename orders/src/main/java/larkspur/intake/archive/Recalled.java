@@ -8,6 +8,7 @@ import larkspur.intake.orders.OrderSearches;
 import larkspur.intake.orders.PageRoom;
 import larkspur.intake.orders.StoredOrder;
 import larkspur.intake.orders.Storefront;
+import larkspur.intake.orders.Wishes;
 import larkspur.intake.v1.Charge;
 import larkspur.intake.v1.Copy;
 import larkspur.intake.v1.Order;
@@ -16,6 +17,7 @@ import larkspur.intake.v1.Reply;
 import larkspur.intake.v1.Request;
 import larkspur.intake.v1.Restore;
 import larkspur.intake.v1.Status;
+import larkspur.intake.v1.Verb;
 
 /** Completes a reply that came with a lookup. An archived order is final and has no dead letter, and changes only by coming back to the nodes. */
 public final class Recalled {
@@ -89,7 +91,8 @@ public final class Recalled {
                     ? recall(reply, found.getFirst())
                     : Storefront.refuse(Refusal.NOT_CONFIRMED);
         } else if (reply.getRepeated()) {
-            whole = Reply.newBuilder().setOrder(order).setRepeated(true);
+            Verb verb = request.hasCancel() ? Verb.CANCEL : request.hasDismiss() ? Verb.DISMISS : Verb.REPLAY;
+            whole = Wishes.outcome(verb, order).setRepeated(true);
         } else if (request.hasCancel() && order.getStatus() != Status.CANCELLED) {
             whole = Storefront.refuse(Refusal.NOT_CANCELLABLE);
         } else if (!request.getPaymentToken().isEmpty()) {

@@ -7,11 +7,10 @@ import java.util.List;
 import java.util.Optional;
 import larkspur.events.OrderRef;
 import larkspur.intake.orders.StoredOrder;
+import larkspur.intake.orders.Wishes;
 import larkspur.intake.tables.Tables;
 import larkspur.intake.v1.Job;
 import larkspur.intake.v1.JobBook;
-import larkspur.intake.v1.Status;
-import larkspur.intake.v1.Verb;
 import larkspur.spi.Bytes;
 import larkspur.spi.Transaction;
 
@@ -63,10 +62,10 @@ final class AwaitedNotes {
         return entry.getAwaiting() < before;
     }
 
-    /** Recovery may have found that an order was charged, and so have overruled the wish to cancel it. */
+    /** Recovery may have found that an order was charged, and so have overruled the wish to cancel or dismiss it. */
     private static void count(Job.Builder job, Optional<StoredOrder> order, long letters) {
-        if (job.getSpec().getVerb() == Verb.CANCEL
-                && order.filter(found -> found.status() != Status.CANCELLED).isPresent()) {
+        if (order.filter(found -> !Wishes.tookEffect(job.getSpec().getVerb(), found.show()))
+                .isPresent()) {
             job.setRefused(job.getRefused() + letters);
         } else {
             job.setDone(job.getDone() + letters);

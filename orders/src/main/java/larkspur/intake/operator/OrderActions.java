@@ -4,6 +4,7 @@ import java.util.Optional;
 import larkspur.intake.orders.OperatorCommands;
 import larkspur.intake.orders.StoredOrder;
 import larkspur.intake.orders.Storefront;
+import larkspur.intake.orders.Wishes;
 import larkspur.intake.v1.Action;
 import larkspur.intake.v1.OrderName;
 import larkspur.intake.v1.Refusal;
@@ -30,7 +31,10 @@ public final class OrderActions {
             }
             return elsewhere.setRepeated(repeated);
         }
-        if (repeated || request.getWished()) {
+        if (request.getWished()
+                || (repeated
+                        && (order.get().awaitsNote()
+                                || Wishes.tookEffect(verb, order.get().show())))) {
             return outcome(verb, order.get()).setRepeated(repeated);
         }
         boolean changesNothing = order.get().awaitsNote()
@@ -40,7 +44,9 @@ public final class OrderActions {
         if (refusal.isPresent()) {
             return refuse(refusal.get(), order.get());
         }
-        ActionKeys.add(tx, keyed);
+        if (!repeated) {
+            ActionKeys.add(tx, keyed);
+        }
         if (!changesNothing && !request.getByStorefront()) {
             ActionLog.record(
                     tx, Action.newBuilder().setVerb(verb).setOrder(name).setSequence(request.getAfterAction()));
@@ -62,7 +68,7 @@ public final class OrderActions {
     private static Reply.Builder outcome(Verb verb, StoredOrder order) {
         return verb != Verb.REPLAY && order.awaitsNote()
                 ? refuse(Refusal.NOT_NOTED, order)
-                : Reply.newBuilder().setOrder(order.show());
+                : Wishes.outcome(verb, order.show());
     }
 
     private static Reply.Builder refuse(Refusal refusal, StoredOrder order) {

@@ -62,6 +62,11 @@ final class History {
         return false;
     }
 
+    static boolean has(OrderState order, Step step, Outcome outcome) {
+        return Arrays.stream(order.history)
+                .anyMatch(entry -> stepOf(entry) == step.getNumber() && outcomeOf(entry) == outcome);
+    }
+
     static void add(OrderState order, Step step, Outcome outcome, long at) {
         long[] history =
                 with(order.history, order.history.length, entry(step, outcome, notBeforeLast(order.history, at)));

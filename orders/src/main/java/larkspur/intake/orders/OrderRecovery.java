@@ -68,6 +68,10 @@ public final class OrderRecovery implements RecoveryRules {
         if (!token.isEmpty()) {
             UndecidedOrders.take(tx, new OrderRef(event.subject().key()), note -> note.setPaymentToken(token));
         }
+        String newToken = Events.newPaymentTokenIn(event);
+        if (!newToken.isEmpty()) {
+            UndecidedOrders.take(tx, new OrderRef(event.subject().key()), note -> note.setNewPaymentToken(newToken));
+        }
     }
 
     @Override
@@ -253,6 +257,7 @@ public final class OrderRecovery implements RecoveryRules {
         }
         StepPlans plans = new StepPlans(ledger);
         if (!(ruling instanceof Ruling.Confirmed)) {
+            plans.dismiss(ledger.dismissedSteps());
             plans.undoAtWarehouse();
         }
         new OrderWork(tx, subject, 0)

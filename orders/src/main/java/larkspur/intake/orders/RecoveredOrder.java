@@ -1,8 +1,11 @@
 package larkspur.intake.orders;
 
+import static java.util.function.Predicate.not;
+
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import larkspur.events.Decision;
 import larkspur.events.Effect;
 import larkspur.events.Holds;
@@ -99,6 +102,7 @@ final class RecoveredOrder {
                 .setCurrency(currency)
                 .setKeyDigest(state.keyDigest)
                 .setPaymentToken(StockChecks.takeToken(order.tx(), order.ref()).orElse(note.getPaymentToken()))
+                .setNewPaymentToken(note.getNewPaymentToken())
                 .setHoldExpiresAt(holdExpiresAt())
                 .setMayRenew(mayRenew)
                 .setFree(state.free)
@@ -139,7 +143,7 @@ final class RecoveredOrder {
             state.replays = state.replays.atLeast(ledger.holdsMade() - 1);
             if (ledger.isCaptured() || stored.charge == Charge.CHARGED) {
                 charged(state);
-            } else if (dismissed || failed) {
+            } else if (dismissed || failed || stored.wishes(Decision.DISMISSED)) {
                 failCapture(state, dismissed);
             } else {
                 dropLettersAndWish(state);
@@ -249,18 +253,32 @@ final class RecoveredOrder {
 
     /** Money and goods are released only once no booking exists, so while one stands the earlier steps wait for shipping's word. */
     private void undo() {
-        boolean dismissed = order.state().trouble.dismissed();
+        OrderState ended = order.state();
+        Wish wish = ended.trouble.wish();
+        List<Step> shown = Stream.of(Step.PAYMENT, Step.STOCK, Step.SHIPPING)
+                .filter(step -> History.has(ended, step, Outcome.DISMISSED)
+                        || (step == Step.PAYMENT && ended.trouble.dismissed()))
+                .toList();
+        List<Step> lost =
+                ledger.dismissedSteps().stream().filter(not(shown::contains)).toList();
+        // A dismissal that has no note yet stands too, and its note is asked for again.
+        List<Step> wished = wish == null
+                ? List.of()
+                : wish.steps().stream().filter(not(lost::contains)).toList();
+        Stream.of(shown, lost, wished).forEach(plans::dismiss);
         plans.undoAtWarehouse();
-        if (!dismissed) {
-            plans.undoAfterBooking(Effect.HOLD);
-        }
+        plans.undoAfterBooking(Effect.HOLD);
         order.change(state -> {
-            dropLettersAndWish(state);
+            DeadLetters.removeIf(order, state, letter -> !wished.contains(letter.getStep()));
+            state.trouble = wished.isEmpty()
+                    ? state.trouble.withoutWish()
+                    : state.trouble.withWish(new Wish(Decision.DISMISSED, wished));
             if (ledger.isHoldReleased()) {
                 release(state);
-            } else if (!dismissed) {
+            } else if (!state.trouble.dismissed()) {
                 showHold(state);
             }
+            Wishes.showDismissed(order, state, lost);
         });
     }
 
@@ -406,7 +424,7 @@ final class RecoveredOrder {
         state.hold = Hold.NONE;
     }
 
-    /** A wish that has no note was never answered. What a dead letter had parked is tried again. */
+    /** The providers' records have overruled any wish, or carried it out. What a dead letter had parked is tried again. */
     private void dropLettersAndWish(OrderState state) {
         DeadLetters.removeAll(order, state);
         state.trouble = state.trouble.withoutWish();

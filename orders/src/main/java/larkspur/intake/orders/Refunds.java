@@ -18,8 +18,8 @@ import larkspur.intake.v1.Reply;
 import larkspur.spi.Transaction;
 
 /**
- * A charged order's refunds. Each is first committed as a wish, which sets its amount aside. It is shown and paid only once the provider
- * has a note of it, so that no restore can forget one that anybody was told of.
+ * A charged order's refunds. Each is first committed as a wish, which sets its amount aside and reads as pending. It is answered and paid only once the provider
+ * has a note of it, so that no restore can forget one that was answered.
  *
  * <pre>
  * wished ──▶ pending ──▶ refunded | failed
@@ -76,23 +76,32 @@ public final class Refunds {
 
     /**
      * Takes the provider's word for the order's refunds, and starts the open ones anew. Recovery has dropped their calls and closed
-     * their keys. A wish that has no note was never answered, and is dropped, since it may have been made in ignorance of the others.
+     * their keys. A wish that has no note has been shown, so it stands, unless the provider has refunds that leave no room for it.
      */
     public static void recover(StoredOrder order, List<Refund> atProvider) {
-        order.changeUnseen(state -> state.refunds = shown(state.refunds));
         for (Refund found : atProvider) {
             if (find(order.state().refunds, found.getId()).map(Refunds::isOpen).orElse(true)) {
                 put(order, found);
             }
         }
+        if (left(order.state()) < 0) {
+            order.changeVisibly(state -> state.refunds = noted(state.refunds));
+        }
+        order.changeUnseen(state -> state.refunds = state.refunds.stream()
+                .map(refund -> refund.toBuilder().clearParkedKey().build())
+                .toList());
         order.state().refunds.stream().filter(Refunds::isOpen).forEach(open -> ask(order, open));
     }
 
-    static List<Refund> shown(List<Refund> refunds) {
+    static List<Refund> noted(List<Refund> refunds) {
         return refunds.stream()
-                .filter(refund -> refund.getStatus() != Refund.Status.WISHED)
+                .filter(refund -> !isWished(refund))
                 .map(refund -> refund.toBuilder().clearParkedKey().build())
                 .toList();
+    }
+
+    static boolean isWished(Refund refund) {
+        return refund.getStatus() == Refund.Status.WISHED;
     }
 
     static boolean isOpen(Refund refund) {
@@ -110,7 +119,7 @@ public final class Refunds {
         if (state.charge != Charge.CHARGED) {
             return RefusalFence.refuse(tx, row, Refusal.NOT_CHARGED);
         }
-        long left = state.total - sum(state.refunds, status -> status != Refund.Status.FAILED);
+        long left = left(state);
         if (left <= 0 || asked > left) {
             return RefusalFence.refuse(tx, row, Refusal.REFUND_TOO_LARGE);
         }
@@ -150,13 +159,21 @@ public final class Refunds {
         order.change(state -> {
             state.refunds = after;
             // Nothing else raises a settled order's version.
-            state.version += shown(after).equals(shown(before)) ? 0 : 1;
+            state.version += statuses(after).equals(statuses(before)) ? 0 : 1;
         });
     }
 
     private static void ask(StoredOrder order, Refund refund) {
         order.publish(
                 new RefundWanted(refund, PackedBasket.currency(order.subject().body())));
+    }
+
+    private static List<Refund.Status> statuses(List<Refund> refunds) {
+        return refunds.stream().map(Refund::getStatus).toList();
+    }
+
+    private static long left(OrderState state) {
+        return state.total - sum(state.refunds, status -> status != Refund.Status.FAILED);
     }
 
     private static long sum(List<Refund> refunds, Predicate<Refund.Status> counted) {

@@ -15,8 +15,8 @@ import larkspur.spi.Transaction;
 /**
  * The parcels of a confirmed order, in the order in which they were reported. One key adds one, and none ever changes.
  *
- * <p>Each is first committed as a wish, and is shown only once the warehouse has a note of it, so that no restore can forget one that
- * anybody was told of. An order has one such note under way at a time, so the warehouse also records their order.
+ * <p>Each is first committed as a wish, and is added only once the warehouse has a note of it, so that no restore can forget one that
+ * was answered. An order has one such note under way at a time, so the warehouse also records their order.
  */
 public final class Shipments {
     /** All their notes must fit into the answer to one look-up, so a shipment counts once for each of its notes. */
@@ -59,15 +59,19 @@ public final class Shipments {
         }
     }
 
-    /** Adds those that the warehouse has and the order lacks. Recovery has dropped any call, and a wish without a note was never answered. */
+    /** Adds those that the warehouse has and the order lacks. Recovery has dropped any call, so the notes of the remaining wishes begin anew. */
     static void recover(StoredOrder order, List<Shipment> atWarehouse) {
-        order.changeUnseen(state -> state.wishedShipments = List.of());
         for (Shipment found : atWarehouse) {
             if (order.status() == Status.CONFIRMED
                     && find(order.state().shipments, found).isEmpty()) {
                 order.changeVisibly(state -> state.shipments = plus(state.shipments, found));
             }
         }
+        order.changeUnseen(state -> state.wishedShipments = state.wishedShipments.stream()
+                .filter(wish -> state.status == Status.CONFIRMED
+                        && find(state.shipments, wish).isEmpty())
+                .toList());
+        order.state().wishedShipments.stream().findFirst().ifPresent(wish -> askForFirstNote(order, wish));
     }
 
     private static Reply.Builder wish(Transaction tx, StoredOrder order, AddShipment request) {
@@ -88,7 +92,7 @@ public final class Shipments {
         if (stale.isPresent()) {
             return stale.get();
         }
-        order.changeUnseen(state -> state.wishedShipments = plus(state.wishedShipments, shipment));
+        order.changeVisibly(state -> state.wishedShipments = plus(state.wishedShipments, shipment));
         if (order.state().wishedShipments.size() == 1) {
             askForFirstNote(order, shipment);
         }
@@ -109,7 +113,8 @@ public final class Shipments {
     }
 
     private static void ask(StoredOrder order, String note) {
-        order.publish(new ShipmentNoteWanted(note, order.state().total, order.currency()));
+        String series = ShipmentNotes.seriesOf(note, order.state().shipments.size());
+        order.publish(new ShipmentNoteWanted(series, order.state().total, order.currency()));
     }
 
     private static Optional<Shipment> find(List<Shipment> shipments, Shipment sameKey) {

@@ -23,6 +23,7 @@ import larkspur.intake.v1.OrderName;
 import larkspur.intake.v1.OrderRow;
 import larkspur.intake.v1.PlaceOrder;
 import larkspur.intake.v1.Status;
+import larkspur.platform.Releases;
 import larkspur.spi.Bytes;
 import larkspur.spi.Layout;
 import larkspur.spi.Rows;
@@ -278,7 +279,12 @@ public final class StoredOrder {
     /** For a caller that has the order's customer and id at hand. */
     Order show(String customer, String id) {
         Overdue.note(this);
-        return view(subject, basket(), customer, id, Attempts.settled(tx, subject.key(), state), Versions.range(tx));
+        Order view =
+                view(subject, basket(), customer, id, Attempts.settled(tx, subject.key(), state), Versions.range(tx));
+        // A leader of release 0.4.0 would show the same version without them.
+        return PendingChanges.anyIn(state) && tx.clusterVersion() >= Releases.VERSION_5
+                ? PendingChanges.addTo(view, state)
+                : view;
     }
 
     public static Order view(Copy archived, int range) {
@@ -314,7 +320,7 @@ public final class StoredOrder {
             view.addHistory(entry);
         }
         if (!state.refunds.isEmpty()) {
-            view.addAllRefunds(Refunds.shown(state.refunds));
+            view.addAllRefunds(Refunds.noted(state.refunds));
         }
         if (!state.shipments.isEmpty()) {
             view.addAllShipments(state.shipments);

@@ -12,30 +12,49 @@ import larkspur.events.v1.Reason;
 import larkspur.events.v1.Step;
 import larkspur.intake.v1.HistoryEntry.Outcome;
 import larkspur.intake.v1.Hold;
+import larkspur.intake.v1.Order;
 import larkspur.intake.v1.OrderRow.Letter;
 import larkspur.intake.v1.Refusal;
 import larkspur.intake.v1.Reply;
 import larkspur.intake.v1.Status;
+import larkspur.intake.v1.Verb;
 
 /**
  * Carries a decision out in two steps, so that no restore can forget one that anybody was told of. It is first committed as a wish,
- * which readers don't see. The steps then have their providers take a note of it, and the first answer makes it take effect.
+ * which readers see as a pending change. The steps then have their providers take a note of it, and the first answer makes it take effect.
  *
  * <p>A note may be on its way, so a wish is never withdrawn. While it waits the order is not replayed, and one that is to be cancelled
  * can't end in any other way.
  */
-final class Wishes {
+public final class Wishes {
     private Wishes() {}
 
     static void make(StoredOrder order, Decision decision) {
         List<Step> steps = decision == Decision.DISMISSED
                 ? order.state().trouble.letters().stream().map(Letter::getStep).toList()
                 : List.of();
-        order.changeUnseen(state -> {
+        order.changeVisibly(state -> {
             state.trouble = state.trouble.withWish(new Wish(decision, steps));
             state.replays = state.replays.withMayRenew(false);
         });
         ask(order);
+    }
+
+    /** Whether a request that has no wish left did what it asked. Recovery drops a wish that the providers' records overrule. */
+    public static boolean tookEffect(Verb verb, Order order) {
+        return switch (verb) {
+            case CANCEL -> order.getStatus() == Status.CANCELLED;
+            case DISMISS ->
+                order.getHistoryList().stream().anyMatch(entry -> HistoryEntries.outcomeOf(entry) == Outcome.DISMISSED);
+            case REPLAY, STOP, ERASE, UNRECOGNIZED -> true;
+        };
+    }
+
+    /** The answer to such a request. */
+    public static Reply.Builder outcome(Verb verb, Order order) {
+        return tookEffect(verb, order)
+                ? Reply.newBuilder().setOrder(order)
+                : Storefront.refuse(verb == Verb.CANCEL ? Refusal.NOT_CANCELLABLE : Refusal.NOT_DISMISSIBLE);
     }
 
     /** Asks for the notes of the order's wish. */
@@ -48,7 +67,8 @@ final class Wishes {
                 mayBeBooked(state),
                 state.total,
                 PackedBasket.currency(order.subject().body()),
-                state.free));
+                state.free,
+                wishOf(order).steps()));
     }
 
     /** The other provider's answer comes to an order that has no wish any more. */
@@ -102,14 +122,18 @@ final class Wishes {
         order.change(state -> {
             state.trouble = state.trouble.withoutWish();
             DeadLetters.removeIf(order, state, letter -> steps.contains(letter.getStep()));
-            steps.forEach(step -> History.add(state, step, Outcome.DISMISSED, order.age()));
-            // After any other step's dismissal the void is still to come.
-            if (steps.contains(Step.PAYMENT) && !state.isSettled()) {
-                state.trouble = state.trouble.withDismissed(true);
-                state.hold = state.hold == Hold.HELD ? Hold.UNKNOWN : state.hold;
-            }
+            showDismissed(order, state, steps);
         });
         steps.forEach(step -> order.publish(new Replayed(step, Replayed.Scope.DISMISS, OptionalLong.empty())));
+    }
+
+    static void showDismissed(StoredOrder order, OrderState state, List<Step> steps) {
+        steps.forEach(step -> History.add(state, step, Outcome.DISMISSED, order.age()));
+        // After any other step's dismissal the void is still to come.
+        if (steps.contains(Step.PAYMENT) && !state.isSettled()) {
+            state.trouble = state.trouble.withDismissed(true);
+            state.hold = state.hold == Hold.HELD ? Hold.UNKNOWN : state.hold;
+        }
     }
 
     private static Wish wishOf(StoredOrder order) {

@@ -12,6 +12,7 @@ import larkspur.events.Operation;
 import larkspur.events.Operation.Result;
 import larkspur.events.RefundKeys;
 import larkspur.events.v1.Refund;
+import larkspur.events.v1.Step;
 import larkspur.spi.CallKey;
 import larkspur.spi.UnreadableException;
 import larkspur.spi.v1.Verdict;
@@ -112,6 +113,15 @@ public record Ledger(String order, List<Verdict> calls) {
 
     public boolean hasNote(Decision decision) {
         return calls.stream().anyMatch(call -> call.getReason().equals(decision.word()) || bearsMark(call, decision));
+    }
+
+    /** The steps whose refused calls a note has given up. */
+    public List<Step> dismissedSteps() {
+        return Stream.of(Step.PAYMENT, Step.STOCK, Step.SHIPPING)
+                .filter(step -> calls.stream()
+                        .anyMatch(call -> call.getReason().equals(Decision.DISMISSED.word())
+                                && Decision.names(call.getKey(), step)))
+                .toList();
     }
 
     /** Each refund that any call names. It is pending unless a call of it has a verdict. */

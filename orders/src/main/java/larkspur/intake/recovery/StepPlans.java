@@ -1,9 +1,15 @@
 package larkspur.intake.recovery;
 
+import java.util.Collection;
 import java.util.EnumMap;
+import java.util.EnumSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import larkspur.events.Effect;
 import larkspur.events.v1.RecoveryOutcome;
+import larkspur.events.v1.Step;
 import larkspur.events.v1.StepPlan;
 import larkspur.events.v1.StepPlan.Action;
 import larkspur.spi.Transaction;
@@ -13,6 +19,7 @@ import larkspur.spi.v1.Verdict;
 public final class StepPlans {
     private final Ledger ledger;
     private final Map<Effect, StepPlan> plans = new EnumMap<>(Effect.class);
+    private final Set<Effect> dismissed = EnumSet.noneOf(Effect.class);
 
     public StepPlans(Ledger ledger) {
         this.ledger = ledger;
@@ -37,8 +44,13 @@ public final class StepPlans {
         ledger.standing(effect).ifPresent(made -> put(effect, Action.KEEP, made.getKey()));
     }
 
-    public void undo(Effect effect) {
-        ledger.standing(effect).ifPresent(made -> put(effect, Action.UNDO, made.getKey()));
+    /** An operator has settled these steps' undos by other means, so they are not sent again, and nothing waits for them. */
+    public void dismiss(Collection<Step> steps) {
+        steps.forEach(step -> dismissed.add(List.of(Effect.values()).get(step.getNumber())));
+    }
+
+    private void undo(Effect effect) {
+        toUndo(effect).ifPresent(made -> put(effect, Action.UNDO, made.getKey()));
     }
 
     /** Goods are released only once no booking exists, so while one stands stock waits for shipping's word. */
@@ -48,7 +60,7 @@ public final class StepPlans {
     }
 
     public void undoAfterBooking(Effect effect) {
-        if (ledger.standing(Effect.BOOKING).isPresent()) {
+        if (toUndo(Effect.BOOKING).isPresent() && toUndo(effect).isPresent()) {
             keep(effect);
         } else {
             undo(effect);
@@ -61,6 +73,10 @@ public final class StepPlans {
             outcome.addPlans(plans.getOrDefault(effect, StepPlan.getDefaultInstance()));
         }
         return outcome;
+    }
+
+    private Optional<Verdict> toUndo(Effect effect) {
+        return ledger.standing(effect).filter(_ -> !dismissed.contains(effect));
     }
 
     private void put(Effect effect, Action action, String key) {

@@ -3,7 +3,7 @@ import { label, moment, money, number, parseMoney } from "../format.js";
 import { Failure, newKey, url } from "../http.js";
 import { html } from "../lit-html.js";
 import { message, receipt, steps, timeline } from "../order-card.js";
-import { isFinal, refundSum, standing } from "../wording.js";
+import { awaits, isFinal, refundSum, standing } from "../wording.js";
 import { confirm, VERBS } from "./confirm.js";
 import { badge, empty, orderLink, section, table } from "./parts.js";
 import { acted, api } from "./session.js";
@@ -27,7 +27,8 @@ function search(event) {
 }
 
 function status(order) {
-  return badge(standing(order).tone, label(order.status) + (order.charge === "failed" ? ", not paid" : ""));
+  const remark = awaits(order, "cancellation") ? ", being cancelled" : order.charge === "failed" ? ", not paid" : "";
+  return badge(standing(order).tone, label(order.status) + remark);
 }
 
 function list(customer, page) {
@@ -143,10 +144,11 @@ function detail(order) {
     "Decline code": order.decline_code,
   };
   const dismissed = order.charge === "failed" && order.history.some((entry) => entry.outcome === "dismissed");
-  const refused = order.charge === "failed" && !dismissed;
+  const decided = awaits(order, "cancellation") || awaits(order, "dismissal");
+  const refused = order.charge === "failed" && !dismissed && !decided;
   const allowed = {
-    replay: order.status === "stuck" || refused,
-    cancel: !isFinal(order),
+    replay: (order.status === "stuck" && !decided) || refused,
+    cancel: !isFinal(order) && !decided,
     dismiss: refused,
     refund: refundable(order) > 0,
   };
@@ -157,6 +159,7 @@ function detail(order) {
       "State",
       html`<dl class="facts">${Object.entries(facts).map(([name, value]) => html`<dt>${name}</dt><dd>${value ?? "–"}</dd>`)}</dl>
       ${dismissed ? html`<p>An operator has dismissed this order's capture, so it stays unpaid.</p>` : ""}
+      ${awaits(order, "dismissal") ? html`<p>A dismissal takes effect once the provider has a note of it.</p>` : ""}
       ${actions.length > 0 ? html`<div class="row">${actions}</div>` : ""}`,
       `version ${order.version}`,
     )}

@@ -1,6 +1,7 @@
 package larkspur.load.history;
 
 import java.time.DateTimeException;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -100,6 +101,7 @@ public final class OrderJson {
     private static SeenOrder order(JsonParser in) {
         SeenOrder.Builder order = SeenOrder.newBuilder();
         Contents.Builder contents = Contents.newBuilder();
+        Set<String> awaitingNotes = Set.of();
         while (nextField(in)) {
             switch (in.currentName()) {
                 case "id" -> order.setId(text(in));
@@ -123,6 +125,7 @@ public final class OrderJson {
                         order.addRefunds(refund(in));
                     }
                 }
+                case "pending_changes" -> awaitingNotes = refundsAmong(in);
                 case "shipments" -> {
                     while (in.nextToken() == JsonToken.START_OBJECT) {
                         order.addShipments(shipment(in));
@@ -146,11 +149,29 @@ public final class OrderJson {
                 default -> in.skipChildren();
             }
         }
+        for (int index = 0; index < order.getRefundsCount(); index++) {
+            order.getRefundsBuilder(index)
+                    .setAwaitsNote(
+                            awaitingNotes.contains(order.getRefunds(index).getId()));
+        }
         Contents shown = contents.build();
         return order.setBasketLost(shown.getLinesCount() == 0)
                 .setErased(!shown.hasShipTo() && shown.getLinesCount() > 0 && shown.equals(erased(shown)))
                 .setContentsDigest(digest(shown))
                 .build();
+    }
+
+    private static Set<String> refundsAmong(JsonParser changes) {
+        Set<String> ids = new HashSet<>();
+        while (changes.nextToken() == JsonToken.START_OBJECT) {
+            while (nextField(changes)) {
+                if (changes.currentName().equals("refund")) {
+                    ids.add(text(changes));
+                }
+                changes.skipChildren();
+            }
+        }
+        return ids;
     }
 
     private static SeenShipment shipment(JsonParser in) {

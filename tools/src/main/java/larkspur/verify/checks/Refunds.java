@@ -16,11 +16,17 @@ import larkspur.simulators.v1.Call;
 import larkspur.verify.evidence.OrderEvidence;
 import larkspur.verify.evidence.Sighting;
 import larkspur.verify.evidence.State;
+import org.jspecify.annotations.Nullable;
 
 /** P29: one key makes one refund, which is paid once, is shown truly and for good, and never takes the order past what was captured. */
 final class Refunds {
-    /** A refund as one answer showed it. */
-    private record Told(SeenRefund refund, Exchange via) {}
+    /**
+     * A refund as one answer showed it.
+     *
+     * @param with its order in that answer, or null if the answer was to its own request
+     */
+    private record Told(
+            SeenRefund refund, Exchange via, @Nullable Sighting with) {}
 
     private final OrderEvidence order;
     private final Terms terms;
@@ -39,11 +45,11 @@ final class Refunds {
                 .toList();
         requests.stream()
                 .filter(Exchange::hasRefund)
-                .forEach(request -> told.add(new Told(request.getRefund(), request)));
+                .forEach(request -> told.add(new Told(request.getRefund(), request, null)));
         for (State state : order.states()) {
             state.order()
                     .getRefundsList()
-                    .forEach(refund -> told.add(new Told(refund, state.first().via())));
+                    .forEach(refund -> told.add(new Told(refund, state.first().via(), state.first())));
         }
     }
 
@@ -173,6 +179,7 @@ final class Refunds {
         order.states().stream()
                 .map(State::last)
                 .filter(later -> terms.before(earlier.via().getAnsweredMicros(), later.sentMicros()))
+                .filter(later -> !mayBeLostInRestore(earlier, later))
                 .filter(later -> later.order().getRefundsList().stream()
                         .noneMatch(is -> is.getId().equals(was.getId())
                                 && is.getAmount() == was.getAmount()
@@ -180,6 +187,13 @@ final class Refunds {
                                         || was.getStatus().equals(is.getStatus()))))
                 .findFirst()
                 .ifPresent(later -> flag(describe(earlier) + ", and then " + Words.of(later) + " without that"));
+    }
+
+    /** Only its note makes a refund outlast a restore. */
+    private boolean mayBeLostInRestore(Told earlier, Sighting later) {
+        return earlier.refund().getAwaitsNote()
+                && earlier.with() != null
+                && terms.recoveries().separate(earlier.with(), later);
     }
 
     private void checkEnd() {

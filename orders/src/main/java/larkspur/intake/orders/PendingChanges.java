@@ -1,0 +1,43 @@
+package larkspur.intake.orders;
+
+import java.util.List;
+import larkspur.events.Decision;
+import larkspur.events.v1.Refund;
+import larkspur.intake.v1.Order;
+import larkspur.intake.v1.PendingChange.Kind;
+import larkspur.intake.v1.Shipment;
+
+/** Shows the changes that wait for a provider's note. They take effect unasked, so somebody who could not see one would make it twice. */
+final class PendingChanges {
+    private PendingChanges() {}
+
+    static boolean anyIn(OrderState state) {
+        return state.trouble.wish() != null
+                || !state.wishedShipments.isEmpty()
+                || (!state.refunds.isEmpty() && !wishedRefunds(state).isEmpty());
+    }
+
+    static Order addTo(Order order, OrderState state) {
+        Order.Builder view = order.toBuilder().clearRefunds();
+        if (state.trouble.wish() != null) {
+            view.addPendingChangesBuilder()
+                    .setKind(state.wishes(Decision.CANCELLED) ? Kind.CANCELLATION : Kind.DISMISSAL);
+        }
+        for (Refund refund : state.refunds) {
+            view.addRefunds(refund.toBuilder()
+                    .clearParkedKey()
+                    .setStatus(Refunds.isOpen(refund) ? Refund.Status.PENDING : refund.getStatus()));
+        }
+        for (Refund refund : wishedRefunds(state)) {
+            view.addPendingChangesBuilder().setKind(Kind.REFUND).setRefund(refund.getId());
+        }
+        for (Shipment shipment : state.wishedShipments) {
+            view.addPendingChangesBuilder().setKind(Kind.SHIPMENT).setShipment(shipment);
+        }
+        return view.build();
+    }
+
+    private static List<Refund> wishedRefunds(OrderState state) {
+        return state.refunds.stream().filter(Refunds::isWished).toList();
+    }
+}
