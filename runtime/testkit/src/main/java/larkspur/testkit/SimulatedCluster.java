@@ -35,6 +35,8 @@ public final class SimulatedCluster {
 
     private static final long SLOWEST_USUAL_SYNC_NANOS = 400_000;
 
+    private static final int LONGEST_STALL_MILLIS = 300;
+
     private record Running(SimulatedProcess process, Stores stores) {}
 
     /** A process whose node has been started again elsewhere while it still ran, with the disk that it kept. */
@@ -174,7 +176,9 @@ public final class SimulatedCluster {
                 syncDelays.getOrDefault(process.node(), Duration.ZERO).toNanos()
                         + random.nextLong(SLOWEST_USUAL_SYNC_NANOS),
                 () -> {
-                    if (process.isAlive()) {
+                    if (process.isAlive() && disk(process.node()).isAboutToFail() && random.nextBoolean()) {
+                        process.runInStall(Duration.ofMillis(random.nextInt(1, LONGEST_STALL_MILLIS)), task);
+                    } else if (process.isAlive()) {
                         task.run();
                     }
                 });

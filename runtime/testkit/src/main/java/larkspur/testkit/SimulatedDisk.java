@@ -24,6 +24,15 @@ public final class SimulatedDisk implements Disk {
         private static final long serialVersionUID = 1;
     }
 
+    /** A call's failure that was asked for. Like the real disk's it is a {@link StorageFailure}, and halts the process if it reaches the loop. */
+    static final class IoError extends StorageFailure {
+        private static final long serialVersionUID = 1;
+
+        IoError(String verb) {
+            super("Could not " + verb + " a file: Input/output error");
+        }
+    }
+
     private record Sector(int offset, ByteString bytes) {}
 
     private final RandomGenerator random;
@@ -32,6 +41,7 @@ public final class SimulatedDisk implements Disk {
     private @Nullable Runnable onCut;
     private boolean syncsLate;
     private boolean failsNextSync;
+    private int changesBeforeError;
     private long capacityBytes = Long.MAX_VALUE;
     private boolean hasRoomForNames = true;
 
@@ -51,9 +61,27 @@ public final class SimulatedDisk implements Disk {
         onCut = killProcess;
     }
 
-    /** Calls off a loss of power that has not come yet. */
+    /** Calls off a loss of power, or an error, that has not come yet. */
     void keepPower() {
         onCut = null;
+        changesBeforeError = 0;
+    }
+
+    /**
+     * The given change from now fails halfway, and later ones work. A write has then written a part, and a sync is as after {@link #failNextSync}.
+     * A name has been changed, as when only the sync of its folder fails.
+     */
+    public void failAtChange(int count) {
+        changesBeforeError = count;
+    }
+
+    static boolean wasAskedFor(@Nullable Throwable failure) {
+        return failure != null
+                && (failure instanceof PowerCut || failure instanceof IoError || wasAskedFor(failure.getCause()));
+    }
+
+    boolean isAboutToFail() {
+        return changesBeforeError > 0;
     }
 
     /** Plants a bug: a sync returns at once, and takes effect only at the file's next write. */
@@ -160,6 +188,7 @@ public final class SimulatedDisk implements Disk {
             throw new StorageFailure("Could not rename " + from + " to " + to);
         }
         moved.forEach(path -> files.put(to + path.substring(from.length()), files.remove(path)));
+        failIfDue("rename");
     }
 
     @Override
@@ -168,6 +197,7 @@ public final class SimulatedDisk implements Disk {
         if (!files.containsKey(from) || files.putIfAbsent(to, files.get(from)) != null) {
             throw new StorageFailure("Could not link " + from + " to " + to);
         }
+        failIfDue("link");
     }
 
     @Override
@@ -175,6 +205,7 @@ public final class SimulatedDisk implements Disk {
         for (String file : tree(path)) {
             change();
             files.remove(file);
+            failIfDue("delete");
         }
     }
 
@@ -191,6 +222,16 @@ public final class SimulatedDisk implements Disk {
             onCut.run();
             losePower();
             throw new PowerCut();
+        }
+    }
+
+    private boolean isErrorDue() {
+        return changesBeforeError > 0 && --changesBeforeError == 0;
+    }
+
+    private void failIfDue(String verb) {
+        if (isErrorDue()) {
+            throw new IoError(verb);
         }
     }
 
@@ -232,7 +273,14 @@ public final class SimulatedDisk implements Disk {
                 persist();
             }
             change();
-            ByteString bytes = ByteString.copyFrom(buffer);
+            if (isErrorDue()) {
+                put(offset, ByteString.copyFrom(buffer, random.nextInt(buffer.remaining() + 1) * random.nextInt(2)));
+                throw new IoError("write");
+            }
+            put(offset, ByteString.copyFrom(buffer));
+        }
+
+        private void put(long offset, ByteString bytes) {
             long end = offset + bytes.size();
             if (capacityBytes < Long.MAX_VALUE && end > size() && usedBytes() + end - size() > capacityBytes) {
                 throw new DiskFull("No space left on the disk");
@@ -249,10 +297,10 @@ public final class SimulatedDisk implements Disk {
         @Override
         public void sync() {
             change();
-            if (failsNextSync) {
+            if (failsNextSync || isErrorDue()) {
                 failsNextSync = false;
                 unsynced.clear();
-                throw new StorageFailure("Could not sync a file");
+                throw new IoError("sync");
             }
             owesSync = true;
             if (!syncsLate) {

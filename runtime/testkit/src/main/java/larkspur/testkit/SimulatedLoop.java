@@ -6,6 +6,7 @@ import java.util.Queue;
 import java.util.function.Consumer;
 import larkspur.platform.LoadMonitor;
 import larkspur.platform.Loop;
+import larkspur.platform.StorageFailure;
 import org.jspecify.annotations.Nullable;
 
 /** One process's tasks, in the order in which they fell due. */
@@ -18,6 +19,7 @@ final class SimulatedLoop implements Loop {
     };
     private @Nullable LoadMonitor load;
     private long busyUntilNanos;
+    private long handOverNanos;
     private boolean saturated;
     private boolean paused;
     private boolean dead;
@@ -44,7 +46,9 @@ final class SimulatedLoop implements Loop {
 
     @Override
     public void execute(Runnable task) {
-        if (!dead) {
+        if (handOverNanos > 0) {
+            simulation.after(handOverNanos, () -> execute(task));
+        } else if (!dead) {
             due.add(task);
             simulation.after(0, this::runOne);
         }
@@ -64,13 +68,23 @@ final class SimulatedLoop implements Loop {
             wake();
             try {
                 due.remove().run();
-            } catch (SimulatedDisk.PowerCut _) {
-                // The process died in the middle of its task.
+            } catch (SimulatedDisk.PowerCut | StorageFailure failure) {
+                if (!SimulatedDisk.wasAskedFor(failure)) {
+                    throw failure;
+                }
+                // The process died, or halted, in the middle of its task.
                 kill();
             } catch (IllegalStateException halt) {
                 onHalt.accept(halt);
             }
         }
+    }
+
+    /** Runs another thread's work. What that hands to the loop arrives only after the delay. */
+    void hearLate(Duration delay, Runnable work) {
+        handOverNanos = delay.toNanos();
+        work.run();
+        handOverNanos = 0;
     }
 
     void onHalt(Consumer<IllegalStateException> handler) {

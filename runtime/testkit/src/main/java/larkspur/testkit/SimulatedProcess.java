@@ -59,6 +59,12 @@ public final class SimulatedProcess {
         loop.spend(time);
     }
 
+    /** Runs another thread's work on a machine that stalls: the loop is late by this much, and works as long again before it hears the outcome. */
+    void runInStall(Duration stall, Runnable work) {
+        loop.spend(stall);
+        loop.hearLate(stall.multipliedBy(2), work);
+    }
+
     /** Its loop seems never to sleep, as under overload, though its tasks run on time. */
     public void setSaturated(boolean saturated) {
         loop.setSaturated(saturated);

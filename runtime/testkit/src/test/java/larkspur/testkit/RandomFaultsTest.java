@@ -37,6 +37,22 @@ class RandomFaultsTest {
         office.checkEveryReplica();
     }
 
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void oneReplicaSurvivesCallsThatFailHalfway(long seed) {
+        Office office = new Office(seed, 1, Office.TINY);
+        failCallsOften(office);
+        office.checkEveryReplica();
+    }
+
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void threeReplicasSurviveCallsThatFailHalfway(long seed) {
+        Office office = new Office(seed, 3, Office.TINY);
+        failCallsOften(office);
+        office.checkEveryReplica();
+    }
+
     /** Any number of nodes may have damaged rows, as long as one copy is sound. */
     @ParameterizedTest
     @MethodSource("seeds")
@@ -107,6 +123,22 @@ class RandomFaultsTest {
             office.nodes.forEach(node -> office.cluster.losePowerAtChange(node, random.nextInt(1, 4)));
             office.run(0.005);
             office.nodes.forEach(office.cluster::losePower);
+            office.nodes.forEach(office.cluster::start);
+        }
+    }
+
+    /** Half of the rounds begin with the start, and so hit votes. The loss of power shows what had not been stored. */
+    private static void failCallsOften(Office office) {
+        RandomGenerator random = office.simulation.newRandom();
+        for (int round = 0; round < 20; round++) {
+            if (random.nextBoolean()) {
+                office.awaitLeader(0);
+                office.run(random.nextDouble());
+            }
+            int within = 1 << random.nextInt(2, 6);
+            office.nodes.forEach(node -> office.cluster.disk(node).failAtChange(random.nextInt(1, within)));
+            office.run(1);
+            office.nodes.forEach(random.nextBoolean() ? office.cluster::losePower : office.cluster::kill);
             office.nodes.forEach(office.cluster::start);
         }
     }
