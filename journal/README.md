@@ -61,6 +61,7 @@ Each bug that was fixed has its story in [bugs](bugs/).
 - [A restore brings the settings back](restoring-settings.md)
 - [Rolling upgrades, by one cluster version](rolling-upgrades.md)
 - [The feed and the archive as settings, and what they cost outside](live-feed-and-archive.md)
+- [Settings have one writer, and the secret has a past](one-writer-for-settings.md)
 - [Changing a setting without a restart](changing-settings.md)
 - [A decision counts only once a provider has a note of it](notes.md)
 - [The commit mark is gone](no-commit-mark.md)

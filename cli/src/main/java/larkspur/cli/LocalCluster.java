@@ -11,7 +11,9 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import larkspur.certs.Authority;
 import larkspur.directory.ClusterMap;
@@ -20,7 +22,9 @@ import larkspur.directory.v1.NodeRecord;
 import larkspur.node.ClusterSettings;
 import larkspur.node.DataFolder;
 import larkspur.node.JoinClient;
+import larkspur.node.KeyHistory;
 import larkspur.node.NodeCommand;
+import larkspur.platform.ClusterSecret;
 import larkspur.platform.Folders;
 import larkspur.transport.Trust;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +39,7 @@ final class LocalCluster {
     private final Secrets secrets;
     private ClusterPlan plan;
     private boolean founded;
+    private boolean keysCompared;
     private @Nullable Trust trust;
 
     /** Keeps the secrets of the stored cluster, if there is one. */
@@ -168,11 +173,13 @@ final class LocalCluster {
             require(
                     () -> {
                         startNeeded(startup, foundersAlone.hasPassed());
+                        sendNewKeys();
                         return readiness(
                                         plan.withMembers(plan.members().stream().filter(id -> isStarted(id, startup))))
                                 .obstacleToOrders();
                     },
                     startup);
+            sendNewKeys();
             startNeeded(startup, false);
             setStrangersAside(startup, out);
             require(() -> readiness().obstacleToOrders(), startup);
@@ -184,6 +191,38 @@ final class LocalCluster {
             save();
             return startup.keep();
         }
+    }
+
+    /** Once a node can tell, gives the cluster those keys of cluster.json that it has never had. One that it has replaced stays replaced. */
+    private void sendNewKeys() throws InterruptedException {
+        ClusterSecret secret = ClusterSecret.of(secrets.clusterSecret());
+        for (URI url : plan.nodeUrls()) {
+            Api bySecret = new Api(List.of(url), secret.settingsKey(), trust());
+            if (keysCompared || bySecret.peek(url.resolve(SettingsCommand.PATH)).isEmpty()) {
+                continue;
+            }
+            Optional<ClusterMap> map = new JoinClient(secret.current(), trust()).mapOf(url);
+            ClusterSettings options = check();
+            Map<String, String> keys = map.stream()
+                    .flatMap(known -> new KeyHistory(known, secret).unknownIn(options).stream())
+                    .collect(Collectors.toMap(
+                            key -> key.flag, key -> key.textIn(options).replace(' ', ',')));
+            if (!keys.isEmpty()) {
+                var _ = SettingsCommand.change(bySecret, keys);
+            }
+            keysCompared = map.isPresent();
+            if (keysCompared && api().isRefusedBy(url)) {
+                throw new Failure("the operator_key in %s has been replaced. Put the current one there, or a new one"
+                        .formatted(ClusterFile.in(dir)));
+            }
+        }
+    }
+
+    /** Stores these options for the next start. */
+    void keepOptions(Map<String, String> options) throws IOException {
+        plan = new ClusterPlan(
+                plan.founders(), plan.members(), plan.port(), plan.shards(), plan.peerHost(), options, plan.tls());
+        save();
     }
 
     /**

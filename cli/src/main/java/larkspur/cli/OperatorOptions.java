@@ -8,6 +8,8 @@ import java.io.InputStreamReader;
 import java.io.PrintWriter;
 import java.util.function.Consumer;
 import larkspur.load.ClusterOptions;
+import larkspur.platform.ClusterSecret;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -28,6 +30,12 @@ final class OperatorOptions {
 
     Api api() {
         return new Api(cluster.nodes(), cluster.operatorKey(), cluster.trust());
+    }
+
+    /** It reaches only the settings, and needs no operator key. */
+    Api apiBySecret(@Nullable String secret) {
+        return new Api(
+                cluster.nodes(), ClusterSecret.of(cluster.clusterSecret(secret)).settingsKey(), cluster.trust());
     }
 
     /** Standard output gets the result and nothing else. */

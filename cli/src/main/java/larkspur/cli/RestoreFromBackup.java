@@ -23,6 +23,7 @@ import larkspur.directory.Founding;
 import larkspur.node.BackedUpSettings;
 import larkspur.node.BackupBucketOptions;
 import larkspur.node.FolderRestore;
+import larkspur.platform.ClusterSecret;
 import larkspur.platform.Folders;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
@@ -42,6 +43,13 @@ final class RestoreFromBackup {
             description =
                     "The one that the backup was written with. Give it in the environment or in --config. Default: that in D.")
     private @Nullable String clusterSecret;
+
+    @Option(
+            names = "--old-cluster-secret",
+            defaultValue = "",
+            paramLabel = "KEY",
+            description = "Secrets that it has replaced, for the backup's files from before that.")
+    private String oldClusterSecrets = "";
 
     @Option(
             names = "--nodes",
@@ -135,8 +143,11 @@ final class RestoreFromBackup {
         }
         FolderRestore restore = open(clusterSecret, Map.of());
         Founding founding = restore.founding(founders, split(requireNonNullElse(serviceNodes, "")));
-        SortedMap<Integer, Instant> reached =
-                restore.into(founding, settingsOf(restore), Map.of(id, dataDir), clusterSecret);
+        SortedMap<Integer, Instant> reached = restore.into(
+                founding,
+                settingsOf(restore).resealed(ClusterSecret.of(clusterSecret, oldClusterSecrets)),
+                Map.of(id, dataDir),
+                clusterSecret);
         return new Result(
                 List.of(dataDir.toString()),
                 restore.shards(),
@@ -164,6 +175,10 @@ final class RestoreFromBackup {
         FolderRestore restore = open(secret, options);
         Founding founding = restore.founding(founders, split(options.getOrDefault(UpCommand.SERVICE_NODES, "")));
         Secrets secrets = stored.map(Secrets::of).orElseGet(() -> Secrets.freshBut(secret));
+        BackedUpSettings settings = settingsOf(restore)
+                .resealed(ClusterSecret.of(secrets.clusterSecret(), secret + " " + oldClusterSecrets));
+        // Any other folder's cluster.json has keys of its own, by which its commands must get in.
+        boolean isItsOwn = stored.isPresent() && secrets.clusterSecret().equals(secret);
         LocalCluster cluster = new LocalCluster(
                 dir,
                 ClusterPlan.founding(founders, old.port(), founding.shards(), old.peerHost(), options)
@@ -177,7 +192,7 @@ final class RestoreFromBackup {
             try {
                 SortedMap<Integer, Instant> reached = restore.into(
                         founding,
-                        settingsOf(restore),
+                        isItsOwn ? settings : settings.withoutKeys(),
                         IntStream.range(0, founders)
                                 .boxed()
                                 .collect(Collectors.toMap(
@@ -241,7 +256,7 @@ final class RestoreFromBackup {
         }
         return new FolderRestore(
                 bucket.addressOf(from, storedOptions),
-                secret,
+                ClusterSecret.of(secret, oldClusterSecrets),
                 new Restore.Choice(
                         Optional.ofNullable(lineage),
                         before == null ? Long.MAX_VALUE : before.toEpochMilli(),

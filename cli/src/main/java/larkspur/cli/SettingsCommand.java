@@ -9,19 +9,32 @@ import java.nio.file.Files;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
 @Command(name = "settings", description = "Show the cluster's settings, or change some on every node with no restart.")
 final class SettingsCommand implements Callable<Integer> {
-    private static final String PATH = "/v1/settings";
+    static final String PATH = "/v1/settings";
 
     @Mixin
     private OperatorOptions operator;
+
+    @Option(
+            names = "--use-cluster-secret",
+            description = "Get in by the cluster's secret, as when the operator key is lost.")
+    private boolean useSecret;
+
+    @Option(
+            names = "--cluster-secret",
+            paramLabel = "KEY",
+            description = "Without --dir. Or set LARKSPUR_CLUSTER_SECRET.")
+    private @Nullable String secret;
 
     @Parameters(
             paramLabel = "NAME=VALUE",
@@ -31,10 +44,8 @@ final class SettingsCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-        Api api = operator.api();
-        JsonNode current = api.get(PATH);
-        JsonNode settings =
-                changes.isEmpty() ? current : api.patch(PATH, bodyOver(current).toString());
+        Api api = useSecret ? operator.apiBySecret(secret) : operator.api();
+        JsonNode settings = changes.isEmpty() ? api.get(PATH) : change(api, texts());
         operator.print(settings, out -> {
             Table table = new Table("SETTING", "VALUE");
             settings.forEachEntry((name, value) -> table.add(name.replace('_', '-'), value));
@@ -43,25 +54,40 @@ final class SettingsCommand implements Callable<Integer> {
         return ExitCode.OK;
     }
 
-    /** The present values tell each setting's type. The node refuses a value that is not of it. */
-    private ObjectNode bodyOver(JsonNode current) throws IOException {
+    private Map<String, String> texts() throws IOException {
         BufferedReader input = new BufferedReader(new InputStreamReader(System.in, UTF_8));
-        ObjectNode body = Json.MAPPER.createObjectNode();
+        Map<String, String> texts = new LinkedHashMap<>();
         for (var change : changes.entrySet()) {
-            String name = change.getKey().replace('-', '_');
+            String name = fieldOf(change.getKey());
             String text = change.getValue().equals("-") ? input.readLine() : change.getValue();
             if (text == null) {
                 throw operator.refusal("standard input has no line for " + change.getKey());
-            } else if (name.equals("feed_properties") && !text.isEmpty()) {
-                body.put(name, Files.readString(Typed.path(text)));
-            } else if (current.path(name).isNumber()) {
+            }
+            texts.put(
+                    name,
+                    name.equals("feed_properties") && !text.isEmpty() ? Files.readString(Typed.path(text)) : text);
+        }
+        return texts;
+    }
+
+    /** The present values tell each setting's type. The node refuses a value that is not of it. */
+    static JsonNode change(Api api, Map<String, String> texts) throws InterruptedException {
+        JsonNode current = api.get(PATH);
+        ObjectNode body = Json.MAPPER.createObjectNode();
+        texts.forEach((given, text) -> {
+            String name = fieldOf(given);
+            if (current.path(name).isNumber()) {
                 body.put(name, Typed.number(text));
             } else if (current.path(name).isBoolean() && text.matches("true|false")) {
                 body.put(name, Boolean.parseBoolean(text));
             } else {
                 body.put(name, text);
             }
-        }
-        return body;
+        });
+        return api.patch(PATH, body.toString());
+    }
+
+    private static String fieldOf(String nameOrFlag) {
+        return nameOrFlag.replaceFirst("^--", "").replace('-', '_');
     }
 }

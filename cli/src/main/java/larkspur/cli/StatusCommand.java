@@ -77,12 +77,12 @@ final class StatusCommand implements Callable<Integer> {
         describeDifferingOptions(nodes, out);
     }
 
-    private static void describeDifferingOptions(List<NodeStatus> nodes, PrintWriter out) {
+    static void describeDifferingOptions(List<NodeStatus> nodes, PrintWriter out) {
         nodes.stream()
                 .filter(node -> !node.differingOptions().isEmpty())
                 .collect(groupingBy(NodeStatus::differingOptions, TreeMap::new, toList()))
                 .forEach((flags, differing) -> out.printf(
-                        "%s %s started with another %s than the cluster has. The cluster's value counts, and `larkspur settings` shows it.%n",
+                        "%s %s started with another %s than the cluster has. The cluster's value counts, and only `larkspur settings` changes it.%n",
                         differing.size() == 1 ? "Node" : "Nodes",
                         Table.few(differing.stream().map(node -> node.json().path("id"))),
                         flags));

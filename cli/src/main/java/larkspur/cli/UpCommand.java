@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
@@ -190,7 +191,8 @@ final class UpCommand implements Callable<Integer> {
                 }
             }
             PrintWriter out = spec.commandLine().getOut();
-            List<Member> started = new ArrayList<>(cluster.up(out));
+            List<Member> started = new ArrayList<>(
+                    stored.isPresent() ? upAgain(cluster, stored.get().settings(), out) : cluster.up(out));
             if (shards != null && shards != cluster.plan().shards()) {
                 out.println(ShardCount.splitTo(cluster.api(), shards, out).describe());
             }
@@ -203,6 +205,21 @@ final class UpCommand implements Callable<Integer> {
             stored.map(ClusterFile::settings).ifPresent(before -> reportStale(before, cluster, started, out));
         }
         return ExitCode.OK;
+    }
+
+    /** After a failure the earlier options are stored again, so that a repeat of the command still has new ones to send. */
+    private static List<Member> upAgain(LocalCluster cluster, ClusterPlan before, PrintWriter out)
+            throws IOException, InterruptedException {
+        try {
+            List<Member> started = cluster.up(out);
+            UpSettings.send(before.nodeOptions(), cluster.plan().nodeOptions(), cluster.api());
+            return started;
+        } catch (Failure failure) {
+            if (!before.nodeOptions().equals(cluster.plan().nodeOptions())) {
+                cluster.keepOptions(before.nodeOptions());
+            }
+            throw failure;
+        }
     }
 
     private LocalCluster cluster(Optional<ClusterFile> stored) throws IOException {
@@ -330,6 +347,7 @@ final class UpCommand implements Callable<Integer> {
                         : "%d of %d shards are closed"
                                 .formatted(closed, cluster.plan().shards()),
                 ClusterFile.in(dir));
+        StatusCommand.describeDifferingOptions(NodeStatus.all(status), out);
         var versions = new VersionStatus(status);
         if (!versions.isCurrent()) {
             versions.print(out);
@@ -377,9 +395,14 @@ final class UpCommand implements Callable<Integer> {
                 .filter(node -> started.stream().noneMatch(node::isSameAs))
                 .map(Member::name)
                 .collect(Collectors.joining(", "));
-        if (!stale.isEmpty() && !nodeOptions(before.nodeOptions()).equals(before.nodeOptions())) {
+        Map<String, String> options = nodeOptions(before.nodeOptions());
+        boolean needsRestart = Stream.concat(options.keySet().stream(), before.nodeOptions().keySet().stream())
+                .anyMatch(flag -> !UpSettings.isSetting(flag)
+                        && !Objects.equals(
+                                options.get(flag), before.nodeOptions().get(flag)));
+        if (!stale.isEmpty() && needsRestart) {
             out.printf(
-                    "The new settings are stored. To apply them, restart %s one at a time (\"Rolling restart\" in"
+                    "The new options are stored. To apply them, restart %s one at a time (\"Rolling restart\" in"
                             + " docs/deploy.md), or all at once: `larkspur down`, then this command again.%n",
                     stale);
         }

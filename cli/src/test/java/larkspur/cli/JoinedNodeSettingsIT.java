@@ -21,7 +21,7 @@ import tools.jackson.databind.JsonNode;
 
 /** How keys and settings reach the nodes that joined. */
 class JoinedNodeSettingsIT {
-    private static final String NEW_KEY = "a-new-key";
+    private static final String NEW_KEY = "a-new-operator-key";
 
     @TempDir
     Path dir;
@@ -30,8 +30,9 @@ class JoinedNodeSettingsIT {
     void aNodeThatJoinedChecksNoKeyUntilFoundersThatStartLaterGiveItTheNewOne() throws Exception {
         try (var cluster = TestCluster.up(dir, "--shards=1", "--warm-up=0s")) {
             cluster.run("up", "--nodes=4").succeeded();
-            cluster.run("down").succeeded();
+            cluster.kill(3);
             String old = replaceOperatorKey(cluster);
+            cluster.run("down").succeeded();
             startAndAwaitPort(cluster, 3);
             assertThat(status(cluster.url(3), old)).isEqualTo(503);
 
@@ -68,7 +69,7 @@ class JoinedNodeSettingsIT {
     }
 
     @Test
-    void aRollingRestartChangesAnOptionAndOneFounderWithTheOldOneIsNamed() throws Exception {
+    void aLaterUpChangesASettingAndOneFounderWithTheOldOneIsNamed() throws Exception {
         try (var cluster = TestCluster.up(dir, "--shards=4", "--warm-up=0s")) {
             cluster.run("up", "--nodes=4").succeeded();
             for (int founder = 0; founder < TestCluster.NODES; founder++) {
@@ -115,12 +116,12 @@ class JoinedNodeSettingsIT {
                 cluster.startByHand(
                         founder,
                         Map.of(),
-                        word -> word.replace("payment-url=http://127.0.0.1", "payment-url=http://localhost"),
-                        "--backlog-limit=400");
+                        word -> word.replace("payment-url=http://127.0.0.1", "payment-url=http://localhost"));
             }
             await().atMost(Run.PATIENCE).until(() -> Files.readString(log).matches("(?s).*(Took up|Restart it).*"));
             assertThat(log).content().containsPattern("Took up .*payment at .http://localhost");
             cluster.awaitReady(3);
+            cluster.run("settings", "backlog-limit=400").succeeded();
             await().atMost(Run.PATIENCE).until(() -> {
                 JsonNode view = cluster.api().get("/v1/cluster");
                 return view.at("/backlog/limit").asLong() == 400
@@ -140,8 +141,9 @@ class JoinedNodeSettingsIT {
     void aNodeThatJoinedTakesNewKeysAfterAllNodesHaveMovedToOtherAddresses() throws Exception {
         try (var cluster = TestCluster.up(dir, "--shards=4", "--warm-up=0s")) {
             cluster.run("up", "--nodes=4").succeeded();
-            cluster.run("down").succeeded();
+            cluster.kill(3);
             String old = replaceOperatorKey(cluster);
+            cluster.run("down").succeeded();
             UnaryOperator<String> move =
                     word -> word.matches("--(payment|warehouse)-url.*") ? word : word.replace("127.0.0.1", "127.0.0.2");
             IntFunction<URI> moved =
@@ -158,9 +160,11 @@ class JoinedNodeSettingsIT {
         }
     }
 
-    /** In the file that the nodes read. Returns the old one. */
-    private String replaceOperatorKey(TestCluster cluster) throws IOException {
+    /** In the cluster, and in the file that the nodes read. Returns the old one. */
+    private String replaceOperatorKey(TestCluster cluster) throws IOException, InterruptedException {
         String old = cluster.file().path("operator_key").asString();
+        cluster.run("settings", "--use-cluster-secret", "operator-key=" + NEW_KEY)
+                .succeeded();
         Files.writeString(Secrets.file(dir), Files.readString(Secrets.file(dir)).replace(old, NEW_KEY));
         return old;
     }

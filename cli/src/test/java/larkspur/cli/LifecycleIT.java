@@ -35,8 +35,12 @@ class LifecycleIT {
             JsonNode order = shop.awaitField(
                     Storefront.body(shop.place("alice", "key", Basket.PLAIN), 202), "charge", "charged");
 
-            assertThat(cluster.run("up", "--retry-budget=5m").succeeded().out())
+            assertThat(cluster.run("up", "--retry-budget=5m", "--warm-up=0s")
+                            .succeeded()
+                            .out())
                     .contains("restart node-0, node-1, node-2");
+            assertThat(cluster.api().get("/v1/settings").path("retry_budget").asString())
+                    .isEqualTo("5m");
             assertThat(cluster.node(0).path("pid")).isEqualTo(before.at("/nodes/0/pid"));
             cluster.run("up", "--nodes=2").failedWith("3 copies");
             cluster.run("up", "--shards=4").failedWith("24 shards");

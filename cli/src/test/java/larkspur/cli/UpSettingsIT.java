@@ -21,14 +21,14 @@ class UpSettingsIT {
         try (var cluster = TestCluster.up(dir, "--nodes=1", "--shards=1")) {
             String old = cluster.file().path("operator_key").asString();
             Path file = ClusterFile.in(dir);
-            Files.writeString(file, Files.readString(file).replace(old, "new-key, " + old));
+            Files.writeString(file, Files.readString(file).replace(old, "a-new-operator-key, " + old));
 
             cluster.run("up").failedWith("node-0 runs with other keys", "larkspur down");
             cluster.run("down").succeeded();
             cluster.run("up").succeeded();
 
             cluster.run("status", "--operator-key=" + old).succeeded();
-            cluster.run("status", "--operator-key=new-key").succeeded();
+            cluster.run("status", "--operator-key=a-new-operator-key").succeeded();
         }
     }
 
@@ -148,10 +148,9 @@ class UpSettingsIT {
             cluster.run("down").succeeded();
             Path secrets = Secrets.file(dir);
             String secret = cluster.file().path("cluster_secret").asString();
-            Files.writeString(secrets, Files.readString(secrets).replace(secret, "a-new-secret"));
-            for (int id = 0; id < 4; id++) {
-                Files.delete(Path.of(cluster.node(id).path("data_dir").asString(), "cluster"));
-            }
+            Files.writeString(
+                    secrets,
+                    Files.readString(secrets).replace(secret, "a-new-secret") + "old-cluster-secret=" + secret);
             for (int id = 0; id < TestCluster.NODES; id++) {
                 cluster.startByHand(id);
             }

@@ -7,13 +7,18 @@ import java.util.function.Supplier;
 /**
  * The keys that a node knows to be the cluster's now.
  *
+ * @param settings derived from the cluster's secret, and good only for reading and changing the settings
  * @param doubt why the cluster may have other keys too. While there is any, another key waits a little, and gets 503 and not 401
  */
 public record AcceptedKeys(
-        List<String> storefront, List<String> operator, List<String> token, Supplier<Optional<String>> doubt) {
+        List<String> storefront,
+        List<String> operator,
+        List<String> token,
+        List<String> settings,
+        Supplier<Optional<String>> doubt) {
 
     public static AcceptedKeys of(Keys keys) {
-        return new AcceptedKeys(keys.storefront(), keys.operator(), keys.token(), Optional::empty);
+        return new AcceptedKeys(keys.storefront(), keys.operator(), keys.token(), List.of(), Optional::empty);
     }
 
     /** Leaves the keys out, so that it can be logged. */

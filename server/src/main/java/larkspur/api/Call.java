@@ -34,6 +34,7 @@ final class Call {
     private @Nullable String leader;
     private @Nullable Headers added;
     private boolean operators;
+    private boolean secretHolders;
     private long heldNanos;
     private Runnable onAnswered = () -> {};
 
@@ -75,6 +76,15 @@ final class Call {
     /** Whether it came with the operator's key. */
     boolean isOperators() {
         return operators;
+    }
+
+    void markAsSecretHolders() {
+        secretHolders = true;
+    }
+
+    /** Whether it came with the key that is derived from the cluster's secret. */
+    boolean isSecretHolders() {
+        return secretHolders;
     }
 
     boolean isAbandoned() {

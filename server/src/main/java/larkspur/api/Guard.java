@@ -27,6 +27,7 @@ final class Guard {
 
     private final byte[][] storefront;
     private final byte[][] operator;
+    private final byte[][] settings;
     private final Tokens tokens;
     private final Supplier<Optional<String>> doubt;
     private @Nullable String lastStorefronts;
@@ -35,10 +36,12 @@ final class Guard {
         doubt = keys.doubt();
         storefront = bytes(keys.storefront());
         operator = bytes(keys.operator());
+        settings = bytes(keys.settings());
         tokens = new Tokens(keys.token(), clock);
     }
 
-    void check(Call call, Access access) {
+    void check(Call call, Route route) {
+        Access access = route.access();
         if (access == Access.ANYONE) {
             return;
         }
@@ -62,6 +65,8 @@ final class Guard {
                 throw forbidden("This needs the storefront's key, not the operator's.");
             }
             call.markAsOperators();
+        } else if (route.name().endsWith(" " + SettingsEndpoints.PATH) && isAmong(given, settings)) {
+            call.markAsSecretHolders();
         } else if (Tokens.resembles(credential)) {
             String customer = customerOf(credential);
             if (access != Access.KEY_OR_TOKEN || !customer.equals(call.customer())) {

@@ -168,7 +168,7 @@ public final class HttpApi implements HttpHandler {
             }
             Route route = call.find(router);
             origins.share(call, route);
-            guard.check(call, route.access());
+            guard.check(call, route);
             if (route.access() != Access.ANYONE) {
                 exchange.vouch();
             }

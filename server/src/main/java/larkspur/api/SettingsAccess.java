@@ -36,4 +36,9 @@ public interface SettingsAccess {
 
     /** Gives all of these their new values, or none. A refusal means that a value is bad. Its reason begins with the setting's name, if one is at fault. */
     void change(Map<String, String> texts, Consumer<Topology.Result> then);
+
+    /** The same for a caller who has the cluster's secret, and may therefore give whatever a founder's options may. */
+    default void changeAsFounder(Map<String, String> texts, Consumer<Topology.Result> then) {
+        change(texts, then);
+    }
 }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.function.Consumer;
 import tools.jackson.core.JsonGenerator;
 
 /** Shows and changes the cluster's settings. */
@@ -33,7 +34,7 @@ record SettingsEndpoints(Cluster cluster) {
                             case SettingsAccess.Flag _ -> Boolean.toString(in.flag());
                             case SettingsAccess.Text _, SettingsAccess.Secret _ -> in.line(MOST_CHARACTERS);
                         }));
-        return () -> cluster.settingsAccess().change(texts, result -> {
+        Consumer<Topology.Result> answer = result -> {
             switch (result) {
                 case Topology.Done _ -> call.ok(this::write);
                 case Topology.Refused(String reason) -> {
@@ -47,7 +48,10 @@ record SettingsEndpoints(Cluster cluster) {
                     call.fail(Problem.unavailable(
                             "The directory did not confirm the change, and may have made it. Send the request again."));
             }
-        });
+        };
+        return call.isSecretHolders()
+                ? () -> cluster.settingsAccess().changeAsFounder(texts, answer)
+                : () -> cluster.settingsAccess().change(texts, answer);
     }
 
     private void write(JsonGenerator json) {

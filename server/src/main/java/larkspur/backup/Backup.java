@@ -26,6 +26,7 @@ import larkspur.directory.v1.Settings;
 import larkspur.engine.routing.Placement;
 import larkspur.engine.transactions.BackupWait;
 import larkspur.engine.transactions.NodeContext;
+import larkspur.platform.ClusterSecret;
 import larkspur.platform.Loop;
 import larkspur.replication.GroupId;
 import larkspur.replication.Store;
@@ -69,7 +70,7 @@ public final class Backup {
     private final NodeContext world;
     private final Stores stores;
     private final Setup setup;
-    private final String secret;
+    private final ClusterSecret secret;
     private final Supplier<ClusterShape> shape;
     private final Supplier<Settings> clusterSettings;
     private final StoreWorker segments;
@@ -88,7 +89,7 @@ public final class Backup {
             NodeContext world,
             Stores stores,
             Setup setup,
-            String secret,
+            ClusterSecret secret,
             Supplier<ClusterShape> shape,
             Supplier<Settings> clusterSettings) {
         this.world = world;

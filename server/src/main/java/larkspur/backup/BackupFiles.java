@@ -6,11 +6,12 @@ import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
 import java.util.Arrays;
 import larkspur.archive.ObjectStore;
+import larkspur.platform.ClusterSecret;
 import larkspur.platform.Seal;
 import larkspur.storage.Checksum;
 
 /** A store whose files are compressed, and encrypted with the cluster's secret. Each is a format, a checksum and then the sealed bytes. All methods block. */
-public record BackupFiles(ObjectStore store, String secret) {
+public record BackupFiles(ObjectStore store, ClusterSecret secret) {
     private static final byte FORMAT = 1;
     private static final int HEADER_BYTES = 1 + Integer.BYTES;
 
@@ -18,6 +19,10 @@ public record BackupFiles(ObjectStore store, String secret) {
     private static final int MOST_BYTES = 128 << 20;
 
     private static final int LEVEL = 1;
+
+    public BackupFiles(ObjectStore store, String secret) {
+        this(store, ClusterSecret.of(secret));
+    }
 
     /** Returns once the store has said that the file is durable, and has given back the same bytes. */
     void write(String name, byte[] plain) throws IOException {
@@ -30,7 +35,7 @@ public record BackupFiles(ObjectStore store, String secret) {
     }
 
     private void write(String name, byte[] plain, int level) throws IOException {
-        byte[] sealed = Seal.ofBackupFile(secret, name).close(Zstd.compress(plain, level));
+        byte[] sealed = Seal.ofBackupFile(secret.current(), name).close(Zstd.compress(plain, level));
         byte[] file = ByteBuffer.allocate(HEADER_BYTES + sealed.length)
                 .put(FORMAT)
                 .putInt(Checksum.of(sealed))
@@ -53,10 +58,11 @@ public record BackupFiles(ObjectStore store, String secret) {
             throw new DamagedBackup(
                     "%s is in backup format %d, and this release reads only %d".formatted(name, file[0], FORMAT));
         }
-        byte[] compressed = Seal.ofBackupFile(secret, name)
-                .open(sealed)
-                .orElseThrow(() ->
-                        new DamagedBackup(name + " was written with another --cluster-secret, or under another name"));
+        byte[] compressed = secret.open(each -> Seal.ofBackupFile(each, name), sealed)
+                .orElseThrow(
+                        () -> new DamagedBackup(
+                                name
+                                        + " was written with another --cluster-secret, or under another name. Give any former secret as --old-cluster-secret"));
         return Zstd.decompress(compressed, (int) Zstd.getFrameContentSize(compressed));
     }
 

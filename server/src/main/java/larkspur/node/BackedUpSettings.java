@@ -4,9 +4,9 @@ import java.util.Map;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import larkspur.directory.ClusterMap;
-import larkspur.directory.v1.NodeOption;
 import larkspur.directory.v1.Setting;
 import larkspur.directory.v1.Settings;
+import larkspur.platform.ClusterSecret;
 
 /**
  * The settings that a restored cluster begins with. They lack those of the backup itself, because a rehearsal's copy that wrote to the real store would
@@ -20,20 +20,12 @@ public record BackedUpSettings(Settings row) {
         flags(flag -> !flag.startsWith(ClusterOption.BACKUP.flag)).forEach(flag -> {
             Setting setting = current.get(flag);
             if (setting != null) {
-                Stream<Long> options = map.seats().stream()
-                        .flatMap(seat -> Stream.ofNullable(seat.getOptionsMap().get(flag)))
-                        .map(NodeOption::getDigest);
                 row.putByName(
                         flag,
                         setting.toBuilder()
                                 .clearBackedUpDigests()
-                                .addAllBackedUpDigests(Stream.of(
-                                                Stream.of(setting.getDigest()),
-                                                setting.getReplacedDigestsList().stream(),
-                                                options)
-                                        .flatMap(digests -> digests)
-                                        .distinct()
-                                        .toList())
+                                .addAllBackedUpDigests(
+                                        KeyHistory.digestsOf(map, flag).toList())
                                 .build());
             }
         });
@@ -46,6 +38,24 @@ public record BackedUpSettings(Settings row) {
         flags(flag -> flag.startsWith(ClusterOption.ARCHIVE.flag) || flag.startsWith(ClusterOption.FEED.flag))
                 .forEach(rest::removeByName);
         return new BackedUpSettings(rest.build());
+    }
+
+    /** Without the API's keys, which the founders' options then fill. */
+    public BackedUpSettings withoutKeys() {
+        Settings.Builder rest = row.toBuilder();
+        ClusterOption.API_KEYS.forEach(option -> rest.removeByName(option.flag));
+        return new BackedUpSettings(rest.build());
+    }
+
+    /** With the same values under the current one of these secrets. */
+    public BackedUpSettings resealed(ClusterSecret secret) {
+        Settings.Builder next = row.toBuilder();
+        new SettingCodec(secret)
+                .resealed(row)
+                .forEach((flag, fresh) -> next.putByName(
+                        flag,
+                        row.getByNameOrThrow(flag).toBuilder().mergeFrom(fresh).build()));
+        return new BackedUpSettings(next.build());
     }
 
     /** Its place, or "". */

@@ -57,7 +57,9 @@ public enum ClusterOption {
     static final Store ARCHIVE_STORE =
             new Store(ARCHIVE, ARCHIVE_ENDPOINT, ARCHIVE_REGION, ARCHIVE_ACCESS_KEY, ARCHIVE_SECRET_KEY);
 
-    final String flag;
+    static final List<ClusterOption> API_KEYS = List.of(STOREFRONT_KEY, OPERATOR_KEY, TOKEN_KEY);
+
+    public final String flag;
     final boolean secret;
 
     @SuppressWarnings("ImmutableEnumChecker") // Each is a pure function.
@@ -70,7 +72,7 @@ public enum ClusterOption {
     }
 
     /** Its value as it is stored. Values that mean the same have one text. */
-    String textIn(ClusterSettings settings) {
+    public String textIn(ClusterSettings settings) {
         return value.apply(settings).toString();
     }
 

@@ -19,6 +19,7 @@ import larkspur.backup.Restore;
 import larkspur.directory.ClusterId;
 import larkspur.directory.Founding;
 import larkspur.directory.v1.Profile;
+import larkspur.platform.ClusterSecret;
 import larkspur.platform.Disk;
 import larkspur.platform.Folders;
 import larkspur.replication.Limits;
@@ -36,8 +37,8 @@ public final class FolderRestore {
     private final Restore restore;
 
     /** Reads where the backup ends, and writes nothing. */
-    public FolderRestore(StoreAddress from, String clusterSecret, Restore.Choice choice) throws IOException {
-        restore = new Restore(new BackupFiles(from.open(), clusterSecret), choice, readers);
+    public FolderRestore(StoreAddress from, ClusterSecret secret, Restore.Choice choice) throws IOException {
+        restore = new Restore(new BackupFiles(from.open(), secret), choice, readers);
     }
 
     public BackedUpSettings settings() {
@@ -97,7 +98,8 @@ public final class FolderRestore {
             for (var founder : new TreeMap<>(paths).entrySet()) {
                 Folders.makeDurable(founder.getValue());
                 disks.add(new FileDisk(founder.getValue()));
-                LayoutFile.check(founder.getValue(), LayoutFile.of(founder.getKey(), founding), clusterSecret);
+                LayoutFile.check(
+                        founder.getValue(), LayoutFile.of(founder.getKey(), founding), ClusterSecret.of(clusterSecret));
                 folders.add(new Restore.Folder(
                         founder.getKey(), disks.getLast(), new SortedEngine(disks.getLast(), merges)));
             }

@@ -9,6 +9,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.zip.CRC32;
 import larkspur.directory.Founding;
+import larkspur.platform.ClusterSecret;
 
 /**
  * Ties a data folder to one node of one cluster. Under another layout, stored orders would be looked for elsewhere, and another
@@ -48,24 +49,27 @@ final class LayoutFile {
      *
      * @throws IllegalArgumentException if they don't
      */
-    static void check(Path dataDir, String layout, String clusterSecret) throws IOException {
+    static void check(Path dataDir, String layout, ClusterSecret secret) throws IOException {
         // An earlier release wrote the digits of the machine's language.
         String stored = DIGIT.matcher(layoutIn(dataDir).read().orElse(layout).replaceFirst(PREFIX, ""))
                 .replaceAll(digit -> Integer.toString(Integer.parseInt(digit.group())));
         Checks.require(
                 stored.equals(layout), "%s belongs to '%s', but the options describe '%s'", dataDir, stored, layout);
-        // Enough to tell clusters apart, and too little to find the secret by.
-        CRC32 checksum = new CRC32();
-        checksum.update(clusterSecret.getBytes(UTF_8));
-        String mark = "1 " + Long.toHexString(checksum.getValue());
         SmallFile cluster = new SmallFile(dataDir.resolve("cluster"), "1 \\p{XDigit}+");
         Checks.require(
-                cluster.read().orElse(mark).equals(mark),
-                "%s belongs to a cluster with another --cluster-secret. If it is this cluster's and you have changed the"
-                        + " secret, delete the file 'cluster' in it",
+                secret.all().map(LayoutFile::markOf).anyMatch(cluster.read().orElse(markOf(secret.current()))::equals),
+                "%s belongs to a cluster with another --cluster-secret. If you have changed the secret, give the former one as"
+                        + " --old-cluster-secret. Only if that is lost, delete the file 'cluster' in the folder",
                 dataDir);
         layoutIn(dataDir).write(FORMAT + layout);
-        cluster.write(mark);
+        cluster.write(markOf(secret.current()));
+    }
+
+    /** Enough to tell clusters apart, and too little to find the secret by. */
+    private static String markOf(String secret) {
+        CRC32 checksum = new CRC32();
+        checksum.update(secret.getBytes(UTF_8));
+        return "1 " + Long.toHexString(checksum.getValue());
     }
 
     private static SmallFile layoutIn(Path dataDir) {

@@ -11,11 +11,15 @@ import static larkspur.node.ClusterOption.STOREFRONT_KEY;
 import static larkspur.node.ClusterOption.TOKEN_KEY;
 
 import java.time.Duration;
+import java.time.InstantSource;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import larkspur.api.AcceptedKeys;
 import larkspur.api.HttpApi;
 import larkspur.api.v1.NodeReport;
@@ -44,15 +48,6 @@ public final class LiveSettings {
     record Tuning(
             long backlogLimit, Duration retryBudget, Duration keyWindow, Duration callTimeout, Duration repairAfter) {}
 
-    /** How far the node has come since it started. */
-    private enum Stage {
-        /** Its map may be that of an old disk, so it checks no key. */
-        CATCHING_UP,
-        /** Its own options or its peers' may be about to change the settings, so it checks only the keys that will stay either way. */
-        VOTING,
-        SETTLED
-    }
-
     private final NodeSettings own;
     private final Loop loop;
     private final Network network;
@@ -60,36 +55,43 @@ public final class LiveSettings {
     private final Stores stores;
     private final SettingCodec codec;
     private final OwnOptions options;
+    private final Resealer resealer;
     private final List<Runnable> listeners = new ArrayList<>();
     /** Lacks a key that this node can't know. */
     private final Map<ClusterOption, String> texts = new EnumMap<>(ClusterOption.class);
 
+    /** The options in which this founder has a {@linkplain KeyHistory key that the cluster never had}, with the cluster's value at its start. */
+    private final Map<ClusterOption, String> disputed = new EnumMap<>(ClusterOption.class);
+
     private Tuning tuning;
-    private Stage stage = Stage.CATCHING_UP;
+    /** Until then its map may be that of an old disk, so it checks no key. */
+    private boolean caughtUp;
+
+    /** Whether the feed was off when it caught up, and the directory has yet to confirm that. */
+    private boolean doubtsFeedOff;
+
     private long loggedNumber;
     private List<String> loggedDiffering = List.of();
 
     /** Make it before the directory starts. */
-    LiveSettings(NodeSettings own, Loop loop, Network network, Directory directory, Stores stores) {
+    LiveSettings(
+            NodeSettings own, Loop loop, InstantSource clock, Network network, Directory directory, Stores stores) {
         this.own = own;
         this.loop = loop;
         this.network = network;
         this.directory = directory;
         this.stores = stores;
-        this.codec = new SettingCodec(own.clusterSecret());
+        this.codec = new SettingCodec(own.secret());
+        this.resealer = new Resealer(loop, clock, directory, codec);
         this.options = new OwnOptions(loop, directory, own.id());
         for (ClusterOption option : ClusterOption.values()) {
             options.add(
                     option.flag,
                     codec.encode(option, option.textIn(own.cluster())),
-                    own.given().contains(option),
-                    own.leftOut().contains(option));
+                    own.given().contains(option));
         }
         tuning = read();
         directory.onSettings(this::review);
-        directory.announceProposals(
-                () -> stage == Stage.SETTLED ? Map.of() : options.openProposals(),
-                () -> (stage == Stage.CATCHING_UP && isFounder()) || options.awaitsVerdict());
     }
 
     /** Keeps the API's keys and rules current from now on. */
@@ -127,10 +129,13 @@ public final class LiveSettings {
                 store(ClusterOption.ARCHIVE_STORE), Duration.parse(text(ClusterOption.ARCHIVE_AFTER)));
     }
 
-    /** Since {@code off} discards events, it counts only once it can't be that of an old disk, or about to be outvoted. */
+    /** Since {@code off} discards events, it counts only once it can't be that of an old disk. Without its properties a feed might go out in plain text. */
     FeedSettings feed() {
         FeedSettings feed = clustersFeed();
-        return feed.mode() == FeedMode.OFF && stage != Stage.SETTLED ? FeedSettings.NONE : feed;
+        boolean inDoubt = feed.mode() == FeedMode.OFF
+                ? !caughtUp || doubtsFeedOff
+                : !texts.containsKey(ClusterOption.FEED_PROPERTIES);
+        return inDoubt ? FeedSettings.NONE : feed;
     }
 
     private FeedSettings clustersFeed() {
@@ -173,7 +178,7 @@ public final class LiveSettings {
         if (!directory.clusterMap().hasCluster()) {
             return directory.doubt();
         }
-        if (stage == Stage.CATCHING_UP) {
+        if (!caughtUp) {
             List<Integer> awaited = stores.status().stream()
                     .flatMap(replica -> replica.waitingFor().stream())
                     .distinct()
@@ -185,48 +190,80 @@ public final class LiveSettings {
                             awaited.isEmpty() ? "" : " It waits for nodes " + awaited + ".",
                             network.versionMismatch().map(" "::concat).orElse("")));
         }
-        if (!hasAll()) {
-            return Optional.of("The cluster has no keys yet that this node can read, as after an upgrade or a change of"
-                    + " --cluster-secret. Start the founders.");
+        if (awaitsFounder()) {
+            return Optional.of("The cluster has no keys yet, as after an upgrade. Start the founders.");
         }
-        return stage == Stage.VOTING && !options.openProposals().isEmpty()
-                ? Optional.of("%s %d has started with a new %s, which the cluster has yet to take up."
-                        .formatted(
-                                options.proposed().isEmpty() ? "A peer of node" : "Node",
-                                own.id(),
-                                String.join(", ", options.openProposals().keySet())))
-                : Optional.empty();
+        if (!unreadable().isEmpty()) {
+            return Optional.of(
+                    ("The cluster's %s can't be read under this --cluster-secret. Start the nodes with the former one as"
+                                    + " --old-cluster-secret. If that is lost, set them all again with `larkspur settings --use-cluster-secret`.")
+                            .formatted(flagsOf(unreadable())));
+        }
+        return disputed.isEmpty()
+                ? Optional.empty()
+                : Optional.of(
+                        ("Node %d was started with a key in %s that the cluster has never had, and a restart replaces no key."
+                                        + " Set the key with `larkspur settings --use-cluster-secret`, or correct the option and restart this node.")
+                                .formatted(own.id(), flagsOf(disputed.keySet())));
+    }
+
+    static String flagsOf(Collection<ClusterOption> options) {
+        return options.stream().map(option -> option.flag).collect(Collectors.joining(", "));
     }
 
     void report(NodeReport.Builder report) {
-        report.setSettingsNumber(row().getNumber()).addAllDifferingOptions(options.differing());
+        report.setSettingsNumber(row().getNumber()).addAllDifferingOptions(differing());
     }
 
     private void review() {
         tuning = read();
-        if (stage == Stage.CATCHING_UP && directory.hasCaughtUp()) {
-            awaitVotes();
+        if (!caughtUp && directory.hasCaughtUp()) {
+            caughtUp = true;
+            compareKeys();
+            doubtsFeedOff = clustersFeed().mode() == FeedMode.OFF;
+            if (doubtsFeedOff) {
+                loop.execute(this::confirmFeed);
+            }
         }
+        // Any change since the start is the operator's own word.
+        disputed.entrySet().removeIf(atStart -> !atStart.getValue().equals(text(atStart.getKey())));
         listeners.forEach(Runnable::run);
-        if (stage != Stage.CATCHING_UP) {
+        if (caughtUp) {
             // The directory may be in the middle of a tick.
-            loop.execute(options::declare);
+            loop.execute(this::tellDirectory);
             log();
         }
     }
 
-    /** No time ends the wait, since a vote may take any time. A node with nothing at stake doesn't wait, and so needs no directory. */
-    private void awaitVotes() {
-        if (options.openProposals().isEmpty() && clustersFeed().mode() != FeedMode.OFF) {
-            stage = Stage.SETTLED;
-            return;
+    private void compareKeys() {
+        if (isFounder()) {
+            new KeyHistory(directory.clusterMap(), own.secret())
+                    .unknownIn(own.cluster()).stream()
+                            .filter(own.given()::contains)
+                            .forEach(option -> disputed.put(option, text(option)));
         }
-        stage = Stage.VOTING;
-        // The directory may be in the middle of a tick.
-        loop.execute(() -> directory.afterVotes(() -> {
-            stage = Stage.SETTLED;
-            review();
-        }));
+        if (!disputed.isEmpty() || !unreadable().isEmpty()) {
+            doubt().ifPresent(LOG::error);
+        }
+    }
+
+    private void tellDirectory() {
+        resealer.advance();
+        // A disputed key that was recorded would pass for a stale one at the next start.
+        if (disputed.isEmpty()) {
+            options.declare();
+        }
+    }
+
+    private void confirmFeed() {
+        directory.refresh(current -> {
+            if (current) {
+                doubtsFeedOff = false;
+                review();
+            } else {
+                confirmFeed();
+            }
+        });
     }
 
     private boolean isFounder() {
@@ -251,21 +288,22 @@ public final class LiveSettings {
     }
 
     private AcceptedKeys keys() {
-        return new AcceptedKeys(accepted(STOREFRONT_KEY), accepted(OPERATOR_KEY), accepted(TOKEN_KEY), this::doubt);
+        return new AcceptedKeys(
+                accepted(STOREFRONT_KEY),
+                accepted(OPERATOR_KEY),
+                accepted(TOKEN_KEY),
+                caughtUp ? List.of(own.secret().settingsKey()) : List.of(),
+                this::doubt);
     }
 
     private List<String> accepted(ClusterOption option) {
         List<String> clusters = ClusterOption.keysIn(text(option));
-        return switch (stage) {
-            case CATCHING_UP -> List.of();
-            case VOTING ->
-                options.proposed().contains(option.flag)
-                        ? clusters.stream()
-                                .filter(ClusterOption.keysIn(option.textIn(own.cluster()))::contains)
-                                .toList()
-                        : options.openProposals().containsKey(option.flag) ? List.of() : clusters;
-            case SETTLED -> clusters;
-        };
+        if (disputed.containsKey(option)) {
+            return clusters.stream()
+                    .filter(ClusterOption.keysIn(option.textIn(own.cluster()))::contains)
+                    .toList();
+        }
+        return caughtUp ? clusters : List.of();
     }
 
     private void log() {
@@ -281,22 +319,35 @@ public final class LiveSettings {
                     tuning.callTimeout,
                     tuning.repairAfter);
         }
-        List<String> differing = new ArrayList<>(options.differing());
-        if (stage == Stage.VOTING) {
-            differing.removeAll(options.proposed());
-        }
+        List<String> differing = differing();
         if (!differing.isEmpty() && !differing.equals(loggedDiffering)) {
             LOG.warn(
-                    "This node was started with another {} than the cluster has. To change the cluster's, edit the option on"
-                            + " most founders and restart them. Otherwise correct it here",
+                    "This node was started with another {} than the cluster has. The cluster's value counts, and only"
+                            + " `larkspur settings` changes it",
                     String.join(", ", differing));
         }
         loggedDiffering = differing;
     }
 
-    /** Whether it can read every setting. */
-    boolean hasAll() {
-        return texts.size() == ClusterOption.values().length;
+    /** Digests under different secrets can't be compared. */
+    private List<String> differing() {
+        List<String> differing = new ArrayList<>(options.differing());
+        if (!differing.isEmpty()) {
+            differing.removeAll(codec.resealed(row()).keySet());
+        }
+        return differing;
+    }
+
+    /** The settings that none of this node's secrets opens. */
+    List<ClusterOption> unreadable() {
+        return Stream.of(ClusterOption.values())
+                .filter(option -> !texts.containsKey(option) && row().containsByName(option.flag))
+                .toList();
+    }
+
+    /** Whether the cluster lacks keys, which only a founder can give it. */
+    boolean awaitsFounder() {
+        return texts.size() + unreadable().size() < ClusterOption.values().length;
     }
 
     String text(ClusterOption option) {

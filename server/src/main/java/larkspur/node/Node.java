@@ -130,7 +130,7 @@ public record Node(
                 .anyMatch(seat -> seat.getNode() == own.id() && seat.getState() == NodeRecord.State.GONE)) {
             throw WrongFolder.ofGoneNode(own.id());
         }
-        LiveSettings live = new LiveSettings(own, world.loop(), world.network(), directory, stores);
+        LiveSettings live = new LiveSettings(own, world.loop(), world.wallClock(), world.network(), directory, stores);
         Function<Gate.Endpoint, Gate> newGate = endpoint -> new AdaptiveGate(
                 world.loop()::recentNanos, world.random(), directory.clusterMap()::activeNodes, endpoint);
         BiFunction<String, List<HttpClient>, RegionGates> gatesTo = (name, regions) -> new RegionGates(
@@ -173,7 +173,7 @@ public record Node(
                 world,
                 stores,
                 backupSetup,
-                own.clusterSecret(),
+                own.secret(),
                 () -> shape.toBuilder()
                         .setClusterVersion(directory.clusterVersion())
                         .build(),

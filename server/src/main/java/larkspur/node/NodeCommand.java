@@ -18,6 +18,7 @@ import larkspur.archive.ArchiveSettings;
 import larkspur.archive.StoreAddress;
 import larkspur.directory.v1.Profile;
 import larkspur.node.v1.JoinResponse;
+import larkspur.platform.ClusterSecret;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -73,6 +74,14 @@ public final class NodeCommand implements Callable<Integer> {
             description = "Admits nodes to each other. Give the secrets in the environment or in --config:"
                     + " other users can read a command line.")
     String clusterSecret;
+
+    @Option(
+            names = "--old-cluster-secret",
+            defaultValue = "",
+            paramLabel = "KEY",
+            description =
+                    "Secrets that --cluster-secret has replaced. They open the settings and backups stored under them.")
+    String oldClusterSecrets;
 
     @Option(
             names = "--warm-up",
@@ -233,7 +242,7 @@ public final class NodeCommand implements Callable<Integer> {
                     String.join(", ", unused));
         }
         Set<ClusterOption> given = EnumSet.allOf(ClusterOption.class);
-        given.removeAll(leftOut());
+        given.removeIf(option -> !isGiven(option.flag));
         return settings(
                 welcome.getNode(),
                 profile,
@@ -258,17 +267,10 @@ public final class NodeCommand implements Callable<Integer> {
                 profile,
                 dataDir,
                 listen,
-                clusterSecret,
+                ClusterSecret.of(clusterSecret, oldClusterSecrets),
                 Optional.ofNullable(poisonCustomer).filter(customer -> !customer.isEmpty()),
                 cluster,
-                given,
-                leftOut());
-    }
-
-    private Set<ClusterOption> leftOut() {
-        Set<ClusterOption> options = EnumSet.allOf(ClusterOption.class);
-        options.removeIf(option -> isGiven(option.flag));
-        return options;
+                given);
     }
 
     private String zone() {

@@ -70,7 +70,7 @@ final class NodeProcess {
         LayoutFile.check(
                 settings.dataDir(),
                 LayoutFile.of(settings.id(), settings.cluster().founding()),
-                settings.clusterSecret());
+                settings.secret());
         // Release 0.3.0 kept a founder's keys there.
         Files.deleteIfExists(settings.dataDir().resolve("revoked-keys"));
         Folders.makeDurable(settings.dataDir());

@@ -10,6 +10,7 @@ import java.util.Optional;
 import java.util.Set;
 import larkspur.api.Keys;
 import larkspur.directory.v1.Profile;
+import larkspur.platform.ClusterSecret;
 
 /**
  * All that a node is told when it starts.
@@ -18,26 +19,28 @@ import larkspur.directory.v1.Profile;
  * @param listen the address to bind
  * @param poisonCustomer for drills: payment's handler throws on this customer's orders
  * @param given those of the cluster's options that this node has itself, and not only from the member that it joined
- * @param leftOut those that no flag, variable or config file has set
  */
 public record NodeSettings(
         int id,
         Profile profile,
         Path dataDir,
         String listen,
-        String clusterSecret,
+        ClusterSecret secret,
         Optional<String> poisonCustomer,
         ClusterSettings cluster,
-        Set<ClusterOption> given,
-        Set<ClusterOption> leftOut) {
+        Set<ClusterOption> given) {
 
     /** By default a node's peers reach it this far above its API's port. */
     public static final int PEER_PORT_OFFSET = 100;
 
     public NodeSettings {
         require(!listen.isBlank(), "--listen must name an address, such as 127.0.0.1 or 0.0.0.0");
-        Checks.requireSecret("--cluster-secret", clusterSecret);
-        requireOtherThanKeys(clusterSecret, cluster.keys());
+        Checks.requireSecret("--cluster-secret", secret.current());
+        requireOtherThanKeys(secret.current(), cluster.keys());
+    }
+
+    public String clusterSecret() {
+        return secret.current();
     }
 
     static void requireOtherThanKeys(String clusterSecret, Keys keys) {
@@ -60,11 +63,10 @@ public record NodeSettings(
                 profile,
                 dataDir,
                 listen,
-                clusterSecret,
+                ClusterSecret.of(clusterSecret),
                 poisonCustomer,
                 cluster,
-                EnumSet.allOf(ClusterOption.class),
-                Set.of());
+                EnumSet.allOf(ClusterOption.class));
     }
 
     /** The profile of one of the nodes that the cluster is created with. */

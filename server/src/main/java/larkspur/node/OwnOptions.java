@@ -16,7 +16,7 @@ import larkspur.directory.v1.NodeRecord;
 import larkspur.directory.v1.Setting;
 import larkspur.platform.Loop;
 
-/** What this node was started with. It tells the directory, which may change the cluster's settings by that, and compares the two. */
+/** What this node was started with. It tells the directory, which fills missing settings from that, and compares the two. */
 final class OwnOptions {
     private static final Duration PAUSE = Duration.ofSeconds(1);
 
@@ -28,7 +28,6 @@ final class OwnOptions {
 
     private final SortedMap<String, Option> options = new TreeMap<>();
     private boolean declared;
-    private boolean judged;
 
     /** Make it before the directory starts. */
     OwnOptions(Loop loop, Directory directory, int node) {
@@ -39,16 +38,26 @@ final class OwnOptions {
     }
 
     /**
+     * Adds one that only fills a missing setting. It is never called edited, so a directory led by release 0.4.0 takes it for no wish either.
+     *
      * @param given false for a value that the node has only from the member that it joined
-     * @param isDefault whether it is a founder's value for an option that was left out
      */
-    void add(String name, Setting setting, boolean given, boolean isDefault) {
+    void add(String name, Setting setting, boolean given) {
+        put(name, setting, given ? Origin.KEPT : Origin.INHERITED);
+    }
+
+    /** The same for a provider's address, which the founders change by editing it. */
+    void addAddress(String name, Setting setting, boolean given) {
+        put(name, setting, given ? originOf(name, setting) : Origin.INHERITED);
+    }
+
+    private void put(String name, Setting setting, Origin origin) {
         options.put(
                 name,
                 Option.newBuilder()
                         .setName(name)
                         .setSetting(setting)
-                        .setOrigin(given ? originOf(name, setting, isDefault) : Origin.INHERITED)
+                        .setOrigin(origin)
                         .build());
     }
 
@@ -75,41 +84,9 @@ final class OwnOptions {
                 .toList();
     }
 
-    /** Those of them that may be new, and so about to become the cluster's. */
-    List<String> proposed() {
-        return differing().stream()
-                .filter(name ->
-                        options.getOrDefault(name, Option.getDefaultInstance()).getOrigin() != Origin.KEPT)
-                .toList();
-    }
-
-    /** Whether it proposes any, and the directory has yet to judge them. */
-    boolean awaitsVerdict() {
-        return !judged && !proposed().isEmpty();
-    }
-
-    /** The digests, by flag, of those and of what the peers that started with this node propose, as far as the cluster lacks them. */
-    Map<String, Long> openProposals() {
-        Map<String, Long> open = new TreeMap<>(directory.peersProposals());
-        proposed()
-                .forEach(name -> open.put(
-                        name,
-                        options.getOrDefault(name, Option.getDefaultInstance())
-                                .getSetting()
-                                .getDigest()));
-        settings().forEach((name, setting) -> open.remove(name, setting.getDigest()));
-        return open;
-    }
-
-    private Origin originOf(String name, Setting setting, boolean isDefault) {
+    private Origin originOf(String name, Setting setting) {
         if (!lastStart.getDeclared()) {
-            // Neither the old config nor a lost one may undo what a restore has brought back.
-            List<Long> backedUp =
-                    settings().getOrDefault(name, Setting.getDefaultInstance()).getBackedUpDigestsList();
-            if (backedUp.isEmpty()) {
-                return Origin.UNKNOWN;
-            }
-            return isDefault || backedUp.contains(setting.getDigest()) ? Origin.KEPT : Origin.EDITED;
+            return Origin.UNKNOWN;
         }
         return has(lastStart, name, setting) ? Origin.KEPT : Origin.EDITED;
     }
@@ -132,8 +109,7 @@ final class OwnOptions {
     private void submit() {
         Declaration.Builder declaration = Declaration.newBuilder().setNode(node).addAllOptions(options.values());
         directory.submit(Command.newBuilder().setDeclare(declaration), outcome -> {
-            judged = outcome instanceof Directory.Done;
-            if (!judged) {
+            if (!(outcome instanceof Directory.Done)) {
                 loop.schedule(PAUSE, this::submit);
             }
         });

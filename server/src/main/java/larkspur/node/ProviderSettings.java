@@ -22,7 +22,7 @@ final class ProviderSettings {
 
     static void addTo(OwnOptions options, ProviderRegions own) {
         for (ProviderKind provider : ProviderKind.values()) {
-            options.add(provider.option, settingOf(provider, own.regions()), own.founder(), false);
+            options.addAddress(provider.option, settingOf(provider, own.regions()), own.founder());
         }
     }
 

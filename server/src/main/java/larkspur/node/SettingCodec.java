@@ -4,39 +4,73 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
 import java.nio.ByteBuffer;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import larkspur.directory.v1.Setting;
+import larkspur.directory.v1.Settings;
+import larkspur.platform.ClusterSecret;
 import larkspur.platform.Seal;
 
 /** Turns an option's text into a setting of the directory, and back. Keys are encrypted, so that no map, log or backup gives them away. */
-final class SettingCodec {
-    private final String secret;
-
-    SettingCodec(String secret) {
-        this.secret = secret;
-    }
-
+public record SettingCodec(ClusterSecret secret) {
     /** The same text gives the same bytes on every node. */
-    Setting encode(ClusterOption option, String text) {
-        byte[] plain = text.getBytes(UTF_8);
-        byte[] value = option.secret ? sealOf(option).closeRepeatably(plain) : plain;
+    public Setting encode(ClusterOption option, String text) {
+        byte[] value = valueOf(option, text, secret.current());
         return Setting.newBuilder()
                 .setValue(ByteString.copyFrom(value))
                 .setDigest(digestOf(value))
                 .build();
     }
 
-    /** Empty if it was encrypted under another cluster secret. */
+    /** The same for a change. It records each former key by itself, since a founder's file may hold any one of them. */
+    Setting encodeOver(ClusterOption option, String former, String text) {
+        List<String> keys = ClusterOption.API_KEYS.contains(option) ? ClusterOption.keysIn(former) : List.of();
+        return encode(option, text).toBuilder()
+                .addAllReplacedDigests(keys.stream()
+                        .map(key -> encode(option, key).getDigest())
+                        .toList())
+                .build();
+    }
+
+    /** Empty if it was encrypted under a secret that is not among these. */
     Optional<String> decode(ClusterOption option, Setting setting) {
         byte[] value = setting.getValue().toByteArray();
-        return (option.secret ? sealOf(option).open(value) : Optional.of(value)).map(plain -> new String(plain, UTF_8));
+        if (option.secret && Seal.isEmpty(value)) {
+            return Optional.of("");
+        }
+        return (option.secret ? secret.open(each -> Seal.ofSetting(each, option.flag), value) : Optional.of(value))
+                .map(plain -> new String(plain, UTF_8));
+    }
+
+    /** Whether the text has one of these digests, under any of the secrets. */
+    boolean isAmong(Collection<Long> digests, ClusterOption option, String text) {
+        return secret.all().anyMatch(each -> digests.contains(digestOf(valueOf(option, text, each))));
+    }
+
+    /** The settings that can be read but are not under the current secret, with the same values under that. */
+    Map<String, Setting> resealed(Settings row) {
+        Map<String, Setting> resealed = new TreeMap<>();
+        for (ClusterOption option : ClusterOption.values()) {
+            Setting stored = row.getByNameMap().get(option.flag);
+            if (stored != null && option.secret) {
+                decode(option, stored)
+                        .map(text -> encode(option, text))
+                        .filter(fresh -> fresh.getDigest() != stored.getDigest())
+                        .ifPresent(fresh -> resealed.put(option.flag, fresh));
+            }
+        }
+        return resealed;
     }
 
     static long digestOf(byte[] bytes) {
         return ByteBuffer.wrap(Seal.sha256(bytes)).getLong();
     }
 
-    private Seal sealOf(ClusterOption option) {
-        return Seal.ofSetting(secret, option.flag);
+    private static byte[] valueOf(ClusterOption option, String text, String secret) {
+        byte[] plain = text.getBytes(UTF_8);
+        return option.secret ? Seal.ofSetting(secret, option.flag).closeRepeatably(plain) : plain;
     }
 }

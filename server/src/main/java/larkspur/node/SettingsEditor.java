@@ -109,21 +109,36 @@ record SettingsEditor(
 
     @Override
     public void change(Map<String, String> texts, Consumer<Topology.Result> then) {
+        change(texts, false, then);
+    }
+
+    @Override
+    public void changeAsFounder(Map<String, String> texts, Consumer<Topology.Result> then) {
+        change(texts, true, then);
+    }
+
+    private void change(Map<String, String> texts, boolean asFounder, Consumer<Topology.Result> then) {
         directory.refresh(current -> {
-            if (current && live.hasAll()) {
-                check(texts, then);
+            if (current && !live.awaitsFounder()) {
+                check(texts, asFounder, then);
             } else {
                 then.accept(new Topology.NoAnswer());
             }
         });
     }
 
-    private void check(Map<String, String> texts, Consumer<Topology.Result> then) {
+    private void check(Map<String, String> texts, boolean asFounder, Consumer<Topology.Result> then) {
+        List<ClusterOption> unreadable = live.unreadable();
         ClusterSettings next;
         try {
+            Checks.require(
+                    unreadable.stream().allMatch(option -> texts.containsKey(named(option.flag))),
+                    "it must give all of %s, which can't be read under this cluster secret",
+                    LiveSettings.flagsOf(unreadable));
             next = new SettingsParser(
                             own,
                             live,
+                            asFounder,
                             option -> texts.getOrDefault(named(option.flag), live.text(option))
                                     .strip())
                     .parse();
@@ -139,9 +154,10 @@ record SettingsEditor(
         ChangeSettings.Builder command =
                 ChangeSettings.newBuilder().setNumber(live.number()).setAtMillis(clock.millis());
         for (ClusterOption option : ClusterOption.values()) {
-            if (!option.textIn(next).equals(live.text(option))) {
+            if (unreadable.contains(option) || !option.textIn(next).equals(live.text(option))) {
                 command.putByName(
-                        option.flag, new SettingCodec(own.clusterSecret()).encode(option, option.textIn(next)));
+                        option.flag,
+                        new SettingCodec(own.secret()).encodeOver(option, live.text(option), option.textIn(next)));
             }
         }
         Optional.ofNullable(texts.get(named(ClusterVersion.NAME)))

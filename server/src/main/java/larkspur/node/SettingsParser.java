@@ -28,9 +28,10 @@ import larkspur.platform.Durations;
 /**
  * Turns an operator's values into the cluster's next settings. They must pass the same checks as a starting node's options.
  *
+ * @param asFounder whether the caller has the cluster's secret
  * @param text each option's new value, or its present one
  */
-record SettingsParser(NodeSettings own, LiveSettings live, Function<ClusterOption, String> text) {
+record SettingsParser(NodeSettings own, LiveSettings live, boolean asFounder, Function<ClusterOption, String> text) {
     /** Too many to guess over a network, even if they are only hexadecimal digits. */
     private static final int SHORTEST_NEW_KEY = 16;
 
@@ -90,9 +91,10 @@ record SettingsParser(NodeSettings own, LiveSettings live, Function<ClusterOptio
 
     private FeedSettings feed() {
         Checks.require(
-                !isChanged(ClusterOption.FEED_PROPERTIES)
+                asFounder
+                        || !isChanged(ClusterOption.FEED_PROPERTIES)
                         || !ProducerSettings.hasConfigProviders(text.apply(ClusterOption.FEED_PROPERTIES)),
-                "--feed-properties may name config.providers only in the founders' options, since those can read any file of a node");
+                "--feed-properties may name config.providers only if the change is made with the cluster's secret, since those can read any file of a node");
         return FeedOptions.checked(
                 text.apply(ClusterOption.FEED),
                 text.apply(ClusterOption.FEED_TOPIC),

@@ -15,6 +15,7 @@ import larkspur.directory.ClusterId;
 import larkspur.directory.History;
 import larkspur.directory.MapFile;
 import larkspur.directory.v1.News;
+import larkspur.platform.ClusterSecret;
 import larkspur.storage.FileDisk;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -66,11 +67,11 @@ class DataFolderTest {
     void onlyAFolderThatAnEarlierReleaseWroteMayStartWithoutAnId() throws IOException {
         writeLog();
         assertThat(DataFolder.identify(folder).cluster()).isEqualTo(ClusterId.NONE);
-        LayoutFile.check(folder, "node 0", "secret");
+        LayoutFile.check(folder, "node 0", ClusterSecret.of("secret"));
         assertThat(DataFolder.identify(folder).cluster()).isEqualTo(ClusterId.NONE);
         Files.writeString(folder.resolve("layout"), "a release after 0.1.0, node 0\n");
         assertThat(DataFolder.identify(folder).cluster()).isEqualTo(ClusterId.UPGRADED);
-        LayoutFile.check(folder, "node 0", "secret");
+        LayoutFile.check(folder, "node 0", ClusterSecret.of("secret"));
         assertThat(DataFolder.identify(folder).cluster()).isEqualTo(ClusterId.UPGRADED);
     }
 
@@ -88,7 +89,7 @@ class DataFolderTest {
         Files.writeString(folder.resolve("layout"), "a release after 0.1.0, node 0\n");
         writeLog();
         DataFolder.identify(folder);
-        LayoutFile.check(folder, "node 0", "secret");
+        LayoutFile.check(folder, "node 0", ClusterSecret.of("secret"));
         Files.move(folder.resolve("log"), folder.resolve("mounted"));
         assertThatThrownBy(() -> DataFolder.identify(folder)).hasMessageContaining("Mount their disks");
         writeBlankLog();
@@ -103,7 +104,7 @@ class DataFolderTest {
         writeBlankLog();
         for (int start = 0; start < 2; start++) {
             assertThat(DataFolder.identify(folder).cluster()).isEqualTo(ClusterId.UPGRADED);
-            LayoutFile.check(folder, "node 0", "secret");
+            LayoutFile.check(folder, "node 0", ClusterSecret.of("secret"));
         }
     }
 

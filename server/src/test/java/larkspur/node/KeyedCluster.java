@@ -36,6 +36,7 @@ import larkspur.directory.v1.Profile;
 import larkspur.engine.transactions.NodeContext;
 import larkspur.feed.FeedSettings;
 import larkspur.feed.KafkaSink;
+import larkspur.platform.ClusterSecret;
 import larkspur.replication.Stores;
 import larkspur.testkit.SimulatedCluster;
 import larkspur.testkit.SimulatedDisk;
@@ -55,7 +56,7 @@ final class KeyedCluster {
     private static final Duration STEP = Duration.ofMillis(10);
 
     final Simulation simulation = new Simulation(1);
-    String secret = "secret";
+    ClusterSecret secret = ClusterSecret.of("secret");
 
     private final SimulatedCluster cluster = new SimulatedCluster(simulation, this::boot);
     private final int founders;
@@ -157,13 +158,23 @@ final class KeyedCluster {
         return statuses;
     }
 
+    void setKeys(int node, String... storefrontKeys) {
+        HttpResponse answer = changeSettings(node, "{'storefront_key': '" + String.join(",", storefrontKeys) + "'}");
+        assertThat(answer.status()).as(answer.text()).isEqualTo(200);
+        run(1);
+    }
+
     HttpResponse changeSettings(int node, String json) {
+        return changeSettings(node, OPERATOR_KEY, json);
+    }
+
+    HttpResponse changeSettings(int node, String key, String json) {
         return await(send(
                 node,
                 HttpRequest.of(
                         "PATCH",
                         "/v1/settings",
-                        Headers.of("authorization", "Bearer " + OPERATOR_KEY),
+                        Headers.of("authorization", "Bearer " + key),
                         json.replace('\'', '"').getBytes(UTF_8))));
     }
 
@@ -182,7 +193,7 @@ final class KeyedCluster {
         return exchange.responses().getFirst();
     }
 
-    private void submit(Command.Builder command) {
+    void submit(Command.Builder command) {
         List<Directory.Outcome> outcomes = new ArrayList<>();
         nodes.get(0).directory().submit(command, outcomes::add);
         simulation.runUntil(() -> !outcomes.isEmpty(), PATIENCE);
@@ -206,8 +217,7 @@ final class KeyedCluster {
                         secret,
                         Optional.empty(),
                         settings,
-                        given,
-                        Set.of()),
+                        given),
                 new NodeContext(
                         number, process.loop(), process.ticker(), process.network(), wallClock, simulation.newRandom()),
                 stores,

@@ -7,7 +7,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import larkspur.directory.Directory;
+import larkspur.directory.v1.Command;
+import larkspur.directory.v1.Declaration;
+import larkspur.platform.ClusterSecret;
 import larkspur.testkit.SimulatedDisk;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -19,119 +21,105 @@ import tools.jackson.databind.json.JsonMapper;
 class LiveSettingsTest {
     private static final String OLD = KeyedCluster.FIRST_KEY;
     private static final String NEW = "second-storefront-key";
+    private static final String THIRD = "third-storefront-key";
     private static final List<Integer> FOUNDERS = List.of(0, 1, 2);
     private static final List<Integer> JOINED = List.of(3, 4, 5);
 
     @Test
-    void twoRollingRestartsOfTheFoundersReplaceAKeyOnEveryNodeAndRefuseNoValidOne() {
+    void aRestartBetweenTheStepsOfAReplacementRefusesNeitherKey() {
         KeyedCluster cluster = new KeyedCluster(3);
         cluster.join(3);
         List<Integer> all = List.of(0, 1, 2, 3);
-        for (int founder : FOUNDERS) {
-            cluster.start(founder, OLD, NEW);
-            assertThat(cluster.watch(8, all, OLD).get(OLD)).containsOnly(200);
-        }
+        cluster.setKeys(0, OLD, NEW);
         for (int founder : FOUNDERS) {
             cluster.start(founder, NEW);
-            assertThat(cluster.watch(8, all, NEW).get(NEW)).containsOnly(200);
+            assertThat(cluster.watch(8, all, OLD, NEW).values())
+                    .allSatisfy(seen -> assertThat(Set.copyOf(seen)).containsOnly(200));
         }
+        cluster.setKeys(0, NEW);
 
         assertOnlyKey(cluster, all, NEW, OLD);
         assertThat(differingOptions(cluster, 0)).isEmpty();
     }
 
-    /** Without a pause they hear the old processes' last messages, and vote before a request has waited long enough for a 503. */
+    /** The files got the second key while the nodes ran, and it has leaked since. */
+    @ParameterizedTest
+    @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+    void anEditFromBeforeTheLastChangeBringsNoKeyBack(boolean wasTheOnlyKey, boolean allAtOnce) {
+        KeyedCluster cluster = new KeyedCluster(3);
+        cluster.setKeys(0, OLD, NEW);
+        if (wasTheOnlyKey) {
+            cluster.setKeys(0, NEW);
+        }
+        cluster.setKeys(0, THIRD);
+        for (int founder : FOUNDERS) {
+            cluster.start(founder, NEW);
+            cluster.run(allAtOnce ? 0 : 15);
+        }
+
+        assertThat(Set.copyOf(cluster.watch(15, FOUNDERS, NEW).get(NEW))).doesNotContain(200);
+        assertOnlyKey(cluster, FOUNDERS, THIRD, NEW);
+        assertThat(cluster.get(0, "/readyz", "").status()).isEqualTo(200);
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void foundersThatAllStartWithANewKeyNeverAcceptTheOldOneNorRefuseTheNew(boolean afterAPause) {
+    void aFounderWithAKeyThatTheClusterNeverHadSaysSoAtEveryStartUntilTheKeyIsSet(boolean onAnEmptyDisk) {
         KeyedCluster cluster = new KeyedCluster(3);
-        if (afterAPause) {
-            FOUNDERS.forEach(cluster::stop);
-            cluster.run(1);
+        cluster.stop(1);
+        if (onAnEmptyDisk) {
+            cluster.disk(1).wipe();
         }
-        FOUNDERS.forEach(founder -> cluster.start(founder, NEW));
+        cluster.roll(List.of(1, 1), NEW);
 
-        Map<String, List<Integer>> seen = cluster.watch(15, FOUNDERS, OLD, NEW);
+        assertThat(cluster.get(1, "/readyz", "").text()).contains("--storefront-key", "a restart replaces no key");
+        assertThat(cluster.statuses(FOUNDERS, OLD)).containsExactly(200, 503, 200);
+        assertThat(cluster.statuses(FOUNDERS, NEW)).containsExactly(401, 503, 401);
 
-        assertThat(Set.copyOf(seen.get(OLD))).isEqualTo(afterAPause ? Set.of(503, 401) : Set.of(401));
-        assertThat(Set.copyOf(seen.get(NEW))).isEqualTo(afterAPause ? Set.of(503, 200) : Set.of(200));
+        cluster.setKeys(0, NEW);
         assertOnlyKey(cluster, FOUNDERS, NEW, OLD);
+        assertThat(cluster.get(1, "/readyz", "").status()).isEqualTo(200);
     }
 
     @Test
-    void aJoinedNodeThatStartsWithFoundersWhoHaveANewKeyNeverAcceptsTheOldOneNorRefusesTheNew() {
+    void theEditsThatFoundersOfTheLastReleaseReportChangeNothing() {
         KeyedCluster cluster = new KeyedCluster(3);
-        List<Integer> joined = List.of(3, 4);
-        joined.forEach(cluster::join);
-        List.of(0, 1, 2, 3, 4).forEach(cluster::stop);
-        cluster.run(1);
-        joined.forEach(cluster::start);
-        FOUNDERS.forEach(founder -> cluster.start(founder, NEW));
+        for (int founder : FOUNDERS) {
+            Command.Builder command = Command.newBuilder();
+            command.getDeclareBuilder()
+                    .setNode(founder)
+                    .addOptionsBuilder()
+                    .setName(ClusterOption.STOREFRONT_KEY.flag)
+                    .setOrigin(Declaration.Option.Origin.EDITED)
+                    .setSetting(new SettingCodec(cluster.secret).encode(ClusterOption.STOREFRONT_KEY, NEW));
+            cluster.submit(command);
+        }
 
-        Map<String, List<Integer>> seen = cluster.watch(15, joined, OLD, NEW);
-
-        assertThat(seen.get(OLD)).isSubsetOf(503, 401);
-        assertThat(seen.get(NEW)).isSubsetOf(503, 200);
-        assertOnlyKey(cluster, joined, NEW, OLD);
-    }
-
-    @ParameterizedTest
-    @CsvSource({"false, 6", "false, 90", "true, 6", "true, 90"})
-    void theOldKeyStaysOutHoweverLongTheVoteOnANewOneStalls(boolean afterTheDirectoryWorks, int seconds) {
-        KeyedCluster cluster = new KeyedCluster(3);
-        cluster.join(3);
-        List<Integer> all = List.of(0, 1, 2, 3);
-        long before = cluster.clusterMap(3).settings().getNumber();
-        all.forEach(cluster::stop);
-        cluster.run(1);
-        cluster.start(3);
-        FOUNDERS.forEach(founder -> cluster.start(founder, NEW));
-        cluster.runUntilAny(all, afterTheDirectoryWorks ? Directory::isConfirmed : Directory::hasCaughtUp);
-        all.forEach(cluster.network()::isolate);
-
-        assertThat(Set.copyOf(cluster.watch(seconds, all, OLD).get(OLD))).containsOnly(503);
-        assertThat(cluster.clusterMap(3).settings().getNumber()).isEqualTo(before);
-
-        cluster.network().heal();
-        assertThat(Set.copyOf(cluster.watch(15, all, OLD).get(OLD))).isSubsetOf(503, 401);
-        assertOnlyKey(cluster, all, NEW, OLD);
-    }
-
-    /** Nodes 0 to 2 hold the directory, and are one vote short of a majority. */
-    @Test
-    void theVoteOnANewKeyWaitsForFoundersThatStartLater() {
-        KeyedCluster cluster = new KeyedCluster(6);
-        List<Integer> all = List.of(0, 1, 2, 3, 4, 5);
-        List<Integer> early = all.subList(0, 3);
-        all.forEach(cluster::stop);
-        early.forEach(founder -> cluster.start(founder, NEW));
-        assertThat(Set.copyOf(cluster.watch(40, early, OLD).get(OLD))).containsOnly(503);
-
-        all.subList(3, 6).forEach(founder -> cluster.start(founder, NEW));
-        assertThat(Set.copyOf(cluster.watch(15, all, OLD).get(OLD))).isSubsetOf(503, 401);
-        assertOnlyKey(cluster, all, NEW, OLD);
+        assertOnlyKey(cluster, FOUNDERS, OLD, NEW);
     }
 
     @Test
-    void aFounderThatDiesBeforeItVotesForANewKeyLeavesTheOldOneInUse() {
+    void theClusterSecretReplacesALostOperatorKeyAndOpensNothingElse() {
         KeyedCluster cluster = new KeyedCluster(3);
-        FOUNDERS.forEach(cluster::stop);
-        cluster.run(1);
-        List<Integer> unedited = List.of(0, 1);
-        unedited.forEach(founder -> cluster.start(founder, OLD));
-        cluster.start(2, NEW);
-        cluster.runUntilAny(FOUNDERS, Directory::isConfirmed);
-        cluster.stop(2);
-        cluster.run(75);
+        String key = cluster.secret.settingsKey();
+        assertThat(cluster.get(0, "/v1/orders", key).status()).isEqualTo(401);
+        assertThat(cluster.get(0, "/v1/settings", ClusterSecret.of("other").settingsKey())
+                        .status())
+                .isEqualTo(401);
 
-        assertOnlyKey(cluster, unedited, OLD, NEW);
+        assertThat(cluster.changeSettings(0, key, "{'operator_key': 'a-new-operator-key'}")
+                        .status())
+                .isEqualTo(200);
+
+        cluster.run(1);
+        assertOnlyKey(cluster, FOUNDERS, "a-new-operator-key", OPERATOR_KEY);
     }
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void oneFoundersStaleKeyChangesNothingAndIsReported(boolean onAnEmptyDisk) {
         KeyedCluster cluster = new KeyedCluster(3);
-        cluster.roll(FOUNDERS, NEW);
+        replaceKey(cluster, FOUNDERS, NEW);
         cluster.stop(1);
         if (onAnEmptyDisk) {
             cluster.disk(1).wipe();
@@ -150,7 +138,7 @@ class LiveSettingsTest {
         KeyedCluster cluster = new KeyedCluster(3);
         List<SimulatedDisk> images =
                 List.of(cluster.disk(0).backUp(), cluster.disk(1).backUp());
-        cluster.roll(FOUNDERS, NEW);
+        replaceKey(cluster, FOUNDERS, NEW);
         for (int founder : List.of(0, 1)) {
             cluster.stop(founder);
             cluster.disk(founder).restore(images.get(founder));
@@ -166,7 +154,7 @@ class LiveSettingsTest {
     @ValueSource(ints = {1, 2})
     void mostFoundersWithOldOptionsBringNoReplacedKeyBackIfSomeHaveEmptyDisks(int emptyDisks) {
         KeyedCluster cluster = new KeyedCluster(3);
-        cluster.roll(FOUNDERS, NEW);
+        replaceKey(cluster, FOUNDERS, NEW);
         for (int founder : List.of(0, 1)) {
             cluster.stop(founder);
             if (founder < emptyDisks) {
@@ -179,43 +167,32 @@ class LiveSettingsTest {
         assertThat(differingOptions(cluster, 0)).containsExactly("--storefront-key");
     }
 
-    /** The node that joined has only the backup's key until the founders' votes are committed. */
+    /** Only the founders' options tell of the change. */
     @Test
-    void aRestoreOfAllNodesFromBeforeAChangeEndsWithTheKeyThatTheFoundersHaveNow() {
+    void aRestoreOfAllNodesFromBeforeAChangeLetsTheOldKeyInAtNoFounder() {
         KeyedCluster cluster = new KeyedCluster(3);
         cluster.join(3);
         List<Integer> all = List.of(0, 1, 2, 3);
         List<SimulatedDisk> backup =
                 all.stream().map(node -> cluster.disk(node).backUp()).toList();
-        cluster.roll(FOUNDERS, NEW);
+        replaceKey(cluster, FOUNDERS, NEW);
         all.forEach(cluster::stop);
         all.forEach(node -> cluster.disk(node).restore(backup.get(node)));
         FOUNDERS.forEach(founder -> cluster.start(founder, NEW));
         cluster.start(3);
 
         assertThat(cluster.watch(15, FOUNDERS, OLD).get(OLD)).doesNotContain(200);
+        cluster.setKeys(0, NEW);
         assertOnlyKey(cluster, all, NEW, OLD);
     }
 
     @Test
-    void foundersThatGetNewDisksAlongWithTheNewKeyChangeIt() {
-        KeyedCluster cluster = new KeyedCluster(3);
-        for (int founder : FOUNDERS) {
-            cluster.stop(founder);
-            cluster.disk(founder).wipe();
-            cluster.roll(List.of(founder), NEW);
-        }
-
-        assertOnlyKey(cluster, FOUNDERS, NEW, OLD);
-    }
-
-    @Test
-    void aKeyThatTheFoundersPutBackIsTakenThoughAnOldDiskSawItReplaced() {
+    void aKeyThatAnOperatorPutsBackIsTakenThoughAnOldDiskSawItReplaced() {
         KeyedCluster cluster = new KeyedCluster(3);
         cluster.join(3);
-        cluster.roll(FOUNDERS, NEW);
+        replaceKey(cluster, FOUNDERS, NEW);
         SimulatedDisk sawItReplaced = cluster.disk(3).backUp();
-        cluster.roll(FOUNDERS, OLD);
+        replaceKey(cluster, FOUNDERS, OLD);
         cluster.stop(3);
         cluster.disk(3).restore(sawItReplaced);
         cluster.roll(List.of(3));
@@ -227,7 +204,7 @@ class LiveSettingsTest {
     void anOldDiskThatStartsFirstChecksNoKeyAndThenTakesItsPeers() {
         KeyedCluster cluster = withoutFounders();
         SimulatedDisk old = cluster.disk(3).backUp();
-        cluster.roll(List.of(0), NEW);
+        replaceKey(cluster, List.of(0), NEW);
         FOUNDERS.forEach(cluster::stop);
         JOINED.forEach(cluster::stop);
         cluster.disk(3).restore(old);
@@ -250,7 +227,7 @@ class LiveSettingsTest {
         KeyedCluster cluster = new KeyedCluster(6);
         SimulatedDisk old = cluster.disk(3).backUp();
         List<Integer> all = List.of(0, 1, 2, 3, 4, 5);
-        cluster.roll(all, NEW);
+        replaceKey(cluster, all, NEW);
         all.forEach(cluster::stop);
         cluster.disk(3).restore(old);
         cluster.start(3, OLD);
@@ -267,7 +244,7 @@ class LiveSettingsTest {
     void nodesThatJoinedDoNotOutvoteTheFoundersWithTheirCopiesOfOldOptions() {
         KeyedCluster cluster = new KeyedCluster(3);
         List.of(3, 4, 5, 6).forEach(node -> cluster.join(node, OLD));
-        cluster.roll(FOUNDERS, NEW);
+        replaceKey(cluster, FOUNDERS, NEW);
         cluster.roll(List.of(3, 4, 5, 6), OLD, "another-key");
 
         assertOnlyKey(cluster, List.of(0, 3, 6), NEW, OLD);
@@ -281,7 +258,7 @@ class LiveSettingsTest {
             cluster.stop(founder);
             cluster.disk(founder).wipe();
         }
-        cluster.roll(JOINED, NEW);
+        replaceKey(cluster, JOINED, NEW);
         assertOnlyKey(cluster, JOINED, NEW, OLD);
 
         cluster.roll(List.of(4), OLD);
@@ -293,7 +270,7 @@ class LiveSettingsTest {
         KeyedCluster cluster = withoutFounders();
         cluster.stop(1);
         cluster.stop(2);
-        cluster.roll(List.of(0), NEW);
+        replaceKey(cluster, List.of(0), NEW);
         cluster.disk(2).wipe();
         cluster.roll(List.of(1, 2), OLD);
 
@@ -305,8 +282,8 @@ class LiveSettingsTest {
         KeyedCluster cluster = new KeyedCluster(3);
         cluster.join(3);
         // Node 3 still has the old key from its join, and must not fall back on that.
-        cluster.roll(FOUNDERS, NEW);
-        cluster.secret = "another-secret";
+        replaceKey(cluster, FOUNDERS, NEW);
+        cluster.secret = ClusterSecret.of("another-secret", "secret");
 
         FOUNDERS.forEach(founder -> cluster.start(founder, NEW));
         cluster.start(3);
@@ -319,9 +296,53 @@ class LiveSettingsTest {
     }
 
     @Test
+    void aNewSecretKeepsWhatOnlyTheCommandHasSetAndThenNeedsTheOldOneNoMore() {
+        KeyedCluster cluster = new KeyedCluster(3);
+        String tokenKey = "t".repeat(32);
+        cluster.setKeys(0, NEW);
+        assertThat(cluster.changeSettings(0, "{'token_key': '" + tokenKey + "'}")
+                        .status())
+                .isEqualTo(200);
+        String formerKey = cluster.secret.settingsKey();
+
+        for (String old : List.of("older, secret", "")) {
+            cluster.secret = ClusterSecret.of("another-secret", old);
+            FOUNDERS.forEach(founder -> cluster.start(founder, OLD));
+
+            assertThat(Set.copyOf(cluster.watch(15, FOUNDERS, OLD).get(OLD))).doesNotContain(200);
+            assertOnlyKey(cluster, FOUNDERS, NEW, OLD);
+            assertThat(cluster.node(1).settings().text(ClusterOption.TOKEN_KEY)).isEqualTo(tokenKey);
+            assertThat(cluster.get(0, "/v1/settings", formerKey).status()).isEqualTo(401);
+        }
+    }
+
+    @Test
+    void withoutTheOldSecretTheNodesNameWhatTheyLackAndTakeItOnlyWhole() {
+        KeyedCluster cluster = new KeyedCluster(3);
+        cluster.setKeys(0, NEW);
+        cluster.secret = ClusterSecret.of("another-secret");
+        FOUNDERS.forEach(founder -> cluster.start(founder, OLD));
+        cluster.run(15);
+        assertThat(cluster.statuses(FOUNDERS, OLD)).containsOnly(503);
+        assertThat(cluster.get(0, "/readyz", "").text())
+                .contains("--storefront-key, --operator-key can't", "--old-cluster-secret");
+
+        String key = cluster.secret.settingsKey();
+        String storefront = "'storefront_key': '" + NEW + "'";
+        assertThat(cluster.changeSettings(0, key, "{" + storefront + "}").text())
+                .contains("must give all of");
+        assertThat(cluster.changeSettings(0, key, "{" + storefront + ", 'operator_key': '" + OPERATOR_KEY + "'}")
+                        .status())
+                .isEqualTo(200);
+
+        cluster.run(1);
+        assertOnlyKey(cluster, FOUNDERS, NEW, OLD);
+    }
+
+    @Test
     void neitherTheMapNorAnAnswerShowsAKey() {
         KeyedCluster cluster = new KeyedCluster(3);
-        cluster.roll(List.of(0), NEW);
+        replaceKey(cluster, List.of(0), NEW);
 
         assertThat(cluster.clusterMap(0).since(0).toByteString().toString(ISO_8859_1))
                 .contains("--storefront-key")
@@ -329,6 +350,12 @@ class LiveSettingsTest {
         for (String path : List.of("/v1/cluster", "/v1/topology", "/v1/nodes", "/readyz", "/metrics")) {
             assertThat(cluster.get(0, path, OPERATOR_KEY).text()).doesNotContain(OLD, NEW, OPERATOR_KEY);
         }
+    }
+
+    /** As the manual says. These nodes then restart with it. */
+    private static void replaceKey(KeyedCluster cluster, List<Integer> nodes, String key) {
+        cluster.setKeys(nodes.getFirst(), key);
+        cluster.roll(nodes, key);
     }
 
     /** The founders still run, and hold nothing. */

@@ -63,6 +63,11 @@ public sealed class ClusterOptions permits SaleOptions {
         return key(operatorKey, "operator_key", "LARKSPUR_OPERATOR_KEY");
     }
 
+    /** That of the folder, or else the value of the command's own option. */
+    public String clusterSecret(@Nullable String flag) {
+        return setting(dir == null ? flag : null, "cluster_secret", "LARKSPUR_CLUSTER_SECRET");
+    }
+
     public Trust trust() {
         Path own = dir == null ? null : dir.resolve("tls/ca.pem");
         try {

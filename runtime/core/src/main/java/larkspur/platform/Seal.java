@@ -95,6 +95,11 @@ public record Seal(String secret, String purpose) {
         }
     }
 
+    /** Whether it holds no bytes, which takes no secret to tell. */
+    public static boolean isEmpty(byte[] sealed) {
+        return sealed.length == NONCE_BYTES + TAG_BYTES;
+    }
+
     @Override
     public String toString() {
         return purpose;

@@ -221,7 +221,7 @@ public final class ClusterMap {
         }
     }
 
-    Founding founding() {
+    public Founding founding() {
         return founding;
     }
 

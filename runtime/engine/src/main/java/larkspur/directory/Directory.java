@@ -5,11 +5,9 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiFunction;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -64,7 +62,6 @@ public final class Directory {
     private final ColdStarts coldStarts;
     private final RestoreCount restores;
     private final MapCatchUp catchUp;
-    private final AwaitedVotes votes;
     private final MapSaver saver;
     private final Worker planner;
     /** Nodes of a younger history, which are dismissed once this one's directory has answered. */
@@ -79,8 +76,6 @@ public final class Directory {
     private Function<GroupId, String> splitter = _ -> "";
     private Supplier<String> splitHold = () -> "";
 
-    private Supplier<Map<String, Long>> proposals = Map::of;
-    private BooleanSupplier aboutToVote = () -> false;
     private Runnable settingsListener = () -> {};
     private @Nullable DirectoryLeader keeper;
 
@@ -107,7 +102,6 @@ public final class Directory {
         this.saver = new MapSaver(self.disk(), clusterMap, stores.newWorker("map"));
         this.planner = stores.newWorker("planner");
         this.restores = new RestoreCount(self.disk());
-        this.votes = new AwaitedVotes(self.loop(), clusterMap);
         this.catchUp = new MapCatchUp(self, clusterMap, heartbeatSender, stores, () -> settingsListener.run());
     }
 
@@ -116,8 +110,6 @@ public final class Directory {
                 .setOnHold(inquiry.isHolding())
                 .setRestores(restores.count())
                 .setCaughtUp(catchUp.isDone())
-                .putAllProposed(proposals.get())
-                .setAboutToVote(aboutToVote.getAsBoolean())
                 .build();
     }
 
@@ -167,33 +159,6 @@ public final class Directory {
     /** Sets the one listener that hears when the map has new settings, and when this node {@linkplain #hasCaughtUp has caught up}. */
     public void onSettings(Runnable listener) {
         settingsListener = listener;
-    }
-
-    /**
-     * Sets what this node tells its peers of the settings.
-     *
-     * @param proposals the digests, by name, of those that may be about to change
-     * @param aboutToVote whether this node's own options may yet change any
-     */
-    public void announceProposals(Supplier<Map<String, Long>> proposals, BooleanSupplier aboutToVote) {
-        this.proposals = proposals;
-        this.aboutToVote = aboutToVote;
-    }
-
-    /** Calls back once this node's map shows the votes of all nodes that are starting. That takes a working directory. */
-    public void afterVotes(Runnable callback) {
-        commandClient.submit(Command.newBuilder().setRefresh(true).setAfterVotes(true), outcome -> {
-            if (outcome instanceof Done) {
-                callback.run();
-            } else {
-                afterVotes(callback);
-            }
-        });
-    }
-
-    /** What peers announced in that way while this node was catching up. */
-    public Map<String, Long> peersProposals() {
-        return catchUp.proposals();
     }
 
     /** Whether this node has had a map as late as its peers' since it started. Until then its settings may be those of an old disk. */
@@ -385,7 +350,6 @@ public final class Directory {
     private Store.Leader lead(Store store) {
         // An era must go on from all that this node has agreed to follow.
         saver.flush();
-        votes.forgetSilence();
         DirectoryLeader.Audience audience = new DirectoryLeader.Audience() {
             @Override
             public void confirm(News map) {
@@ -500,7 +464,7 @@ public final class Directory {
             }
         } else if (takeNews(from, stamp, newsOf(message))) {
             Runnable rest = () -> {
-                confirmBy(from, stamp);
+                confirmBy(stamp);
                 inquiry.hear(from, stamp);
                 act(from, stamp.getVersion(), message);
             };
@@ -512,10 +476,9 @@ public final class Directory {
         }
     }
 
-    private void confirmBy(int from, Stamp stamp) {
+    private void confirmBy(Stamp stamp) {
         restores.raiseTo(stamp.getRestores());
         vetting.confirmBy(stamp);
-        votes.hear(from, stamp);
         catchUp.hear(stamp);
         if (isConfirmed()) {
             wait.end();
@@ -526,7 +489,7 @@ public final class Directory {
         if (refuses(from, stamp)) {
             return false;
         }
-        confirmBy(from, stamp);
+        confirmBy(stamp);
         boolean admitted = vetting.admitsToGates(stamp);
         if (!admitted) {
             heartbeatSender.ask(from);
@@ -621,7 +584,7 @@ public final class Directory {
                 heartbeatSender.briefed(from, version, message.getBriefing());
             }
             case COMMAND -> {
-                if (leading == null || (message.getCommand().getAfterVotes() && !votes.isEmpty())) {
+                if (leading == null) {
                     brief(from, version);
                 } else {
                     leading.execute(

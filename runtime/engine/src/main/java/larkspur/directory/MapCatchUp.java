@@ -2,8 +2,6 @@ package larkspur.directory;
 
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 import larkspur.directory.v1.NodeRecord;
 import larkspur.directory.v1.Stamp;
 import larkspur.replication.Stores;
@@ -28,7 +26,6 @@ final class MapCatchUp {
     private final HeartbeatSender heartbeatSender;
     private final Stores stores;
     private final Runnable onDone;
-    private final Map<String, Long> proposals = new TreeMap<>();
     private boolean done;
     private int turn;
     private int steps;
@@ -49,15 +46,8 @@ final class MapCatchUp {
         return done;
     }
 
-    Map<String, Long> proposals() {
-        return proposals;
-    }
-
     /** Takes another node's stamp, after any news that came with it. */
     void hear(Stamp other) {
-        if (!done) {
-            proposals.putAll(other.getProposedMap());
-        }
         if (!done
                 && other.getCaughtUp()
                 && clusterMap.hasCluster()

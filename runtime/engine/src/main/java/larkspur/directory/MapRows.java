@@ -169,7 +169,11 @@ final class MapRows {
     private static List<Long> digestsOf(@Nullable Setting replaced) {
         return replaced == null
                 ? List.of()
-                : Stream.concat(Stream.of(replaced.getDigest()), replaced.getReplacedDigestsList().stream())
+                : Stream.of(
+                                List.of(replaced.getDigest()),
+                                replaced.getReplacedDigestsList(),
+                                replaced.getBackedUpDigestsList())
+                        .flatMap(List::stream)
                         .distinct()
                         .limit(MOST_REPLACED_VALUES)
                         .toList();

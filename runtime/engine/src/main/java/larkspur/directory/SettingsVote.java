@@ -11,12 +11,17 @@ import larkspur.directory.v1.NodeRecord;
 import larkspur.directory.v1.Setting;
 
 /**
- * Decides what a starting node's options do to the cluster's settings. A setting takes a value once most of the founders have started with
- * it, and one of them has had its option edited since the setting last changed. So a rolling restart changes it halfway, one founder's stale
- * or mistyped option changes nothing, and neither do any number of nodes that come back as they once were. A value that has been
- * replaced returns only if most founders have each been edited back to it, which an empty disk can't show.
+ * Decides what a starting node's options do to the cluster's settings. They fill those that the cluster lacks. A start can't show whether
+ * a file was edited before an operator's last change or after it, so they never change a setting that an operator can.
+ *
+ * <p>That leaves the providers' addresses, which no command changes. One takes a value once most of the founders have started with it, and
+ * one of them has had its option edited since it last changed. A value that has been replaced returns only if most founders have each been
+ * edited back to it, which an empty disk can't show.
  */
 final class SettingsVote {
+    /** Nodes of release 0.4.0 report edits of any option, so the name decides. */
+    private static final String ADDRESS_SUFFIX = "-url";
+
     private final ClusterMap clusterMap;
     private final NodeRecord declarer;
     /** The founders that are neither draining, drained nor gone. */
@@ -77,7 +82,8 @@ final class SettingsVote {
         if (current == null) {
             return founders.isEmpty() || founders.contains(declarer);
         }
-        if (option.getOrigin() == Option.Origin.INHERITED
+        if (!option.getName().endsWith(ADDRESS_SUFFIX)
+                || option.getOrigin() == Option.Origin.INHERITED
                 || current.getDigest() == option.getSetting().getDigest()) {
             return false;
         }

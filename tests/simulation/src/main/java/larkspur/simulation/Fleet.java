@@ -8,32 +8,41 @@ import java.time.Duration;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import larkspur.api.HttpApi;
 import larkspur.api.Keys;
 import larkspur.archive.ArchiveSettings;
 import larkspur.backup.BackupSettings;
 import larkspur.directory.ClusterMap;
+import larkspur.directory.Directory;
 import larkspur.directory.Founding;
 import larkspur.directory.MapFile;
 import larkspur.directory.RestoreCount;
+import larkspur.directory.v1.ChangeSettings;
+import larkspur.directory.v1.Command;
 import larkspur.directory.v1.News;
 import larkspur.directory.v1.NodeRecord;
 import larkspur.directory.v1.Profile;
 import larkspur.engine.transactions.NodeContext;
 import larkspur.feed.FeedSettings;
 import larkspur.load.history.Micros;
+import larkspur.node.ClusterOption;
 import larkspur.node.ClusterSettings;
 import larkspur.node.LoadSignals;
 import larkspur.node.Node;
 import larkspur.node.NodeSettings;
 import larkspur.node.PrivacySettings;
+import larkspur.node.SettingCodec;
+import larkspur.platform.ClusterSecret;
 import larkspur.platform.Loop;
 import larkspur.platform.Network;
 import larkspur.replication.Machine;
@@ -101,7 +110,13 @@ final class Fleet {
     private final Poison poison;
     private final Leaders leaders;
     private final Closures closures;
+    /** The options that have had new values since the founding. An operator repeats them after putting copies back. */
+    private final Set<ClusterOption> changed = EnumSet.noneOf(ClusterOption.class);
+    /** Those that the cluster has yet to be given. */
+    private final Set<ClusterOption> unsent = EnumSet.noneOf(ClusterOption.class);
+
     private ClusterSettings settings;
+    private ClusterSettings lastOptions;
 
     Fleet(
             Plan plan,
@@ -124,6 +139,7 @@ final class Fleet {
         this.cues = cues;
         this.providers = providers;
         this.settings = settings(plan, plan.backlogLimit(), KEY_WINDOW, BackupSettings.OFF);
+        this.lastOptions = options(FeedSettings.NONE);
         this.poison = new Poison(new Dice(simulation.newRandom()));
         this.closures = new Closures(plan, story);
         this.leaders = new Leaders(plan, plant, poison, story, cues, closures, this::mappedShards);
@@ -132,6 +148,7 @@ final class Fleet {
 
     /** Starts the founders on empty disks. */
     void found() {
+        lastOptions = options(FeedSettings.NONE);
         MapFile.found(cluster.disk(0), "simulated");
         for (int node = 0; node < plan.zones().size(); node++) {
             add(node, NodeSettings.founder(settings, node, plan.zones().get(node)), News.getDefaultInstance());
@@ -183,6 +200,7 @@ final class Fleet {
     /** Replaces the disk of a node that is down, and marks it as {@code larkspur restore} does if the restore is announced. */
     void putBack(int node, SimulatedDisk copy, boolean announced) {
         cluster.disk(node).restore(copy);
+        unsent.addAll(changed);
         if (announced) {
             RestoreCount.mark(cluster.disk(node));
         }
@@ -332,14 +350,43 @@ final class Fleet {
         restartAll();
     }
 
-    /** For nodes that start from now on. */
+    /** For nodes that start from now on, and for the cluster at the next {@link #restartAll}. */
     void setBackup(BackupSettings backup) {
         settings = settings(plan, settings.backlogLimit(), settings.keyWindow(), backup);
     }
 
+    /** An operator also sets whatever is new in their options. */
     void restartAll() {
+        ClusterSettings options = options(FeedSettings.NONE);
+        Stream.of(ClusterOption.values())
+                .filter(option -> !option.textIn(options).equals(option.textIn(lastOptions)))
+                .forEach(changed::add);
+        unsent.addAll(changed);
+        lastOptions = options;
         inService().forEach(cluster::kill);
         inService().forEach(cluster::start);
+    }
+
+    /** Options change no setting. This goes past the API's checks, which would refuse times that are short enough for a run. */
+    private void sendSettings(Directory directory) {
+        if (unsent.isEmpty()) {
+            return;
+        }
+        SettingCodec codec = new SettingCodec(ClusterSecret.of(CLUSTER_SECRET));
+        ChangeSettings.Builder change = ChangeSettings.newBuilder()
+                .setNumber(directory.clusterMap().settings().getNumber());
+        unsent.forEach(option -> change.putByName(option.flag, codec.encode(option, option.textIn(lastOptions))));
+        directory.submit(Command.newBuilder().setChangeSettings(change), outcome -> {
+            if (outcome instanceof Directory.Done) {
+                unsent.clear();
+            }
+            sendSettings(directory);
+        });
+    }
+
+    private ClusterSettings options(FeedSettings feed) {
+        return settings(
+                plan, settings.backlogLimit(), settings.keyWindow(), settings.backup(), objectStores.settings(), feed);
     }
 
     private Host host(int node) {
@@ -382,13 +429,7 @@ final class Fleet {
                         "unused",
                         CLUSTER_SECRET,
                         Optional.of(POISONED_CUSTOMER).filter(_ -> host.poisoned),
-                        settings(
-                                plan,
-                                settings.backlogLimit(),
-                                settings.keyWindow(),
-                                settings.backup(),
-                                objectStores.settings(),
-                                plant.feed(node))),
+                        options(plant.feed(node))),
                 new NodeContext(node, loop, process.ticker(), network, clock, random).with(poison),
                 leaders.watch(process, plant.stores(stores)),
                 cluster.disk(node),
@@ -409,6 +450,7 @@ final class Fleet {
                 new PrometheusMeterRegistry(PrometheusConfig.DEFAULT));
         host.node.settings().govern(api);
         host.server = new Wire.Server(loop, api, process::isAlive);
+        sendSettings(host.node.directory());
     }
 
     /** Only a node that joined after a backup may find that the cluster has gone on without it. */

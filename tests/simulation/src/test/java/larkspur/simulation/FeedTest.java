@@ -410,7 +410,7 @@ class FeedTest {
     }
 
     @Test
-    void aRollingRestartMovesTheFeedToAnotherKafkaCluster() {
+    void aRollingRestartWithOtherOptionsLeavesTheFeedWhereItIs() {
         withFeed((shop, topic) -> {
             Topic other = elsewhere(shop, 2);
             topic.route = (_, settings) -> settings.equals(Topic.USUAL) ? topic : other;
@@ -421,7 +421,8 @@ class FeedTest {
             restartInTurn(shop);
             shop.sell(1);
 
-            assertThat(other.differences(drain(shop))).isEmpty();
+            assertThat(topic.differences(drain(shop))).isEmpty();
+            assertThat(other.isEmpty()).isTrue();
         });
     }
 
