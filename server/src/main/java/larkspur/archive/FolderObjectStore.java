@@ -13,8 +13,11 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.NotDirectoryException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import java.util.UUID;
 import java.util.stream.Stream;
 import larkspur.platform.PrivateFiles;
 
@@ -35,12 +38,14 @@ public record FolderObjectStore(Path root) implements ObjectStore {
             } finally {
                 cancel();
             }
-            sync(Objects.requireNonNull(target.getParent()));
+            force(folderOf(target));
         }
 
         @Override
         public void cancel() throws IOException {
-            Files.deleteIfExists(partial);
+            if (Files.deleteIfExists(partial)) {
+                syncIfPresent(folderOf(partial));
+            }
         }
     }
 
@@ -52,16 +57,26 @@ public record FolderObjectStore(Path root) implements ObjectStore {
     @Override
     public Upload beginUpload(String name) throws IOException {
         Path folder = root;
-        for (Path part : Objects.requireNonNull(Path.of(name).getParent())) {
+        for (Path part : folderOf(Path.of(name))) {
             if (!Files.isDirectory(folder)) {
                 throw new IOException(folder + " is not a folder");
             }
             Files.createDirectories(folder.resolve(part));
             // Even if it was there: whoever made it may have crashed before its sync.
-            sync(folder);
+            force(folder);
             folder = folder.resolve(part);
         }
-        return new PartialFile(Files.createFile(root.resolve(name + PARTIAL)), root.resolve(name));
+        // An earlier try may have left its file, or may still be writing it.
+        Path partial = root.resolve(name + "." + UUID.randomUUID() + PARTIAL);
+        return new PartialFile(Files.createFile(partial), root.resolve(name));
+    }
+
+    @Override
+    public void sync(String name) throws IOException {
+        for (Path path = Path.of(name); path != null; path = path.getParent()) {
+            force(root.resolve(path));
+        }
+        force(root);
     }
 
     @Override
@@ -90,11 +105,14 @@ public record FolderObjectStore(Path root) implements ObjectStore {
 
     @Override
     public List<String> children(String folder) throws IOException {
+        return entriesOf(folder).stream()
+                .filter(name -> !name.endsWith(PARTIAL))
+                .toList();
+    }
+
+    private List<String> entriesOf(String folder) throws IOException {
         try (Stream<Path> entries = Files.list(root.resolve(folder))) {
-            return entries.map(entry -> entry.getFileName().toString())
-                    .filter(name -> !name.endsWith(PARTIAL))
-                    .sorted()
-                    .toList();
+            return entries.map(entry -> entry.getFileName().toString()).sorted().toList();
         } catch (NoSuchFileException | NotDirectoryException e) {
             if (!Files.isDirectory(root)) {
                 throw new IOException(root + " is not a folder", e);
@@ -106,27 +124,41 @@ public record FolderObjectStore(Path root) implements ObjectStore {
     /** Also deletes the folders that this leaves empty. */
     @Override
     public void delete(List<String> names) throws IOException {
-        for (String name : names) {
+        deleteFiles(names.stream().map(root::resolve).toList());
+    }
+
+    private void deleteFiles(List<Path> files) throws IOException {
+        Set<Path> folders = new LinkedHashSet<>();
+        for (Path file : files) {
+            Files.deleteIfExists(file);
+            folders.add(folderOf(file));
+        }
+        for (Path folder : folders) {
             try {
-                for (Path path = Path.of(name); path != null; path = path.getParent()) {
-                    Files.deleteIfExists(root.resolve(path));
+                // Even if the file was gone: whoever deleted it may have crashed before its sync.
+                for (Path path = folder; !path.equals(root); path = folderOf(path)) {
+                    syncIfPresent(path);
+                    Files.deleteIfExists(path);
                 }
+                force(root);
             } catch (DirectoryNotEmptyException _) {
                 // It has other files.
             }
         }
     }
 
+    /** It syncs every folder that it visits, which also finishes the deletions of anyone who has crashed. */
     @Override
     public void cancelUploads(String folder) throws IOException {
-        if (Files.isDirectory(root.resolve(folder))) {
-            try (Stream<Path> paths = Files.walk(root.resolve(folder))) {
-                for (Path partial :
-                        paths.filter(path -> path.toString().endsWith(PARTIAL)).toList()) {
-                    Files.deleteIfExists(partial);
-                }
+        for (String child : entriesOf(folder)) {
+            String name = folder + "/" + child;
+            if (child.endsWith(PARTIAL)) {
+                deleteFiles(List.of(root.resolve(name)));
+            } else if (Files.isDirectory(root.resolve(name))) {
+                cancelUploads(name);
             }
         }
+        syncIfPresent(root.resolve(folder));
     }
 
     /** Closes each archive's top folder to other users. That covers its files, which may be too many to visit at a start. */
@@ -143,9 +175,21 @@ public record FolderObjectStore(Path root) implements ObjectStore {
         return root.toString();
     }
 
-    private static void sync(Path folder) throws IOException {
-        try (FileChannel names = FileChannel.open(folder)) {
-            names.force(true);
+    private static Path folderOf(Path path) {
+        return Objects.requireNonNull(path.getParent());
+    }
+
+    private static void syncIfPresent(Path folder) throws IOException {
+        try {
+            force(folder);
+        } catch (NoSuchFileException _) {
+            // Whoever deleted it had synced it first.
+        }
+    }
+
+    private static void force(Path fileOrFolder) throws IOException {
+        try (FileChannel channel = FileChannel.open(fileOrFolder)) {
+            channel.force(true);
         }
     }
 }

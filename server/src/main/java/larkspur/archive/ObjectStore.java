@@ -36,9 +36,15 @@ public interface ObjectStore {
     /** The sorted last parts of the names of the files and folders that are directly in a folder, or in the store for "". It throws if the store itself is missing. */
     List<String> children(String folder) throws IOException;
 
-    /** Deletes those of these files that exist. */
+    /**
+     * Makes a file durable that was found in the store. Its writer may have died just before doing so, so call this before anything comes to rest on it.
+     * A store that shows only durable files has nothing to do.
+     */
+    default void sync(String name) throws IOException {}
+
+    /** Deletes those of these files that exist. None of them comes back after a loss of power. */
     void delete(List<String> names) throws IOException;
 
-    /** Cancels every upload that has begun in or below a folder, whoever began it, and deletes what it has written. */
+    /** Cancels every upload that has begun in or below a folder, whoever began it, and durably deletes what it has written. That includes what a failed {@link #put} has left. */
     void cancelUploads(String folder) throws IOException;
 }

@@ -39,6 +39,7 @@ record BaseFolder(BackupFiles files, String path) {
     }
 
     void delete() throws IOException {
+        files.store().cancelUploads(path);
         files.store().delete(files.store().list(path));
     }
 

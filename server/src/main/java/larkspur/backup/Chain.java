@@ -71,6 +71,17 @@ record Chain(GroupFolder folder, String name) {
         return LogSegment.parseFrom(folder.files().read(segmentPath(number)));
     }
 
+    /** For a segment that another leader has written, and may not have lived to make durable. */
+    void sync(long number) throws IOException {
+        folder.files().store().sync(segmentPath(number));
+    }
+
+    /** Deletes what failed writes of this segment have left, which no listing shows. */
+    void cancelWritesOf(long number) throws IOException {
+        String segment = segmentPath(number);
+        folder.files().store().cancelUploads(segment.substring(0, segment.lastIndexOf('/')));
+    }
+
     /** The number of its last segment, or -1 if it has none. */
     long lastSegment() throws IOException {
         return lastIn(path() + "/log", 0, LEVELS);
@@ -87,6 +98,12 @@ record Chain(GroupFolder folder, String name) {
             }
         }
         return -1;
+    }
+
+    /** With the one that its leader may have died writing. */
+    void deleteAllSegments() throws IOException {
+        deleteSegmentsBefore(lastSegment() + 1);
+        folder.files().store().cancelUploads(path());
     }
 
     void deleteSegmentsBefore(long number) throws IOException {

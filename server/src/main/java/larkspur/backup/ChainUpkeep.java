@@ -117,7 +117,7 @@ final class ChainUpkeep {
                 for (Chain older : chains.stream()
                         .filter(chain -> chain.isBefore(keptChain))
                         .toList()) {
-                    older.deleteSegmentsBefore(older.lastSegment() + 1);
+                    older.deleteAllSegments();
                 }
                 folder.chain(keptChain).deleteSegmentsBefore(oldestKept.get().getFirstSegment());
                 return;

@@ -6,6 +6,7 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
+import larkspur.archive.StoreWorker;
 import larkspur.backup.v1.ChainState;
 import larkspur.backup.v1.ChainStateOrBuilder;
 import larkspur.backup.v1.EntryId;
@@ -55,6 +56,7 @@ final class Shipper {
     private long coveredNanos;
 
     private boolean busy;
+    private boolean lastWriteFailed;
     private boolean overtaken;
     private boolean seekingSplit;
 
@@ -308,7 +310,15 @@ final class Shipper {
         boolean leavesEntries =
                 segment.getState().getLast().getIndex() < tail.end().index();
         Optional<StoreMark> mark = number == 0 ? StoreMark.read(group.store(), to) : Optional.empty();
-        to.segments().run(() -> into.append(number, segment, mark), appended -> {
+        boolean tidies = lastWriteFailed;
+        StoreWorker.Work<Boolean> appending = () -> {
+            if (tidies) {
+                into.cancelWritesOf(number);
+            }
+            return into.append(number, segment, mark);
+        };
+        to.segments().run(appending, appended -> {
+            lastWriteFailed = appended.isEmpty();
             if (appended.isEmpty()) {
                 to.loop().schedule(PERIOD, () -> write(into, segment, coveredThen));
                 return;

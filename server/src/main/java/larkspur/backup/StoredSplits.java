@@ -17,15 +17,15 @@ record StoredSplits(int founded, Points points) {
 
     /** Reads the store as it is at each call, beside this group's folder. */
     static StoredSplits beside(GroupFolder any, int founded) {
-        return new StoredSplits(
-                founded,
-                shard -> RestorePoint.latest(
-                        new GroupFolder(
-                                        any.files(),
-                                        any.lineage(),
-                                        new GroupId(any.group().name(), shard))
-                                .chains(),
-                        Restore.Choice.LATEST));
+        return new StoredSplits(founded, shard -> {
+            GroupFolder folder = new GroupFolder(
+                    any.files(), any.lineage(), new GroupId(any.group().name(), shard));
+            Optional<RestorePoint> latest = RestorePoint.latest(folder.chains(), Restore.Choice.LATEST);
+            if (latest.isPresent()) {
+                latest.get().chain().sync(latest.get().segment());
+            }
+            return latest;
+        });
     }
 
     /** Whether a restore would take the split that made this shard, and all before it. */

@@ -31,6 +31,7 @@ record Survey(Chain chain, long lastSegment, ChainState state, Optional<String> 
                 .toList()) {
             long last = chain.lastSegment();
             if (last >= 0) {
+                chain.sync(last);
                 boolean overtaken =
                         chain.fence().equals(own) && !all.getLast().fence().equals(own);
                 try {

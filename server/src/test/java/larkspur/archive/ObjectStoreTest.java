@@ -12,6 +12,8 @@ import java.nio.file.StandardCopyOption;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import jdk.jfr.Recording;
+import jdk.jfr.consumer.RecordingFile;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfEnvironmentVariable;
 import org.junit.jupiter.api.io.TempDir;
@@ -45,6 +47,47 @@ class ObjectStoreTest {
 
         assertThat(new FolderObjectStore(renamed).identityOf("a/label")).isEqualTo(identity);
         assertThat(new FolderObjectStore(folder).identityOf("a/label")).isNotEqualTo(identity);
+    }
+
+    @Test
+    void whatAFailedWriteHasLeftStopsNoLaterWrite() throws IOException {
+        ObjectStore store = new FolderObjectStore(folder);
+        var _ = store.beginUpload("a/file");
+
+        store.put("a/file", new byte[] {1});
+
+        assertThat(store.read("a/file", 0, 2)).containsExactly(1);
+        store.delete(List.of("a/file"));
+        store.cancelUploads("a");
+        assertThat(folder).isEmptyDirectory();
+    }
+
+    @Test
+    void deletionsAndFoundFilesAreSynced(@TempDir Path scratch) throws IOException {
+        ObjectStore store = new FolderObjectStore(folder);
+        store.put("a/b/kept", new byte[1]);
+        store.put("a/b/erased", new byte[1]);
+        var _ = store.beginUpload("a/b/cancelled");
+        Path leaf = folder.resolve("a/b");
+
+        assertThat(syncedBy(() -> store.delete(List.of("a/b/erased")), scratch)).contains(leaf);
+        assertThat(syncedBy(() -> store.cancelUploads("a"), scratch)).contains(leaf);
+        assertThat(syncedBy(() -> store.sync("a/b/kept"), scratch))
+                .contains(leaf.resolve("kept"), leaf, folder.resolve("a"), folder);
+    }
+
+    private static List<Path> syncedBy(StoreWorker.Task task, Path scratch) throws IOException {
+        Path events = scratch.resolve("syncs.jfr");
+        try (Recording recording = new Recording()) {
+            recording.enable("jdk.FileForce").withoutThreshold();
+            recording.start();
+            task.run();
+            recording.dump(events);
+        }
+        return RecordingFile.readAllEvents(events).stream()
+                .filter(event -> event.hasField("path"))
+                .map(event -> Path.of(String.valueOf(event.getString("path"))))
+                .toList();
     }
 
     /** {@code server/with-seaweedfs} starts the store and sets the variables. */

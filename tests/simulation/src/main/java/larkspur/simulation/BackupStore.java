@@ -3,9 +3,13 @@ package larkspur.simulation;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.NavigableSet;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.Executor;
 import larkspur.archive.ObjectStore;
 import larkspur.backup.Backup;
@@ -18,12 +22,18 @@ final class BackupStore implements ObjectStore {
         DOWN,
         SLOW,
         FULL,
+        /** A write leaves a partial file, and fails. */
+        FAILING_HALFWAY,
+        /** A write fails once its file can be read, and before that is durable. */
+        FAILING_LATE,
         /** Half of the writes that it acknowledges are dropped or damaged. */
         LOSING_WRITES
     }
 
     private final Dice dice;
     private final NavigableMap<String, byte[]> files = new TreeMap<>();
+    private final NavigableSet<String> partials = new TreeSet<>();
+    private final Set<String> unsynced = new HashSet<>();
     private Trouble trouble = Trouble.NONE;
     private boolean refusesBases;
 
@@ -33,6 +43,15 @@ final class BackupStore implements ObjectStore {
 
     NavigableMap<String, byte[]> files() {
         return files;
+    }
+
+    /** The files of which a failed write has left a part. */
+    Set<String> partials() {
+        return partials;
+    }
+
+    void losePower() {
+        files.keySet().removeAll(unsynced);
     }
 
     void refuseBases() {
@@ -56,6 +75,10 @@ final class BackupStore implements ObjectStore {
         if (trouble == Trouble.FULL || (refusesBases && name.contains("/bases/"))) {
             throw new IOException("No space left on device");
         }
+        if (trouble == Trouble.FAILING_HALFWAY) {
+            partials.add(name);
+            throw new IOException("Input/output error");
+        }
         byte[] stored = bytes.clone();
         if (trouble == Trouble.LOSING_WRITES && dice.chance(0.5)) {
             if (dice.chance(0.5)) {
@@ -64,6 +87,17 @@ final class BackupStore implements ObjectStore {
             stored[dice.below(stored.length)] ^= 1;
         }
         files.put(name, stored);
+        unsynced.add(name);
+        sync(name);
+    }
+
+    @Override
+    public void sync(String name) throws IOException {
+        requireUp();
+        if (trouble == Trouble.FAILING_LATE) {
+            throw new IOException("Input/output error");
+        }
+        unsynced.remove(name);
     }
 
     @Override
@@ -72,8 +106,9 @@ final class BackupStore implements ObjectStore {
     }
 
     @Override
-    public void cancelUploads(String folder) {
-        throw new UnsupportedOperationException("only the archive uploads in two steps");
+    public void cancelUploads(String folder) throws IOException {
+        requireUp();
+        partials.subSet(folder + "/", folder + "0").clear();
     }
 
     @Override

@@ -109,9 +109,46 @@ class BackupTest {
             shop.world.backupStore.setTrouble(Trouble.NONE);
             shop.idle(20);
             assertThat(statuses(shop)).allMatch(status -> status.getLagMillis() < 2000);
+            assertThat(shop.world.backupStore.partials()).isEmpty();
             restore(shop, Restore.Choice.LATEST);
             assertWhole(shop, sold);
         });
+    }
+
+    @Test
+    void aSegmentWhoseWriterDiedBeforeItsSyncIsMadeDurableByTheNextLeader() {
+        Shop.run(shop -> {
+            turnOn(shop, WEEK, false);
+            List<Exchange> sold = new ArrayList<>(dieWhileWriting(shop, Trouble.FAILING_LATE));
+            sold.addAll(shop.place(20));
+            shop.idle(5);
+
+            shop.world.backupStore.losePower();
+            restore(shop, Restore.Choice.LATEST);
+            assertWhole(shop, sold);
+        });
+    }
+
+    @Test
+    void whatALeaderDiedWritingExpiresWithItsChain() {
+        Shop.run(shop -> {
+            turnOn(shop, Duration.ofMinutes(1), false);
+            dieWhileWriting(shop, Trouble.FAILING_HALFWAY);
+            assertThat(shop.world.backupStore.partials()).isNotEmpty();
+
+            shop.idle(200);
+            assertThat(shop.world.backupStore.partials()).isEmpty();
+        });
+    }
+
+    private static List<Exchange> dieWhileWriting(Shop shop, Trouble trouble) {
+        shop.world.backupStore.setTrouble(trouble);
+        List<Exchange> sold = shop.place(20);
+        shop.idle(2);
+        shop.world.backupStore.setTrouble(Trouble.NONE);
+        shop.world.fleet.restartAll();
+        shop.awaitNodes();
+        return sold;
     }
 
     @Test
