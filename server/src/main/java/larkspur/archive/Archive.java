@@ -10,6 +10,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import larkspur.intake.archive.Recalled;
 import larkspur.intake.orders.OrderSearches;
 import larkspur.intake.orders.PageRoom;
@@ -72,7 +73,7 @@ public final class Archive {
     private @Nullable Reader reader;
 
     private Supplier<Status> status;
-    private List<StoreWorker> workers;
+    private Supplier<Optional<String>> trouble;
 
     /** Until the settings name a store it does nothing, but to say that any archived order is unavailable. */
     public Archive(
@@ -94,7 +95,7 @@ public final class Archive {
         this.rate = new ReadRate(loop);
         this.reads = new StoreWorker(loop, setup.readers(), "Archived orders can't be read");
         this.writes = new StoreWorker(loop, setup.writers(), "Orders stay on the nodes, since archiving fails");
-        this.workers = List.of(reads);
+        this.trouble = reads::recentTrouble;
         this.status = () -> new Status(false, 0, 0, reads.failures());
         network.listen(Network.Topic.ARCHIVE, (_, _) -> {});
     }
@@ -114,56 +115,62 @@ public final class Archive {
 
     /** Calls back with why the cluster can't go over to this store, or to none, if it can't. */
     public void probe(StoreAddress address, Consumer<Optional<String>> then) {
+        long nonce = random.nextLong();
         Labels.read(
                 intakes,
                 known -> known.ifPresentOrElse(
                         label -> setup.readers().execute(() -> {
-                            Optional<String> objection = objectionTo(address, label);
+                            Optional<String> objection = objectionTo(address, label, nonce);
                             loop.execute(() -> then.accept(objection));
                         }),
                         () -> then.accept(Optional.of("shard 0, which knows the cluster's archive, does not answer"))));
     }
 
-    private Optional<String> objectionTo(StoreAddress address, Label label) {
+    private Optional<String> objectionTo(StoreAddress address, Label label, long nonce) {
         if (address.equals(StoreAddress.NONE)) {
             return Optional.of(
                             "the archive may hold the only copy of some orders. To send no more there, raise archive_after")
                     .filter(_ -> label.getSettled());
         }
         try {
-            List<String> ids = idsIn(setup.open().apply(address));
-            return Optional.of("%s lacks the cluster's archive, %s. Copy that there first"
-                            .formatted(address, label.getId()))
-                    .filter(_ -> label.getSettled() && !ids.contains(label.getId()));
+            ObjectStore store = setup.open().apply(address);
+            List<String> ids = idsIn(store);
+            if (label.getSettled() && !ids.contains(label.getId())) {
+                return Optional.of(
+                        "%s lacks the cluster's archive, %s. Copy that there first".formatted(address, label.getId()));
+            }
+            StoreProbe.check(store, nonce);
+            return Optional.empty();
         } catch (IOException | RuntimeException e) {
             return Optional.of(String.valueOf(e.getMessage()));
         }
     }
 
     private void start() {
-        Labels labels = new Labels(loop, random, intakes, objectStore, writes);
+        StoreWorker departures =
+                new StoreWorker(loop, setup.readers(), "The archive's old place gets no note of the move");
+        Labels labels = new Labels(loop, random, intakes, objectStore, writes, departures);
         StoreWorker sightings =
                 new StoreWorker(loop, setup.readers(), "This node can't find what another has just archived");
-        PeerReadCheck witnesses = new PeerReadCheck(loop, network, intakes, objectStore, labels, sightings);
-        Archivist archivist = new Archivist(
-                loop, random, intakes, objectStore, () -> settings.age(), setup.sizes(), labels, witnesses, writes);
-        reader = new Reader(loop, intakes::folderOf, new Finder(objectStore), reads);
+        PeerReadCheck witnesses = new PeerReadCheck(loop, network, intakes, labels, sightings);
+        Archivist archivist =
+                new Archivist(loop, random, intakes, () -> settings.age(), setup.sizes(), labels, witnesses, writes);
+        reader = new Reader(loop, intakes::folderOf, new Finder(objectStore::current), reads);
         ArchiveRecall restorer = new ArchiveRecall(loop, intakes, reader);
         loop.execute(() -> restorer.visitFrom(0));
         StoreWorker checks = new StoreWorker(
                 loop, setup.readers(), "A file of the archive fails its check, so its orders may not be read");
         Scrubber scrubber = new Scrubber(
-                loop,
-                random,
-                intakes,
-                objectStore,
-                labels,
-                checks,
-                setup.sizes().betweenChecks());
+                loop, random, intakes, labels, checks, setup.sizes().betweenChecks());
         loop.execute(scrubber::rest);
         StoreWorker erasures = new StoreWorker(loop, setup.writers(), "Erased data stays in the archive");
-        loop.execute(new ErasureSweeper(loop, random, intakes, objectStore, labels, erasures, eraseWithin)::rest);
-        workers = List.of(writes, reads, checks, erasures);
+        loop.execute(new ErasureSweeper(loop, random, intakes, labels, erasures, eraseWithin)::rest);
+        trouble = () -> Stream.of(writes, reads, checks, erasures)
+                .flatMap(worker -> worker.recentTrouble().stream())
+                .findFirst()
+                .map(cause ->
+                        labels.usable().map(home -> home.withAdvice(cause)).orElse(cause))
+                .or(archivist::lackingFiles);
         status = () -> new Status(
                 labels.usable().isPresent(),
                 archivist.archived(),
@@ -182,10 +189,7 @@ public final class Archive {
 
     /** What has failed in the last minute, or "". */
     public String trouble() {
-        return workers.stream()
-                .flatMap(worker -> worker.recentTrouble().stream())
-                .findFirst()
-                .orElse("");
+        return trouble.get().orElse("");
     }
 
     /** Passes on a reply that has a look-up, with what it needs from the archive. */

@@ -17,7 +17,6 @@ import larkspur.intake.v1.Copies;
 import larkspur.intake.v1.Copy;
 import larkspur.intake.v1.Gather;
 import larkspur.intake.v1.Gathered;
-import larkspur.intake.v1.Label;
 import larkspur.intake.v1.Lookup;
 import larkspur.intake.v1.Shelve;
 import larkspur.intake.v1.Slice;
@@ -48,11 +47,11 @@ final class Archivist {
     private final Loop loop;
     private final RandomGenerator random;
     private final Intakes intakes;
-    private final ObjectStore objectStore;
     private final Supplier<Duration> usualAge;
     private final Sizes sizes;
     private final Labels labels;
-    private final PeerReadCheck witnesses;
+    private final Shelver shelver;
+    private final MoveCheck moves;
     private final StoreWorker archiveWorker;
     private final Map<Integer, Sweep> sweeps = new HashMap<>();
     private int lastShard;
@@ -62,7 +61,6 @@ final class Archivist {
             Loop loop,
             RandomGenerator random,
             Intakes intakes,
-            ObjectStore objectStore,
             Supplier<Duration> usualAge,
             Sizes sizes,
             Labels labels,
@@ -71,11 +69,11 @@ final class Archivist {
         this.loop = loop;
         this.random = random;
         this.intakes = intakes;
-        this.objectStore = objectStore;
         this.usualAge = usualAge;
         this.sizes = sizes;
         this.labels = labels;
-        this.witnesses = witnesses;
+        this.shelver = new Shelver(intakes, labels, witnesses, archiveWorker);
+        this.moves = new MoveCheck(loop, random, intakes, sizes, shelver, archiveWorker);
         this.archiveWorker = archiveWorker;
         loop.execute(this::takeTurn);
     }
@@ -84,14 +82,22 @@ final class Archivist {
         return archived;
     }
 
+    Optional<String> lackingFiles() {
+        return moves.trouble();
+    }
+
     private void takeTurn() {
-        Optional<Label> archive = labels.usable();
+        Optional<Home> archive = labels.usable();
         for (int tried = 0; archive.isPresent() && tried < intakes.shards(); tried++) {
             lastShard = (lastShard + 1) % intakes.shards();
             if (intakes.leads(lastShard)) {
                 Sweep sweep = sweeps.computeIfAbsent(lastShard, Sweep::new);
-                if (sweep.isDue()) {
-                    new Batch(archive.get(), sweep).gather();
+                Runnable batchIfDue = () -> {
+                    if (!sweep.advance()) {
+                        takeTurn();
+                    }
+                };
+                if (moves.advance(archive.get(), lastShard, batchIfDue) || sweep.advance()) {
                     return;
                 }
             }
@@ -114,6 +120,13 @@ final class Archivist {
             this.shard = shard;
         }
 
+        /** Begins a batch, or returns false if none is due. */
+        boolean advance() {
+            Optional<Home> home = labels.usable().filter(_ -> isDue());
+            home.ifPresent(usable -> new Batch(usable, this).gather());
+            return home.isPresent();
+        }
+
         boolean isDue() {
             return !next.isEmpty()
                     || !complete
@@ -129,8 +142,7 @@ final class Archivist {
     }
 
     private final class Batch {
-        private final Label label;
-        private final String archive;
+        private final Home home;
         private final Sweep sweep;
         private final List<Copy> copies = new ArrayList<>();
         private int bytes;
@@ -138,9 +150,8 @@ final class Archivist {
         /** Its edition is from before any copy was read, so if it still stands, no newer copy has been shelved. */
         private Gathered first = Gathered.getDefaultInstance();
 
-        Batch(Label label, Sweep sweep) {
-            this.label = label;
-            this.archive = label.getId();
+        Batch(Home home, Sweep sweep) {
+            this.home = home;
             this.sweep = sweep;
             if (sweep.next.isEmpty()) {
                 sweep.beganNanos = loop.nanoTime();
@@ -181,9 +192,8 @@ final class Archivist {
             sweep.complete = false;
             new LostOrderSearch(
                             intakes,
-                            objectStore,
                             archiveWorker,
-                            label,
+                            home,
                             sweep.shard,
                             known,
                             succeeded -> loop.schedule(succeeded ? BREATH : REST, Archivist.this::takeTurn))
@@ -196,14 +206,13 @@ final class Archivist {
          */
         private void begin() {
             Packer packer = new Packer(
-                    ShardFiles.orders(objectStore, archive, intakes.folderOf(sweep.shard)),
-                    ShardFiles.indexes(objectStore, archive, intakes.folderOf(sweep.shard)),
+                    home.orders(intakes.folderOf(sweep.shard)),
+                    home.indexes(intakes.folderOf(sweep.shard)),
                     sizes,
                     Bytes.of(random.nextLong(), random.nextLong()));
             archiveWorker.run(
                     () -> {
-                        // On both sides of each step, since the folder may be unmounted or mounted at any moment.
-                        Labels.requireHome(objectStore, label);
+                        home.require();
                         return packer.begin(first.getSlice(), copies);
                     },
                     begun -> begun.ifPresentOrElse(upload -> askToWrite(packer, upload), this::giveUp));
@@ -222,42 +231,26 @@ final class Archivist {
         private void write(Packer packer, Packer.Begun begun) {
             archiveWorker.run(
                     () -> {
-                        Labels.requireHome(objectStore, label);
-                        List<Slice> slices = packer.finish(begun);
-                        Labels.requireHome(objectStore, label);
+                        List<Slice> slices;
+                        try {
+                            slices = home.within(() -> packer.finish(begun));
+                        } catch (ShardFiles.CancelledException _) {
+                            return Optional.<Written>empty();
+                        }
                         Shelve.Builder shelve = Shelve.newBuilder()
-                                .setArchive(archive)
                                 .setEdition(first.getEdition())
                                 .addAllSlices(slices)
                                 .setNewestStamp(copies.stream()
                                         .mapToLong(copy -> new OrderRef(copy.getKey()).stamp())
                                         .max()
                                         .orElseThrow());
-                        return new Written(shelve, Packer.newestIndex(slices.getFirst()));
+                        return Optional.of(new Written(shelve, Packer.newestIndex(slices.getFirst())));
                     },
-                    written -> written.ifPresentOrElse(this::confirm, this::giveUp));
+                    written -> written.flatMap(files -> files).ifPresentOrElse(this::shelve, this::giveUp));
         }
 
-        private void confirm(Written written) {
-            witnesses.confirm(sweep.shard, written.index, found -> {
-                if (found) {
-                    shelve(written.shelve);
-                } else {
-                    archiveWorker.complain("other nodes don't find what this one has written to " + objectStore
-                            + ". Some node may see a copy of the archive, or their archive may be down");
-                    giveUp();
-                }
-            });
-        }
-
-        private void shelve(Shelve.Builder shelve) {
-            ask(ArchiveRequest.newBuilder().setShelve(shelve), result -> {
-                if (result.getDone()) {
-                    release(0);
-                } else {
-                    giveUp();
-                }
-            });
+        private void shelve(Written written) {
+            shelver.shelve(home, sweep.shard, written.shelve, written.index, () -> release(0), this::giveUp);
         }
 
         private void release(int from) {

@@ -4,13 +4,12 @@ import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
-import larkspur.archive.v1.Block;
 import larkspur.archive.v1.Entry;
 import larkspur.archive.v1.Move;
 import larkspur.events.OrderRef;
@@ -18,104 +17,143 @@ import larkspur.intake.orders.PersonalData;
 import larkspur.intake.v1.Erasure;
 
 /**
- * Replaces a file of orders with one that lacks some customers' personal data. It deletes only a file that it has read itself, and
- * only after reading back a replacement with all the same orders. So a copy is left however many do this at once, and wherever they stop.
+ * Replaces a file of orders with one that lacks some customers' personal data. A version is deleted only for one that was written after it, by
+ * the eraser that wrote that one and read it back. So the newest stays however many do this at once, and wherever they stop.
  */
 final class FileEraser {
-    /** @param damaged the paths that could not be looked into */
-    record Outcome(long bytesRead, List<String> damaged) {}
+    sealed interface Outcome {}
 
-    /** The file itself or one that replaces it. A crash leaves both. */
-    private record Version(ByteString name, String path, int bytes, Map<Integer, List<Entry>> blocks) {}
+    /** Every version has been read, and none has the data. */
+    record Clean(long bytesRead) implements Outcome {}
+
+    /** A clean version is durable, and the old ones have yet to be deleted. */
+    record Replaced(ShardFiles replacements, ByteString name, List<String> old) implements Outcome {}
+
+    /** What there is of one file: the original, those that replace it, or after a crash both. */
+    private static final class Versions {
+        final List<String> paths = new ArrayList<>();
+        final List<Map<Integer, List<Entry>>> intact = new ArrayList<>();
+        long bytes;
+
+        void read(ShardFiles folder, ByteString version) throws IOException {
+            try {
+                byte[] file = folder.readIntact(version);
+                bytes += file.length;
+                intact.add(OrderFiles.blocksIn(folder.pathOf(version), file));
+            } catch (DamagedFileException _) {
+                // It may hold the data, so it is replaced like one that does.
+            }
+            paths.add(folder.pathOf(version));
+        }
+    }
+
+    /** By the folder of their file's replacements. A store that refuses to delete must not get one more copy at each try. */
+    private final Map<ShardFiles, Replaced> undeleted;
 
     private final StoreWorker.Task requireHome;
     private final Map<String, Long> newestStamps;
 
-    /** @param requireHome throws unless the store is the cluster's archive, which may be unmounted at any moment */
-    FileEraser(List<Erasure> erasures, StoreWorker.Task requireHome) {
-
+    /**
+     * @param requireHome throws unless the store is the cluster's archive, which may be unmounted at any moment
+     * @param undeleted shared by all of a node's erasers, on any threads
+     */
+    FileEraser(List<Erasure> erasures, StoreWorker.Task requireHome, Map<ShardFiles, Replaced> undeleted) {
+        this.undeleted = undeleted;
         this.requireHome = requireHome;
         this.newestStamps = erasures.stream()
                 .map(erasure -> new OrderRef(erasure.getNewestOrder()))
                 .collect(Collectors.toMap(OrderRef::customer, OrderRef::stamp, Math::max));
     }
 
-    /** Blocks. It looks again after each replacement, so that of two sweepers the later one sees what the other wrote. */
+    /**
+     * Blocks. Call it again after each deletion, so that of two sweepers the later one sees what the other wrote. It also throws when another
+     * sweeper gets in its way.
+     */
     Outcome eraseFrom(ShardFiles orders, ByteString file, ByteString nonce) throws IOException {
         ShardFiles replacements = orders.replacementsOf(file);
-        List<Version> versions = new ArrayList<>();
-        List<String> damaged = new ArrayList<>();
+        Replaced earlier = undeleted.get(replacements);
+        if (earlier != null) {
+            return earlier;
+        }
         requireHome.run();
+        Versions versions = versionsOf(orders, file);
+        requireHome.run();
+        Set<ByteString> erasedElsewhere = versions.intact.size() > 1 ? erasedIn(versions.intact) : Set.of();
+        Map<Integer, List<Entry>> clean = new LinkedHashMap<>(versions.intact.getFirst());
+        clean.replaceAll((_, block) ->
+                block.stream().map(entry -> erased(entry, erasedElsewhere)).toList());
+        if (Collections.frequency(versions.intact, clean) == versions.paths.size()) {
+            return new Clean(versions.bytes);
+        }
+        Replaced replaced =
+                new Replaced(replacements, write(versions.paths, replacements, encode(clean, nonce)), versions.paths);
+        undeleted.put(replacements, replaced);
+        return replaced;
+    }
+
+    /** Blocks. It deletes nothing if the replacement is no longer there and intact. */
+    void deleteOld(Replaced replaced) throws IOException {
+        ShardFiles replacements = replaced.replacements;
         try {
-            read(orders, file, versions, damaged);
+            var _ = replacements.readIntact(replaced.name);
+        } catch (NoSuchFileException | DamagedFileException e) {
+            undeleted.remove(replacements);
+            throw e;
+        }
+        requireHome.run();
+        replacements.objectStore().delete(replaced.old);
+        replacements.objectStore().cancelUploads(replacements.folder());
+        undeleted.remove(replacements);
+    }
+
+    /** At least one is intact. A file that shows no version is not taken for clean, since a listing misses those that are being replaced. */
+    private static Versions versionsOf(ShardFiles orders, ByteString file) throws IOException {
+        ShardFiles replacements = orders.replacementsOf(file);
+        Versions versions = new Versions();
+        try {
+            versions.read(orders, file);
         } catch (NoSuchFileException _) {
             // It has been replaced.
         }
-        for (ByteString replacement : replacements.list()) {
-            read(replacements, replacement, versions, damaged);
+        List<ByteString> names = replacements.listReplacements();
+        for (ByteString name : names) {
+            versions.read(replacements, name);
         }
-        requireHome.run();
-        Set<ByteString> erasedElsewhere = versions.size() > 1 ? erasedIn(versions) : Set.of();
-        for (Version version : versions) {
-            Map<Integer, List<Entry>> after = new LinkedHashMap<>(version.blocks);
-            after.replaceAll((_, block) ->
-                    block.stream().map(entry -> erased(entry, erasedElsewhere)).toList());
-            if (!after.equals(version.blocks)) {
-                // A store that refuses to delete must not get one more copy at each try.
-                Optional<Version> written = versions.stream()
-                        .filter(other -> other.blocks.equals(after))
-                        .findFirst();
-                Optional<ByteString> replacement = written.isPresent()
-                        ? written.map(Version::name)
-                        : write(version, replacements, encode(after, nonce));
-                if (replacement.isPresent()) {
-                    delete(version, replacements, replacement.get());
-                }
-                replacements.objectStore().cancelUploads(replacements.folder());
-                return eraseFrom(orders, file, nonce.concat(version.name));
-            }
+        if (!names.isEmpty() && !names.equals(replacements.listReplacements())) {
+            throw new IOException(replacements.folder() + " keeps changing");
         }
-        return new Outcome(versions.stream().mapToLong(Version::bytes).sum(), damaged);
-    }
-
-    private static void read(ShardFiles folder, ByteString file, List<Version> versions, List<String> damaged)
-            throws IOException {
-        String path = folder.pathOf(file);
-        Optional<byte[]> bytes = folder.readIfIntact(file);
-        if (bytes.isPresent()) {
-            versions.add(new Version(file, path, bytes.get().length, blocksOf(path, bytes.get())));
-        } else {
-            damaged.add(path);
+        if (versions.paths.isEmpty()) {
+            throw new IOException("%s is missing. Put it back, or delete the folder %s if no copy has it"
+                    .formatted(orders.pathOf(file), replacements.folder()));
         }
+        if (versions.intact.isEmpty()) {
+            throw new IOException(
+                    versions.paths.getFirst() + " is damaged. Put it back, or delete it if no copy has it");
+        }
+        return versions;
     }
 
     /**
-     * Writes nothing if another sweeper has replaced the old version since it was read, since that one may know of later erasures. One
+     * Writes nothing if another sweeper has replaced an old version since it was read, since that one may know of later erasures. One
      * that replaces it after this check cancels the upload, or finds the file.
      */
-    private static Optional<ByteString> write(Version old, ShardFiles replacements, byte[] bytes) throws IOException {
+    private static ByteString write(List<String> old, ShardFiles replacements, byte[] bytes) throws IOException {
         ShardFiles.Pending replacement = replacements.begin(bytes);
         try {
-            var _ = replacements.objectStore().read(old.path, 0, 1);
-        } catch (NoSuchFileException _) {
+            for (String path : old) {
+                var _ = replacements.objectStore().read(path, 0, 1);
+            }
+        } catch (NoSuchFileException e) {
             replacement.cancel();
-            return Optional.empty();
+            throw new ShardFiles.CancelledException(replacement.path(), e);
         }
-        return Optional.of(replacement.store());
-    }
-
-    private void delete(Version old, ShardFiles replacements, ByteString replacement) throws IOException {
-        requireHome.run();
-        if (replacements.readIfIntact(replacement).isEmpty()) {
-            throw new IOException(replacements.pathOf(replacement) + " is damaged");
-        }
-        replacements.objectStore().delete(List.of(old.path));
+        return replacement.store();
     }
 
     /** Sweepers that replace one file at once may know of different erasures, and each version must end up with them all. */
-    private static Set<ByteString> erasedIn(List<Version> versions) {
+    private static Set<ByteString> erasedIn(List<Map<Integer, List<Entry>>> versions) {
         return versions.stream()
-                .flatMap(version -> version.blocks.values().stream())
+                .flatMap(version -> version.values().stream())
                 .flatMap(List::stream)
                 .filter(entry -> PersonalData.isErased(entry.getRow()))
                 .map(Entry::getKey)
@@ -130,24 +168,6 @@ final class FileEraser {
                         .setRow(PersonalData.removedFromRow(entry.getRow()))
                         .build()
                 : entry;
-    }
-
-    /** The blocks that have orders, by their offsets in the original file. */
-    private static Map<Integer, List<Entry>> blocksOf(String path, byte[] file) throws IOException {
-        Map<Integer, List<Entry>> blocks = new LinkedHashMap<>();
-        List<Move> moves = new ArrayList<>();
-        for (int offset = 0; offset < file.length; ) {
-            byte[] frame = Blocks.frameAt(path, file, offset);
-            Block block = Blocks.parse(path, frame);
-            moves.addAll(block.getMovesList());
-            if (block.getEntriesCount() > 0) {
-                blocks.put(
-                        moves.isEmpty() ? offset : moves.get(blocks.size()).getOriginalOffset(),
-                        block.getEntriesList());
-            }
-            offset += frame.length;
-        }
-        return blocks;
     }
 
     private static byte[] encode(Map<Integer, List<Entry>> blocks, ByteString nonce) {

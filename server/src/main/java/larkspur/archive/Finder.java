@@ -27,14 +27,14 @@ final class Finder {
     /** About 50 KiB each. */
     private static final int REMEMBERED_BLOCKS = 512;
 
-    private final ObjectStore objectStore;
+    private final StoreWorker.Work<ObjectStore> currentStore;
     private final OrderFiles orderFiles = new OrderFiles();
 
     /** Blocks above the leaves, the least recently used first. */
     private final LinkedHashMap<Place, List<Entry>> branches = new LinkedHashMap<>(REMEMBERED_BLOCKS, 0.75f, true);
 
-    Finder(ObjectStore objectStore) {
-        this.objectStore = objectStore;
+    Finder(StoreWorker.Work<ObjectStore> currentStore) {
+        this.currentStore = currentStore;
     }
 
     /**
@@ -48,6 +48,7 @@ final class Finder {
 
     /** Blocks. Any thread may call it. Once it has an order, it asks before each further block whether to stop. */
     Found find(int shard, Lookup lookup, BooleanSupplier hurried) throws IOException {
+        ObjectStore objectStore = currentStore.run();
         ShardFiles orders = ShardFiles.orders(objectStore, lookup.getArchive(), shard);
         ShardFiles indexes = ShardFiles.indexes(objectStore, lookup.getArchive(), shard);
         Map<Place, List<Entry>> blocks = new HashMap<>();
@@ -85,6 +86,7 @@ final class Finder {
     /** Blocks. Any thread may call it. */
     ArchiveSearch.Step search(int shard, OrderSearch search, Lookup lookup, BooleanSupplier hurried)
             throws IOException {
+        ObjectStore objectStore = currentStore.run();
         ShardFiles.Source indexes = new ReadAhead(ShardFiles.indexes(objectStore, lookup.getArchive(), shard));
         return new ArchiveSearch(
                         search,

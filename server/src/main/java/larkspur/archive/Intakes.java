@@ -34,6 +34,11 @@ public interface Intakes {
     /** Whether a disk that holds the shard is filling. */
     boolean isPressed(int shard);
 
+    int clusterVersion();
+
+    /** Calls back once: with true when this node follows settings that were the cluster's after this call, or with false if it can't tell. */
+    void refreshSettings(Consumer<Boolean> then);
+
     /** Calls back once: with a reply that is committed and current, or with nothing if the request may or may not be done. */
     void ask(int shard, ArchiveRequest.Builder archiveRequest, Consumer<Optional<Reply>> then);
 }

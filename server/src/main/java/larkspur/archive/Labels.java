@@ -14,6 +14,7 @@ import java.util.random.RandomGenerator;
 import larkspur.intake.v1.ArchiveRequest;
 import larkspur.intake.v1.Label;
 import larkspur.platform.Loop;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Makes sure that this node's object store is the cluster's archive. One node writes a label with a random id, and no order is archived
@@ -38,30 +39,59 @@ final class Labels {
     private final Intakes intakes;
     private final MovableStore objectStore;
     private final StoreWorker archiveWorker;
+    private final StoreWorker departures;
     private Label label = Label.getDefaultInstance();
     private long askedNanos;
     private boolean found;
 
-    Labels(Loop loop, RandomGenerator random, Intakes intakes, MovableStore objectStore, StoreWorker archiveWorker) {
+    /** The latest that was found. */
+    private @Nullable Home home;
+
+    /** @param departures for work in a place that the archive has left, which may well be dead */
+    Labels(
+            Loop loop,
+            RandomGenerator random,
+            Intakes intakes,
+            MovableStore objectStore,
+            StoreWorker archiveWorker,
+            StoreWorker departures) {
         this.loop = loop;
         this.random = random;
         this.intakes = intakes;
         this.objectStore = objectStore;
         this.archiveWorker = archiveWorker;
+        this.departures = departures;
         loop.execute(this::look);
     }
 
-    /** The archive's label, if orders may go there now. */
-    Optional<Label> usable() {
-        return found && label.getHomes() > 0 ? Optional.of(label) : Optional.empty();
+    /** The archive's home, if orders may go there now. */
+    Optional<Home> usable() {
+        return Optional.ofNullable(home).filter(known -> found && isNamed(known));
     }
 
-    /** Blocks, and throws unless the object store has the label and is its home. */
-    static void requireHome(ObjectStore objectStore, Label label) throws IOException {
-        String home = objectStore.identityOf(pathOf(require(objectStore, label.getId())));
-        if (!home.equals(label.getHome())) {
-            throw copyInPlaceOf(objectStore, label, home);
-        }
+    /**
+     * Calls back, once the directory has answered, with whether the cluster's settings still name this home. If they do, all that was written
+     * there before this call is older than any move, whose last copy will therefore take it. A node that is cut off can't tell by itself.
+     */
+    void confirm(Home used, Consumer<Boolean> then) {
+        intakes.refreshSettings(current -> {
+            if (current || !isNamed(used)) {
+                then.accept(isNamed(used));
+            } else {
+                archiveWorker.complain(
+                        "the directory does not answer, so this node can't tell whether the archive has moved");
+                loop.schedule(WHILE_SETTLING, () -> confirm(used, then));
+            }
+        });
+    }
+
+    private boolean isNamed(Home used) {
+        return used.address().equals(objectStore.address());
+    }
+
+    /** Blocks, and throws unless the object store has the label. */
+    static String identityIn(ObjectStore objectStore, String id) throws IOException {
+        return objectStore.identityOf(pathOf(require(objectStore, id)));
     }
 
     /** A folder with an id for its name counts even if its label has been lost. */
@@ -81,7 +111,7 @@ final class Labels {
     }
 
     private void look() {
-        if (!objectStore.isNamed()) {
+        if (objectStore.address().equals(StoreAddress.NONE)) {
             found = false;
             loop.schedule(PERIOD, this::look);
             return;
@@ -109,22 +139,40 @@ final class Labels {
         // Until it is settled, the label may be one that a node with a mistaken --archive wrote.
         boolean mayWrite = intakes.leads(KEEPER);
         Label.Builder sighting = Label.newBuilder().setSeenBy(intakes.self()).setSettled(intakes.isAlone());
+        StoreAddress address = objectStore.address();
         archiveWorker.run(
-                () -> known.getSettled()
-                        ? withHome(known)
-                        : sighting.setId(
-                                        mayWrite && !has(objectStore, known.getId())
-                                                ? write(fresh)
-                                                : require(objectStore, known.getId()))
-                                .build(),
+                () -> {
+                    ObjectStore store = objectStore.at(address);
+                    if (known.getSettled()) {
+                        return new Home(address, store, Home.labelAt(store, known));
+                    }
+                    String id = mayWrite && !has(store, known.getId())
+                            ? write(store, fresh)
+                            : require(store, known.getId());
+                    return new Home(address, store, sighting.setId(id).build());
+                },
                 seen -> {
-                    found = known.getSettled() && seen.filter(known::equals).isPresent();
+                    found = known.getSettled()
+                            && seen.map(Home::label).filter(known::equals).isPresent();
+                    if (found) {
+                        settleIn(seen.orElseThrow());
+                    }
                     if (seen.isEmpty() || found) {
                         loop.schedule(PERIOD, this::look);
                     } else {
-                        report(seen.get());
+                        report(seen.get().label());
                     }
                 });
+    }
+
+    private void settleIn(Home next) {
+        if (home != null
+                && !home.address().place().equals(next.address().place())
+                && !home.label().getHome().equals(next.label().getHome())) {
+            Home old = home;
+            departures.attempt(() -> old.markLeftFor(next), _ -> {});
+        }
+        home = next;
     }
 
     private void report(Label seen) {
@@ -139,34 +187,6 @@ final class Labels {
         });
     }
 
-    /** Blocks, and returns the label with this object store as its home. Throws if it has another, and no move is announced. */
-    private Label withHome(Label known) throws IOException {
-        String home = objectStore.identityOf(pathOf(require(objectStore, known.getId())));
-        if (home.equals(known.getHome())) {
-            return known;
-        }
-        if (known.getHomes() > 0) {
-            try {
-                var _ = objectStore.read(announcementOf(known, home), 0, 1);
-            } catch (NoSuchFileException _) {
-                throw copyInPlaceOf(objectStore, known, home);
-            }
-        }
-        return known.toBuilder().setHome(home).setHomes(known.getHomes() + 1).build();
-    }
-
-    private static IOException copyInPlaceOf(ObjectStore objectStore, Label known, String home) {
-        return new IOException(
-                ("%s is a copy of the archive. Mount the archive there. If you have moved it there, and every node sees"
-                                + " it with all its files, create the empty file %s in it")
-                        .formatted(objectStore, announcementOf(known, home)));
-    }
-
-    /** It names the place, so that it announces no copy of that place, and the move, so that it announces no later return. */
-    private static String announcementOf(Label known, String home) {
-        return "%s/move-%s-to-%s".formatted(known.getId(), known.getHomes(), home);
-    }
-
     private static String require(ObjectStore objectStore, String id) throws IOException {
         if (!has(objectStore, id)) {
             throw new IOException(
@@ -177,7 +197,7 @@ final class Labels {
         return id;
     }
 
-    private String write(String id) throws IOException {
+    private static String write(ObjectStore objectStore, String id) throws IOException {
         objectStore.put(pathOf(id), textOf(id));
         return require(objectStore, id);
     }

@@ -13,7 +13,6 @@ import larkspur.archive.v1.Index;
 import larkspur.archive.v1.Run;
 import larkspur.intake.v1.ArchiveRequest;
 import larkspur.intake.v1.Copy;
-import larkspur.intake.v1.Label;
 import larkspur.intake.v1.Lookup;
 import larkspur.intake.v1.Reattach;
 import larkspur.intake.v1.Slice;
@@ -28,26 +27,18 @@ final class LostOrderSearch {
     private record File(String archive, ByteString name) {}
 
     private final Intakes intakes;
-    private final ObjectStore objectStore;
     private final StoreWorker worker;
-    private final Label label;
+    private final Home home;
     private final int shard;
     private final Lookup known;
     private final Consumer<Boolean> then;
 
     /** Calls back once, with whether the search has succeeded. */
-    LostOrderSearch(
-            Intakes intakes,
-            ObjectStore objectStore,
-            StoreWorker worker,
-            Label label,
-            int shard,
-            Lookup known,
-            Consumer<Boolean> then) {
+    LostOrderSearch(Intakes intakes, StoreWorker worker, Home home, int shard, Lookup known, Consumer<Boolean> then) {
+
         this.intakes = intakes;
-        this.objectStore = objectStore;
         this.worker = worker;
-        this.label = label;
+        this.home = home;
         this.shard = shard;
         this.known = known;
         this.then = then;
@@ -61,21 +52,20 @@ final class LostOrderSearch {
 
     private List<File> unnamedFiles() throws IOException {
         // On both sides, since a folder that is unmounted would seem to have no files.
-        Labels.requireHome(objectStore, label);
+        home.require();
         Set<File> files = new LinkedHashSet<>();
         // A cluster whose backup is older than its archive's label has drawn a new id since.
-        for (String archive : known.getEdition() == 0 ? Labels.idsIn(objectStore) : List.of(label.getId())) {
-            ShardFiles.orders(objectStore, archive, intakes.folderOf(shard))
+        for (String archive : known.getEdition() == 0 ? Labels.idsIn(home.store()) : List.of(home.id())) {
+            ShardFiles.orders(home.store(), archive, intakes.folderOf(shard))
                     .list()
                     .forEach(name -> files.add(new File(archive, name)));
         }
-        Labels.requireHome(objectStore, label);
-        ShardFiles indexes = ShardFiles.indexes(objectStore, label.getId(), intakes.folderOf(shard));
+        home.require();
+        ShardFiles indexes = ShardFiles.indexes(home.store(), home.id(), intakes.folderOf(shard));
         for (Slice slice : known.getSlicesList()) {
             for (Run index : Index.parseFrom(slice.getIndex()).getRunsList()) {
                 try {
-                    Walk.filesNamedBy(indexes, slice, index)
-                            .forEach(name -> files.remove(new File(label.getId(), name)));
+                    Walk.filesNamedBy(indexes, slice, index).forEach(name -> files.remove(new File(home.id(), name)));
                 } catch (IOException _) {
                     // The files of a lost index are read too, and the shard ignores their orders. The scrubber reports
                     // the loss.
@@ -91,7 +81,7 @@ final class LostOrderSearch {
             return;
         }
         File file = files.next();
-        ShardFiles orders = ShardFiles.orders(objectStore, file.archive, intakes.folderOf(shard));
+        ShardFiles orders = ShardFiles.orders(home.store(), file.archive, intakes.folderOf(shard));
         worker.run(() -> ordersIn(orders, file.name), read -> {
             if (read.isEmpty()) {
                 then.accept(false);
@@ -106,13 +96,18 @@ final class LostOrderSearch {
     }
 
     private static Optional<List<Entry>> ordersIn(ShardFiles orders, ByteString file) throws IOException {
-        Optional<byte[]> bytes = OrderFiles.readAll(orders, file);
-        return bytes.isPresent() ? Optional.of(Blocks.decodeAll(bytes.get())) : Optional.empty();
+        try {
+            return Optional.of(OrderFiles.readAll(orders, file).values().stream()
+                    .flatMap(List::stream)
+                    .toList());
+        } catch (DamagedFileException _) {
+            return Optional.empty();
+        }
     }
 
     private void sendAll(File file, Iterator<Entry> orders, Runnable next) {
         Reattach.Builder some =
-                Reattach.newBuilder().setOtherArchive(file.archive.equals(label.getId()) ? "" : file.archive);
+                Reattach.newBuilder().setOtherArchive(file.archive.equals(home.id()) ? "" : file.archive);
         while (orders.hasNext() && some.getCopiesCount() < SENT_AT_ONCE) {
             Entry order = orders.next();
             some.addCopies(Copy.newBuilder().setKey(order.getKey()).setRow(order.getRow()));

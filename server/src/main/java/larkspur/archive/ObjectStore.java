@@ -8,7 +8,11 @@ import java.util.List;
 public interface ObjectStore {
     /** A file that the store expects, and has no byte of yet. */
     interface Upload {
-        /** As {@link #put}. The store itself refuses it if the upload has been cancelled, however long ago. */
+        /**
+         * As {@link #put}.
+         *
+         * @throws NoSuchFileException if the upload has been cancelled, however long ago. The store itself refuses it then
+         */
         void complete(byte[] bytes) throws IOException;
 
         /** Does nothing to a file that is complete. */

@@ -3,12 +3,14 @@ package larkspur.archive;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
+import larkspur.archive.v1.Block;
 import larkspur.archive.v1.Entry;
 import larkspur.archive.v1.Move;
 import larkspur.archive.v1.Place;
@@ -24,17 +26,71 @@ final class OrderFiles {
     /** About 20 KiB each. */
     private static final int REMEMBERED_REPLACEMENTS = 256;
 
+    /** A try fails on a sound archive only if a sweep replaces the file during it, or a read is damaged on its way. */
+    private static final int MOST_TRIES = 4;
+
     /** By the original's name, the least recently used first: where each of its blocks is now, by its offset. */
     private final LinkedHashMap<ByteString, Map<Integer, Place>> replacements =
             new LinkedHashMap<>(REMEMBERED_REPLACEMENTS, 0.75f, true);
 
-    /** All that a file holds now, or nothing if it is damaged. */
-    static Optional<byte[]> readAll(ShardFiles orders, ByteString file) throws IOException {
-        try {
-            return orders.readIfIntact(file);
-        } catch (NoSuchFileException missing) {
-            return readReplacement(orders.replacementsOf(file), missing);
+    /** Work on the original of a file, or on one that replaces it. */
+    interface Use<T> {
+        T of(ShardFiles folder, ByteString version) throws IOException;
+    }
+
+    /** Uses the first version of a file for which that succeeds. Each has all the orders. */
+    static <T> T withAnyVersion(ShardFiles orders, ByteString file, Use<T> use) throws IOException {
+        ShardFiles folder = orders.replacementsOf(file);
+        for (int tries = 1; ; tries++) {
+            IOException failure;
+            try {
+                return use.of(orders, file);
+            } catch (NoSuchFileException | DamagedFileException e) {
+                failure = e;
+            }
+            for (ByteString replacement : folder.listReplacements()) {
+                try {
+                    return use.of(folder, replacement);
+                } catch (IOException e) {
+                    failure = e;
+                }
+            }
+            if (tries == MOST_TRIES) {
+                throw failure;
+            }
         }
+    }
+
+    /** The blocks of orders that a file has now, by their places in the original. */
+    static Map<Place, List<Entry>> readAll(ShardFiles orders, ByteString file) throws IOException {
+        return withAnyVersion(
+                orders, file, (folder, version) -> placedBlocksIn(folder.pathOf(version), folder.readIntact(version)));
+    }
+
+    /** One version's blocks of orders, by their offsets in the original. */
+    static Map<Integer, List<Entry>> blocksIn(String path, byte[] file) throws IOException {
+        Map<Integer, List<Entry>> blocks = new LinkedHashMap<>();
+        placedBlocksIn(path, file).forEach((place, block) -> blocks.put(place.getOffset(), block));
+        return blocks;
+    }
+
+    /** A replacement doesn't tell the blocks' lengths in the original, which are then zero. */
+    private static Map<Place, List<Entry>> placedBlocksIn(String path, byte[] file) throws IOException {
+        Map<Place, List<Entry>> blocks = new LinkedHashMap<>();
+        List<Move> moves = new ArrayList<>();
+        for (int offset = 0; offset < file.length; ) {
+            byte[] frame = Blocks.frameAt(path, file, offset);
+            Block block = Blocks.parse(path, frame);
+            moves.addAll(block.getMovesList());
+            if (block.getEntriesCount() > 0) {
+                Place.Builder place = moves.isEmpty()
+                        ? Place.newBuilder().setOffset(offset).setLength(frame.length)
+                        : Place.newBuilder().setOffset(moves.get(blocks.size()).getOriginalOffset());
+                blocks.put(place.build(), block.getEntriesList());
+            }
+            offset += frame.length;
+        }
+        return blocks;
     }
 
     List<Entry> read(ShardFiles orders, Place block) throws IOException {
@@ -45,40 +101,26 @@ final class OrderFiles {
     List<Entry> read(ShardFiles orders, Place block, Function<ShardFiles, ShardFiles.Source> sources)
             throws IOException {
         Map<Integer, Place> known = remembered(block.getFile());
-        try {
-            return known == null
-                    ? sources.apply(orders).read(block)
-                    : sources.apply(orders.replacementsOf(block.getFile())).read(moved(known, block));
-        } catch (NoSuchFileException missing) {
-            ShardFiles folder = orders.replacementsOf(block.getFile());
-            IOException failure = missing;
-            // Each has all the orders. There are several only if two nodes swept at once, or one is being replaced.
-            for (ByteString replacement : folder.list()) {
-                try {
-                    Map<Integer, Place> places = placesIn(folder, replacement);
-                    List<Entry> entries = sources.apply(folder).read(moved(places, block));
-                    remember(block.getFile(), places);
-                    return entries;
-                } catch (IOException e) {
-                    failure = e;
-                }
-            }
-            throw failure;
-        }
-    }
-
-    private static Optional<byte[]> readReplacement(ShardFiles folder, NoSuchFileException ifNone) throws IOException {
-        List<ByteString> names = folder.list();
-        if (names.isEmpty()) {
-            throw ifNone;
-        }
-        for (ByteString name : names) {
-            Optional<byte[]> bytes = folder.readIfIntact(name);
-            if (bytes.isPresent()) {
-                return bytes;
+        if (known != null) {
+            try {
+                return sources.apply(orders.replacementsOf(block.getFile())).read(moved(known, block));
+            } catch (NoSuchFileException _) {
+                // It has been replaced in turn, or an older copy of the archive has been put back.
+                forget(block.getFile());
             }
         }
-        return Optional.empty();
+        return withAnyVersion(orders, block.getFile(), (folder, version) -> {
+            if (version.equals(block.getFile())) {
+                return block.getLength() > 0
+                        ? sources.apply(folder).read(block)
+                        : blocksIn(folder.pathOf(version), folder.readIntact(version))
+                                .getOrDefault(block.getOffset(), List.of());
+            }
+            Map<Integer, Place> places = placesIn(folder, version);
+            List<Entry> entries = sources.apply(folder).read(moved(places, block));
+            remember(block.getFile(), places);
+            return entries;
+        });
     }
 
     private static Map<Integer, Place> placesIn(ShardFiles folder, ByteString replacement) throws IOException {
@@ -104,6 +146,10 @@ final class OrderFiles {
 
     private synchronized @Nullable Map<Integer, Place> remembered(ByteString file) {
         return replacements.get(file);
+    }
+
+    private synchronized void forget(ByteString file) {
+        replacements.remove(file);
     }
 
     private synchronized void remember(ByteString file, Map<Integer, Place> places) {

@@ -42,8 +42,7 @@ record Packer(ShardFiles orders, ShardFiles indexes, Sizes sizes, ByteString non
         for (long keys = batch.size();
                 older.size() < runs.size() && runs.get(older.size()).getKeys() < 2 * keys; ) {
             Run run = runs.get(older.size());
-            ShardFiles.Source file = indexes.fetch(run.getRoot());
-            older.add(new Walk(file.read(run.getRoot()), file, slice.getFrom(), slice.getTo(), _ -> false));
+            older.add(Walk.whole(indexes, slice, run));
             keys += run.getKeys();
         }
         List<Run> kept = runs.subList(older.size(), runs.size());
@@ -103,8 +102,15 @@ record Packer(ShardFiles orders, ShardFiles indexes, Sizes sizes, ByteString non
     }
 
     /** Returns each order's entry for the index. */
-    private static List<Entry> storeOrders(Begun begun) throws IOException {
-        ByteString name = begun.file.store();
+    private List<Entry> storeOrders(Begun begun) throws IOException {
+        ByteString name;
+        try {
+            name = begun.file.store();
+        } catch (DamagedFileException e) {
+            // Its orders are still on the nodes, and no erasure could read it.
+            orders.objectStore().delete(List.of(begun.file.path()));
+            throw e;
+        }
         List<Entry> entries = new ArrayList<>();
         for (int index = 0; index < begun.batch.size(); index++) {
             entries.add(Entry.newBuilder()

@@ -11,7 +11,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import larkspur.archive.v1.Sighting;
-import larkspur.intake.v1.Label;
 import larkspur.platform.Loop;
 import larkspur.platform.Network;
 import larkspur.platform.Network.Topic;
@@ -45,7 +44,6 @@ final class PeerReadCheck {
     private final Loop loop;
     private final Network network;
     private final Intakes intakes;
-    private final ObjectStore objectStore;
     private final Labels labels;
     private final StoreWorker archiveWorker;
     private final Map<ByteString, Inquiry> awaited = new HashMap<>();
@@ -59,17 +57,11 @@ final class PeerReadCheck {
     /** Those for which a read is under way. An object store that hangs must not gather more. */
     private final Set<Integer> askers = new HashSet<>();
 
-    PeerReadCheck(
-            Loop loop,
-            Network network,
-            Intakes intakes,
-            ObjectStore objectStore,
-            Labels labels,
-            StoreWorker archiveWorker) {
+    PeerReadCheck(Loop loop, Network network, Intakes intakes, Labels labels, StoreWorker archiveWorker) {
+
         this.loop = loop;
         this.network = network;
         this.intakes = intakes;
-        this.objectStore = objectStore;
         this.labels = labels;
         this.archiveWorker = archiveWorker;
         network.listen(Topic.ARCHIVE, (from, bytes) -> receive(from, Sighting.parseFrom(bytes)));
@@ -140,13 +132,13 @@ final class PeerReadCheck {
         }
     }
 
-    private void lookFor(int asker, Label archive, Sighting question) {
+    private void lookFor(int asker, Home archive, Sighting question) {
         int folder = intakes.folderOf(question.getShard());
         archiveWorker.run(() -> has(archive, folder, question), seen -> {
             askers.remove(asker);
             if (!seen.orElse(true)) {
-                archiveWorker.complain(
-                        "%s lacks what node %d has written. One of the two sees a copy".formatted(objectStore, asker));
+                archiveWorker.complain("%s lacks what node %d has written. One of the two sees a copy"
+                        .formatted(archive.address(), asker));
             }
             seen.ifPresent(found -> network.send(
                     asker,
@@ -156,12 +148,12 @@ final class PeerReadCheck {
     }
 
     /** Throws if the object store has lost its label too, as an empty mount point, since that says nothing about the writer's. */
-    private boolean has(Label archive, int folder, Sighting question) throws IOException {
-        String path = ShardFiles.indexes(objectStore, archive.getId(), folder).pathOf(question.getIndex());
+    private boolean has(Home archive, int folder, Sighting question) throws IOException {
+        String path = archive.indexes(folder).pathOf(question.getIndex());
         try {
-            return objectStore.read(path, 0, 1).length > 0;
+            return archive.store().read(path, 0, 1).length > 0;
         } catch (NoSuchFileException _) {
-            Labels.requireHome(objectStore, archive);
+            archive.require();
             return false;
         }
     }

@@ -21,6 +21,7 @@ import software.amazon.awssdk.http.apache5.Apache5HttpClient;
 import software.amazon.awssdk.http.apache5.ProxyConfiguration;
 import software.amazon.awssdk.profiles.ProfileFile;
 import software.amazon.awssdk.regions.Region;
+import software.amazon.awssdk.services.s3.LegacyMd5Plugin;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.CommonPrefix;
 import software.amazon.awssdk.services.s3.model.CompletedPart;
@@ -69,6 +70,8 @@ public final class S3ObjectStore implements ObjectStore {
                 // Not every store knows Amazon's own checksums, and each file is read back anyway.
                 .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
                 .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
+                // Where a checksum is required, as for deletions, some stores take only Content-MD5.
+                .addPlugin(LegacyMd5Plugin.create())
                 .serviceConfiguration(s3 -> s3.chunkedEncodingEnabled(false))
                 .httpClientBuilder(Apache5HttpClient.builder()
                         .socketTimeout(LONGEST_SILENCE)
@@ -203,7 +206,7 @@ public final class S3ObjectStore implements ObjectStore {
         if (e instanceof S3Exception refusal) {
             String code = Objects.toString(refusal.awsErrorDetails().errorCode(), "");
             return new IOException("%s: the store answered %d %s"
-                    .formatted(action, refusal.statusCode(), code.matches("[A-Za-z]{1,64}") ? code : "")
+                    .formatted(action, refusal.statusCode(), code.matches("([A-Za-z]|MD5|SHA256){1,64}") ? code : "")
                     .strip());
         }
         return new IOException(action + ": " + e.getMessage(), e);
@@ -240,6 +243,8 @@ public final class S3ObjectStore implements ObjectStore {
                         .key(prefix + name)
                         .uploadId(id)
                         .multipartUpload(all -> all.parts(part)));
+            } catch (NoSuchUploadException _) {
+                throw new NoSuchFileException(S3ObjectStore.this + name);
             } catch (SdkException e) {
                 throw failure("writing " + S3ObjectStore.this + name, e);
             }

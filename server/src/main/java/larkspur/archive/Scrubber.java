@@ -11,6 +11,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
@@ -40,24 +41,22 @@ final class Scrubber {
 
     /** Reads one file, and returns the checks of the files that it names. */
     private sealed interface Check {
-        List<Check> run() throws IOException;
+        List<Check> run(Home home) throws IOException;
     }
 
-    private record OrdersCheck(ShardFiles orders, ByteString file) implements Check {
+    private record OrdersCheck(int folder, ByteString file) implements Check {
         @Override
-        public List<Check> run() throws IOException {
-            if (OrderFiles.readAll(orders, file).isEmpty()) {
-                throw new IOException(orders.pathOf(file) + " is damaged: its SHA-256 is not its name");
-            }
+        public List<Check> run(Home home) throws IOException {
+            var _ = OrderFiles.readAll(home.orders(folder), file);
             return List.of();
         }
     }
 
-    private record IndexCheck(ShardFiles indexes, ShardFiles orders, Slice slice, Run index) implements Check {
+    private record IndexCheck(int folder, Slice slice, Run index) implements Check {
         @Override
-        public List<Check> run() throws IOException {
-            return Walk.filesNamedBy(indexes, slice, index).stream()
-                    .<Check>map(file -> new OrdersCheck(orders, file))
+        public List<Check> run(Home home) throws IOException {
+            return Walk.filesNamedBy(home.indexes(folder), slice, index).stream()
+                    .<Check>map(file -> new OrdersCheck(folder, file))
                     .toList();
         }
     }
@@ -92,7 +91,6 @@ final class Scrubber {
     private final Loop loop;
     private final RandomGenerator random;
     private final Intakes intakes;
-    private final ObjectStore objectStore;
     private final Labels labels;
     private final StoreWorker archiveWorker;
     private final Deque<Check> due = new ArrayDeque<>();
@@ -107,7 +105,6 @@ final class Scrubber {
             Loop loop,
             RandomGenerator random,
             Intakes intakes,
-            ObjectStore objectStore,
             Labels labels,
             StoreWorker archiveWorker,
             Duration betweenRounds) {
@@ -115,7 +112,6 @@ final class Scrubber {
         this.loop = loop;
         this.random = random;
         this.intakes = intakes;
-        this.objectStore = objectStore;
         this.labels = labels;
         this.archiveWorker = archiveWorker;
     }
@@ -154,7 +150,12 @@ final class Scrubber {
     }
 
     private void run(Check check, Consumer<Boolean> then) {
-        archiveWorker.run(check::run, named -> {
+        Optional<Home> home = labels.usable();
+        if (home.isEmpty()) {
+            then.accept(false);
+            return;
+        }
+        archiveWorker.run(() -> check.run(home.get()), named -> {
             suspects.remove(check);
             if (named.isPresent()) {
                 due.addAll(named.get());
@@ -193,10 +194,8 @@ final class Scrubber {
             restingShards.add(shard);
             loop.schedule(betweenRounds, () -> restingShards.remove(shard));
         }
-        ShardFiles indexes = ShardFiles.indexes(objectStore, lookup.getArchive(), intakes.folderOf(shard));
-        ShardFiles orders = ShardFiles.orders(objectStore, lookup.getArchive(), intakes.folderOf(shard));
         for (Run index : Bytes.decode(Index.parser(), slice.getIndex()).getRunsList()) {
-            due.add(new IndexCheck(indexes, orders, slice, index));
+            due.add(new IndexCheck(intakes.folderOf(shard), slice, index));
         }
     }
 }

@@ -2,21 +2,23 @@ package larkspur.archive;
 
 import com.google.protobuf.ByteString;
 import java.io.IOException;
+import java.nio.file.NoSuchFileException;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import larkspur.archive.v1.Entry;
 import larkspur.archive.v1.Place;
 
 /** One shard's files of one kind. Each is named by its own checksum, so no write can replace another. */
 record ShardFiles(ObjectStore objectStore, String folder) {
     private static final int NAME_BYTES = 16;
-    private static final Pattern NAME = Pattern.compile("^/../([0-9a-f]{32})(/.*)?\\.zst$");
+    private static final Pattern NAME = Pattern.compile("([0-9a-f]{32})(\\.zst)?");
     /** A batch ends with the gathering that passes its size, and one gathering is far smaller. */
     private static final int MOST_ORDERS_BYTES = 2 * Sizes.PRODUCTION.batchBytes();
 
@@ -41,8 +43,17 @@ record ShardFiles(ObjectStore objectStore, String folder) {
         ObjectStore.Upload upload = objectStore.beginUpload(pathOf(file));
         return new Pending() {
             @Override
+            public String path() {
+                return pathOf(file);
+            }
+
+            @Override
             public ByteString store() throws IOException {
-                upload.complete(bytes);
+                try {
+                    upload.complete(bytes);
+                } catch (NoSuchFileException e) {
+                    throw new CancelledException(path(), e);
+                }
                 return readBack(file, bytes);
             }
 
@@ -55,9 +66,7 @@ record ShardFiles(ObjectStore objectStore, String folder) {
 
     private ByteString readBack(ByteString file, byte[] bytes) throws IOException {
         if (!Arrays.equals(bytes, objectStore.read(pathOf(file), 0, bytes.length))) {
-            // Nothing names it, and no erasure could read it.
-            objectStore.delete(List.of(pathOf(file)));
-            throw new IOException(pathOf(file) + " read back otherwise than it was written");
+            throw new DamagedFileException(pathOf(file));
         }
         return file;
     }
@@ -79,11 +88,30 @@ record ShardFiles(ObjectStore objectStore, String folder) {
         return new ShardFiles(objectStore, pathOf(file).replace(".zst", ""));
     }
 
-    /** Every file that is there or has been replaced, whether or not a slice names it. */
+    /**
+     * Every file that is there or has been replaced, whether or not a slice names it. A listing is no snapshot, and may miss both a file and
+     * the folder that replaces it meanwhile. That folder then stays, so a second listing has it.
+     */
     List<ByteString> list() throws IOException {
-        return objectStore.list(folder).stream()
-                .map(path -> NAME.matcher(path.substring(folder.length())))
-                .filter(Matcher::find)
+        List<String> names = new ArrayList<>();
+        for (String part : objectStore.children(folder)) {
+            names.addAll(objectStore.children(folder + "/" + part));
+            names.addAll(objectStore.children(folder + "/" + part));
+        }
+        return namesAmong(names.stream());
+    }
+
+    /** The files in a folder of replacements. While one replaces another, it may miss both. */
+    List<ByteString> listReplacements() throws IOException {
+        return namesAmong(objectStore.list(folder).stream()
+                .filter(path -> path.endsWith(".zst"))
+                .map(path -> path.substring(path.lastIndexOf('/') + 1)));
+    }
+
+    private static List<ByteString> namesAmong(Stream<String> lastParts) {
+        return lastParts
+                .map(NAME::matcher)
+                .filter(Matcher::matches)
                 .map(name -> name.group(1))
                 .distinct()
                 .sorted()
@@ -91,16 +119,15 @@ record ShardFiles(ObjectStore objectStore, String folder) {
                 .toList();
     }
 
-    /** A whole file of orders, whose length no index tells, or nothing if it is damaged. */
-    Optional<byte[]> readIfIntact(ByteString file) throws IOException {
-        return Optional.of(objectStore.read(pathOf(file), 0, MOST_ORDERS_BYTES))
-                .filter(bytes -> checksum(bytes).equals(file));
+    /** A whole file of orders, whose length no index tells. */
+    byte[] readIntact(ByteString file) throws IOException {
+        return readIntact(file, MOST_ORDERS_BYTES);
     }
 
     private byte[] readIntact(ByteString file, int length) throws IOException {
         byte[] bytes = objectStore.read(pathOf(file), 0, length);
         if (!checksum(bytes).equals(file)) {
-            throw new IOException(pathOf(file) + " is damaged: its SHA-256 is not its name");
+            throw new DamagedFileException(pathOf(file));
         }
         return bytes;
     }
@@ -118,8 +145,19 @@ record ShardFiles(ObjectStore objectStore, String folder) {
         }
     }
 
+    /** A sweep for erased data has stopped an upload, as it stops all that it finds. Nothing is amiss. */
+    static final class CancelledException extends IOException {
+        private static final long serialVersionUID = 1;
+
+        CancelledException(String path, IOException cause) {
+            super("the upload of " + path + " has been cancelled", cause);
+        }
+    }
+
     /** A file whose upload has begun. */
     interface Pending {
+        String path();
+
         /** As {@link ShardFiles#store}. */
         ByteString store() throws IOException;
 

@@ -54,11 +54,15 @@ final class Walk {
         return least;
     }
 
+    /** Fetches one of a slice's indexes, to walk all that it has of the slice. */
+    static Walk whole(ShardFiles indexes, Slice slice, Run index) throws IOException {
+        ShardFiles.Source file = indexes.fetch(index.getRoot());
+        return new Walk(file.read(index.getRoot()), file, slice.getFrom(), slice.getTo(), _ -> false);
+    }
+
     /** The files of orders that one of a slice's indexes names. */
     static Set<ByteString> filesNamedBy(ShardFiles indexes, Slice slice, Run index) throws IOException {
-        ShardFiles.Source file = indexes.fetch(index.getRoot());
-        List<Walk> walk =
-                List.of(new Walk(file.read(index.getRoot()), file, slice.getFrom(), slice.getTo(), _ -> false));
+        List<Walk> walk = List.of(whole(indexes, slice, index));
         Set<ByteString> named = new LinkedHashSet<>();
         for (Entry entry = next(walk); entry != null; entry = next(walk)) {
             named.add(entry.getPlace().getFile());

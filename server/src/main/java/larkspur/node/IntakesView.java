@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import larkspur.archive.Intakes;
+import larkspur.directory.Directory;
 import larkspur.engine.Saga;
 import larkspur.engine.routing.Requests;
 import larkspur.engine.transactions.StoreId;
@@ -21,6 +22,7 @@ import larkspur.platform.ShardMap;
 record IntakesView(
         int self,
         boolean isAlone,
+        Directory directory,
         MapPlacement placement,
         Saga saga,
         Requests<Request, Reply> intake,
@@ -57,6 +59,16 @@ record IntakesView(
     @Override
     public boolean isPressed(int shard) {
         return filling.isShort(shard);
+    }
+
+    @Override
+    public int clusterVersion() {
+        return directory.clusterVersion();
+    }
+
+    @Override
+    public void refreshSettings(Consumer<Boolean> then) {
+        directory.refresh(then);
     }
 
     @Override

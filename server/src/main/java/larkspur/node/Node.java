@@ -202,7 +202,7 @@ public record Node(
                 placement::nodesOfShard,
                 strain.diskFilling());
         IntakesView intakes =
-                new IntakesView(own.id(), settings.nodes().size() == 1, placement, saga, requests, filling);
+                new IntakesView(own.id(), settings.nodes().size() == 1, directory, placement, saga, requests, filling);
         Archive archive = new Archive(
                 world.loop(), world.network(), world.random(), world.budget(), intakes, archiveSetup, eraseWithin);
         Feed feed = new Feed(world.loop(), intakes, openSink, feedAgreement);

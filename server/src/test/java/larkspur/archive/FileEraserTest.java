@@ -5,9 +5,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import java.io.IOException;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Proxy;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import larkspur.archive.v1.Entry;
 import larkspur.archive.v1.Place;
@@ -32,10 +36,20 @@ class FileEraserTest {
     private ShardFiles orders;
     private ByteString file;
     private long nonces;
+    private final Map<ShardFiles, FileEraser.Replaced> undeleted = new HashMap<>();
+
+    /** What happens to the next call that matches, as its method and its first argument. */
+    private String faultyCall = "";
+
+    private Fault fault = result -> result;
+
+    private interface Fault {
+        Object change(Object result) throws IOException;
+    }
 
     @BeforeEach
     void writeFile(@TempDir Path dir) throws IOException {
-        orders = ShardFiles.orders(new FolderObjectStore(dir), "a", 0);
+        orders = ShardFiles.orders(withFaults(new FolderObjectStore(dir)), "a", 0);
         try (Blocks blocks = new Blocks(Bytes.of(0))) {
             for (String customer : CUSTOMERS) {
                 places.add(blocks.add(List.of(Entry.newBuilder()
@@ -52,12 +66,7 @@ class FileEraserTest {
         for (String customer : CUSTOMERS) {
             erase(customer, 0, () -> {});
 
-            Entry order = reader.read(
-                            orders,
-                            places.get(CUSTOMERS.indexOf(customer)).toBuilder()
-                                    .setFile(file)
-                                    .build())
-                    .getFirst();
+            Entry order = read(customer);
             assertThat(order.getKey()).isEqualTo(keyOf(customer));
             assertThat(PersonalData.isErased(order.getRow())).isTrue();
         }
@@ -90,7 +99,9 @@ class FileEraserTest {
     @Test
     void triesThatFailBeforeTheDeletionLeaveOneReplacement() throws IOException {
         for (int tries = 0; tries < 3; tries++) {
-            assertThatThrownBy(() -> erase("ada", BEFORE_DELETING, () -> {
+            // A later try goes straight to the deletion.
+            int moment = tries == 0 ? BEFORE_DELETING : 1;
+            assertThatThrownBy(() -> erase("ada", moment, () -> {
                         throw new IOException("down");
                     }))
                     .hasMessage("down");
@@ -100,6 +111,63 @@ class FileEraserTest {
         erase("ada", 0, () -> {});
 
         assertThat(wholeOrdersByFile()).containsExactly(List.of("bob", "cy"));
+    }
+
+    @Test
+    void aBadReadBackDeletesNoReplacementThatAnotherSweeperHasFound() throws IOException {
+        faultyCall = "read " + orders.replacementsOf(file).folder() + "/.*";
+        fault = _ -> {
+            erase("stranger", () -> {});
+            return new byte[0];
+        };
+
+        assertThatThrownBy(() -> erase("ada", () -> {})).isInstanceOf(IOException.class);
+
+        assertThat(wholeOrdersByFile()).containsExactly(List.of("bob", "cy"));
+    }
+
+    @Test
+    void aReplacementThatACrashMayHaveLeftUnsyncedIsNotReliedOn() throws IOException {
+        assertThatThrownBy(() -> erase("ada", BEFORE_DELETING, () -> {
+                    throw new IOException("dead");
+                }))
+                .hasMessage("dead");
+        List<String> unsynced =
+                orders.objectStore().list(orders.replacementsOf(file).folder());
+        undeleted.clear();
+
+        erase("ada", () -> {});
+        orders.objectStore().delete(unsynced);
+
+        assertThat(wholeOrdersByFile()).containsExactly(List.of("bob", "cy"));
+    }
+
+    @Test
+    void aListingThatMissesEveryVersionFailsNoReadAndEndsNoErasure() throws IOException {
+        erase("ada", () -> {});
+        fault = _ -> List.of();
+
+        faultyCall = "list .*";
+        assertThat(read("bob").getKey()).isEqualTo(keyOf("bob"));
+        faultyCall = "list .*";
+        assertThatThrownBy(() -> erase("bob", () -> {})).hasMessageContaining("is missing");
+        faultyCall = "list .*|children a/orders/0/..";
+        assertThat(orders.list()).containsExactly(file);
+    }
+
+    @Test
+    void aReaderGoesBackToAnOriginalThatHasBeenPutBack() throws IOException {
+        byte[] original = orders.readIntact(file);
+        erase("ada", () -> {});
+        Entry before = read("bob");
+        Place rebuilt = List.copyOf(OrderFiles.readAll(orders, file).keySet()).get(1);
+
+        orders.objectStore().delete(orders.objectStore().list(orders.folder()));
+        orders.store(original);
+
+        assertThat(read("bob")).isEqualTo(before);
+        assertThat(reader.read(orders, rebuilt.toBuilder().setFile(file).build()))
+                .containsExactly(before);
     }
 
     private void erase(String customer, int moment, StoreWorker.Task meanwhile) throws IOException {
@@ -112,12 +180,40 @@ class FileEraserTest {
     }
 
     private void erase(String customer, StoreWorker.Task atEachCheck) throws IOException {
-        var _ = new FileEraser(
-                        List.of(Erasure.newBuilder()
-                                .setNewestOrder(keyOf(customer))
-                                .build()),
-                        atEachCheck)
-                .eraseFrom(orders, file, Bytes.of(++nonces));
+        FileEraser eraser = new FileEraser(
+                List.of(Erasure.newBuilder().setNewestOrder(keyOf(customer)).build()), atEachCheck, undeleted);
+        try {
+            while (eraser.eraseFrom(orders, file, Bytes.of(++nonces)) instanceof FileEraser.Replaced replaced) {
+                eraser.deleteOld(replaced);
+            }
+        } catch (ShardFiles.CancelledException _) {
+            erase(customer, atEachCheck);
+        }
+    }
+
+    private ObjectStore withFaults(ObjectStore store) {
+        return (ObjectStore) Proxy.newProxyInstance(
+                getClass().getClassLoader(), new Class<?>[] {ObjectStore.class}, (_, method, arguments) -> {
+                    try {
+                        Object result = method.invoke(store, arguments);
+                        if (arguments == null || !(method.getName() + " " + arguments[0]).matches(faultyCall)) {
+                            return result;
+                        }
+                        faultyCall = "";
+                        return fault.change(result);
+                    } catch (InvocationTargetException e) {
+                        throw e.getCause();
+                    }
+                });
+    }
+
+    private Entry read(String customer) throws IOException {
+        return reader.read(
+                        orders,
+                        places.get(CUSTOMERS.indexOf(customer)).toBuilder()
+                                .setFile(file)
+                                .build())
+                .getFirst();
     }
 
     private List<List<String>> wholeOrdersByFile() throws IOException {

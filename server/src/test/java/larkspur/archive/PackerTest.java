@@ -43,7 +43,7 @@ class PackerTest {
 
     @Test
     void findsTheNewestCopyOfEveryOrderThroughMergesAndSplits() throws IOException {
-        Finder finder = new Finder(objectStore);
+        Finder finder = new Finder(() -> objectStore);
         for (int batch = 0; batch < 400; batch++) {
             pack(1 + random.nextInt(40));
             ByteString prefix = OrderRef.prefixOf(anyCustomer());
@@ -57,7 +57,7 @@ class PackerTest {
         assertThat(slices).hasSizeBetween(10, model.size() / (SMALL.sliceKeys() / 4));
         for (Copy copy : model.values()) {
             objectStore.touched.clear();
-            assertThat(find(new Finder(objectStore), lookup(copy))).containsExactly(copy);
+            assertThat(find(new Finder(() -> objectStore), lookup(copy))).containsExactly(copy);
             // Each index is about twice the next or more, and the largest has some 500 keys.
             assertThat(objectStore.touched).hasSizeLessThanOrEqualTo(1 + 10);
         }
@@ -65,7 +65,7 @@ class PackerTest {
 
     @Test
     void memoryAloneRulesOutMostStrangersAndNoArchivedOrder() throws IOException {
-        Finder finder = new Finder(objectStore);
+        Finder finder = new Finder(() -> objectStore);
         for (int batch = 0; batch < 20; batch++) {
             pack(20);
             for (Copy copy : model.values()) {
@@ -127,7 +127,7 @@ class PackerTest {
     }
 
     private boolean readsAll() {
-        Finder finder = new Finder(objectStore);
+        Finder finder = new Finder(() -> objectStore);
         try {
             for (Copy copy : model.values()) {
                 assertThat(find(finder, lookup(copy))).containsExactly(copy);

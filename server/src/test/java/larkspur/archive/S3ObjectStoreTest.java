@@ -55,8 +55,16 @@ class S3ObjectStoreTest {
                 .containsExactly("kAFQmDzST7DWlj99KOF/cg==", "kAFQmDzST7DWlj99KOF/cg==");
     }
 
+    @Test
+    void aDeletionHasTheDigestThatOlderStoresNeed() throws IOException {
+        objectStore.delete(List.of("a/file"));
+
+        assertThat(requests).singleElement().matches(headers -> headers.containsKey("Content-MD5"));
+    }
+
     @ParameterizedTest
     @CsvSource({
+        "400,MissingContentMD5",
         "403,AccessDenied",
         "403,InvalidObjectState",
         "404,NoSuchBucket",

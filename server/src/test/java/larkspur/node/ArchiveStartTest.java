@@ -95,6 +95,14 @@ class ArchiveStartTest {
         }
 
         @Override
+        public int clusterVersion() {
+            return 0;
+        }
+
+        @Override
+        public void refreshSettings(Consumer<Boolean> then) {}
+
+        @Override
         public void ask(int shard, ArchiveRequest.Builder archiveRequest, Consumer<Optional<Reply>> then) {}
     }
 }

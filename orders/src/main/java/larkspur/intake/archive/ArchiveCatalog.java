@@ -72,6 +72,14 @@ final class ArchiveCatalog {
         }
     }
 
+    static void noteChecked(Transaction tx, int home) {
+        Catalog catalog = Tables.CATALOG.get(tx);
+        if (home > catalog.getCheckedHome()) {
+            Tables.CATALOG.set(tx, catalog.toBuilder().setCheckedHome(home).build());
+            ErasureQueue.sweepAgain(tx);
+        }
+    }
+
     static Label label(Transaction tx) {
         return Tables.CATALOG.get(tx).getLabel();
     }

@@ -10,6 +10,7 @@ import larkspur.intake.orders.ClientKeys;
 import larkspur.intake.orders.LostOrders;
 import larkspur.intake.orders.OrderKeys;
 import larkspur.intake.orders.StoredOrder;
+import larkspur.intake.recovery.UndecidedOrders;
 import larkspur.intake.tables.Tables;
 import larkspur.intake.v1.ArchiveRequest;
 import larkspur.intake.v1.ArchiveResult;
@@ -60,6 +61,10 @@ public final class ArchiveRequests {
                     case SWEEP -> result.setSweep(ErasureQueue.answer(tx, archiveRequest.getSweep()));
                     case MAY_WRITE ->
                         result.setDone(ErasureQueue.hasNoSweepBegunSince(tx, archiveRequest.getMayWrite()));
+                    case CHECKED_HOME -> {
+                        ArchiveCatalog.noteChecked(tx, archiveRequest.getCheckedHome());
+                        yield result.setDone(true);
+                    }
                     case RESTORE -> result.setDone(ArchivedOrderEvents.restore(tx, archiveRequest.getRestore()));
                     case KIND_NOT_SET -> throw new IllegalArgumentException("a chore that this version doesn't know");
                 });
@@ -89,7 +94,7 @@ public final class ArchiveRequests {
                 gathered.setNext(key);
                 return false;
             }
-            if (StoredOrder.isDueForArchive(key, row, dueMillis)) {
+            if (mayLeave(tx, key, row, dueMillis)) {
                 ByteString copy = row.toBuilder()
                         .setKeyDigest(ClientKeys.hintOf(row.getKeyDigest()))
                         .build()
@@ -102,6 +107,11 @@ public final class ArchiveRequests {
         return gathered;
     }
 
+    /** An order that recovery has yet to decide may lack changes, and only the nodes can withhold it. */
+    private static boolean mayLeave(Transaction tx, ByteString key, OrderRow row, long dueMillis) {
+        return StoredOrder.isDueForArchive(key, row, dueMillis) && !UndecidedOrders.has(tx, new OrderRef(key));
+    }
+
     /** The only place where an order is deleted. One that has changed since it was copied stays, and hides its copy. */
     private static void release(Transaction tx, Copies shelved) {
         for (Copy copy : shelved.getCopiesList()) {
@@ -110,7 +120,7 @@ public final class ArchiveRequests {
             // Neither a dead letter nor the wish for a refund or a shipment changes the version.
             if (row != null
                     && row.getVersion() == copy.getVersion()
-                    && StoredOrder.isDueForArchive(copy.getKey(), row, Long.MAX_VALUE)
+                    && mayLeave(tx, copy.getKey(), row, Long.MAX_VALUE)
                     && !inSlot) {
                 Tables.ORDERS.delete(tx, copy.getKey());
                 ArchiveCatalog.noteStampLead(tx, row.getStampAheadMillis());

@@ -8,6 +8,7 @@ import larkspur.events.OrderRef;
 import larkspur.intake.orders.ArchiveLookups;
 import larkspur.intake.orders.ArchivedChanges;
 import larkspur.intake.orders.ClientKeys;
+import larkspur.intake.recovery.UndecidedOrders;
 import larkspur.intake.tables.Tables;
 import larkspur.intake.v1.Copy;
 import larkspur.intake.v1.LateEvents;
@@ -84,8 +85,13 @@ public final class ArchivedOrderEvents {
 
     private static void putBack(Transaction tx, Copy copy) {
         OrderRow row = Bytes.decode(OrderRow.parser(), copy.getRow());
-        ByteString digest = ClientKeys.recall(tx, new OrderRef(copy.getKey()), row.getKeyDigest());
+        OrderRef order = new OrderRef(copy.getKey());
+        ByteString digest = ClientKeys.recall(tx, order, row.getKeyDigest());
         Tables.ORDERS.put(
                 tx, copy.getKey(), row.toBuilder().setKeyDigest(digest).build());
+        if (ArchiveLookups.lookup(tx, order).filter(ArchiveLookups::mayBeLost).isPresent()) {
+            // The providers know the refunds and shipments that a later copy had.
+            UndecidedOrders.take(tx, order, note -> note.setMayLackChanges(true));
+        }
     }
 }

@@ -23,15 +23,26 @@ public final class ErasureQueue {
 
     public static void add(Transaction tx, OrderRef newest) {
         ErasureBounds.Builder bounds = bounds(tx).toBuilder();
+        append(tx, bounds, newest.key());
+        Tables.ERASURE_BOUNDS.put(tx, ByteString.EMPTY, bounds.build());
+    }
+
+    /** A copy of the archive may have both a file and its replacement. Any sweep leaves only what is in both, so it needs no customer. */
+    static void sweepAgain(Transaction tx) {
+        if (bounds(tx).getLast() > 0) {
+            add(tx, OrderRef.of("", 0));
+        }
+    }
+
+    private static void append(Transaction tx, ErasureBounds.Builder bounds, ByteString newestOrder) {
         bounds.setLast(bounds.getLast() + 1);
         Tables.ERASURES.put(
                 tx,
                 Bytes.of(bounds.getLast()),
                 Erasure.newBuilder()
-                        .setNewestOrder(newest.key())
+                        .setNewestOrder(newestOrder)
                         .setElapsedMillis(tx.elapsedMillis())
                         .build());
-        Tables.ERASURE_BOUNDS.put(tx, ByteString.EMPTY, bounds.build());
     }
 
     static ErasureMark mark(Transaction tx) {
@@ -82,9 +93,14 @@ public final class ErasureQueue {
             return;
         }
         bounds.setLastFile(progress.getLastFile());
-        while (progress.getEnd() && bounds.getSwept() < bounds.getSweeping()) {
+        while (progress.hasEnd() && bounds.getSwept() < bounds.getSweeping()) {
             bounds.setSwept(bounds.getSwept() + 1);
-            Tables.ERASURES.delete(tx, Bytes.of(bounds.getSwept()));
+            ByteString number = Bytes.of(bounds.getSwept());
+            if (!progress.getEnd()) {
+                // Behind the others, so that a file which is never mended holds up no later erasure.
+                append(tx, bounds, Tables.ERASURES.getOrEmpty(tx, number).getNewestOrder());
+            }
+            Tables.ERASURES.delete(tx, number);
         }
     }
 

@@ -43,6 +43,10 @@ public final class UndecidedOrders {
         return true;
     }
 
+    public static boolean has(Transaction tx, OrderRef order) {
+        return any(tx) && find(tx, order) != null;
+    }
+
     public static @Nullable RecoveryNote find(Transaction tx, OrderRef order) {
         return Tables.RECOVERY.get(tx, ORDERS.concat(order.key()));
     }

@@ -21,6 +21,7 @@ import larkspur.archive.ArchiveSettings;
 import larkspur.archive.ObjectStore;
 import larkspur.archive.Sizes;
 import larkspur.archive.StoreAddress;
+import larkspur.archive.StoreProbe;
 import larkspur.platform.Loop;
 import larkspur.platform.Seal;
 
@@ -30,6 +31,9 @@ final class ObjectStores {
     static final Duration BETWEEN_CHECKS = Duration.ofSeconds(40);
 
     private static final Sizes TINY = new Sizes(1500, 300, 3, 12, BETWEEN_CHECKS);
+
+    /** A second place that the settings can name. */
+    static final String ELSEWHERE = "/elsewhere";
 
     enum Trouble {
         DOWN,
@@ -45,6 +49,7 @@ final class ObjectStores {
     private final Plant plant;
     private final Dice dice;
     private final SortedMap<String, byte[]> shared = new TreeMap<>();
+    private final SortedMap<String, byte[]> elsewhere = new TreeMap<>();
     private final Map<Integer, Map<String, byte[]>> mountPoints = new HashMap<>();
     private final Map<Integer, Trouble> troubles = new HashMap<>();
     private final Set<String> uploads = new HashSet<>();
@@ -130,13 +135,18 @@ final class ObjectStores {
         return shared;
     }
 
+    SortedMap<String, byte[]> filesElsewhere() {
+        return elsewhere;
+    }
+
     /** Work on the object store takes long enough for a leader to be deposed meanwhile. */
     Archive.Setup setup(int node, Loop loop) {
         Executor slowly = task -> loop.schedule(
                 writersDelay.plus(stalls && dice.chance(0.1) ? dice.millis(50, 3000) : dice.millis(1, 50)), task);
         Executor soon = task -> loop.schedule(
                 troubles.get(node) == Trouble.SLOW ? dice.millis(2100, 2500) : dice.millis(0.1, 200), task);
-        return new Archive.Setup(_ -> plant.objectStore(new View(node)), TINY, slowly, soon);
+        return new Archive.Setup(
+                address -> plant.objectStore(new View(node, address.place().equals(ELSEWHERE))), TINY, slowly, soon);
     }
 
     ArchiveSettings settings() {
@@ -166,8 +176,10 @@ final class ObjectStores {
 
     private final class View implements ObjectStore {
         private final int node;
+        private final boolean isElsewhere;
 
-        View(int node) {
+        View(int node, boolean isElsewhere) {
+            this.isElsewhere = isElsewhere;
             this.node = node;
         }
 
@@ -197,7 +209,7 @@ final class ObjectStores {
                 @Override
                 public void complete(byte[] bytes) throws IOException {
                     if (!uploads.remove(name)) {
-                        throw new IOException("the upload of " + name + " has been cancelled");
+                        throw new NoSuchFileException(name);
                     }
                     put(name, bytes);
                 }
@@ -219,7 +231,10 @@ final class ObjectStores {
         @Override
         @SuppressWarnings("ReferenceEquality") // A copy's files are equal to the original's.
         public String identityOf(String name) throws IOException {
-            return folder() == copiedFiles ? "copy" : "original";
+            if (folder() == copiedFiles) {
+                return "copy";
+            }
+            return isElsewhere ? "elsewhere" : "original";
         }
 
         @Override
@@ -239,7 +254,11 @@ final class ObjectStores {
         public void delete(List<String> names) throws IOException {
             for (String name : names) {
                 byte[] file = folder().remove(name);
-                if (file != null && folder().equals(shared) && isIntact(name, file) && !isReplaced(name)) {
+                if (file != null
+                        && folder().equals(shared)
+                        && isIntact(name, file)
+                        && !isReplaced(name)
+                        && !name.startsWith(StoreProbe.FOLDER)) {
                     throw new AssertionError("the archive has deleted " + name + ", which nothing replaces");
                 }
             }
@@ -248,7 +267,7 @@ final class ObjectStores {
 
         @Override
         public byte[] read(String name, int offset, int length) throws IOException {
-            reads += name.endsWith("/label") ? 0 : 1;
+            reads += name.endsWith(".zst") ? 1 : 0;
             byte[] file = folder().get(name);
             if (file == null) {
                 throw new NoSuchFileException(name);
@@ -260,9 +279,10 @@ final class ObjectStores {
             if (troubles.get(node) == Trouble.DOWN) {
                 throw new IOException("the archive is down");
             }
-            return troubles.get(node) == Trouble.UNMOUNTED
-                    ? mountPoints.computeIfAbsent(node, _ -> new HashMap<>())
-                    : shared;
+            if (troubles.get(node) == Trouble.UNMOUNTED) {
+                return mountPoints.computeIfAbsent(node, _ -> new HashMap<>());
+            }
+            return isElsewhere ? elsewhere : shared;
         }
     }
 }

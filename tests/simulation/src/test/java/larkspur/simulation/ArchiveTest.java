@@ -37,8 +37,8 @@ import tools.jackson.databind.JsonNode;
 
 /** The archive as a shop meets it. Half of the seeds of {@link SeedsTest} have one too, under every other fault. */
 class ArchiveTest {
-    private static final Duration AGE = Duration.ofSeconds(2);
-    private static final String REGULAR = "customer-11999";
+    static final Duration AGE = Duration.ofSeconds(2);
+    static final String REGULAR = "customer-11999";
     private static final char ORDERS = 'o';
     private static final char LATE_EVENTS = 'l';
 
@@ -656,11 +656,11 @@ class ArchiveTest {
         }
     }
 
-    private interface Script {
+    interface Script {
         void play(Shop shop, Exchange archived);
     }
 
-    private static void withArchivedOrder(Script script) {
+    static void withArchivedOrder(Script script) {
         Shop.run(shop -> {
             archiveAfter(shop, Optional.of(AGE));
             Exchange old = placeOrders(shop, 1).getFirst();
@@ -790,24 +790,24 @@ class ArchiveTest {
         shop.awaitNodes();
     }
 
-    private static List<Exchange> placeOrders(Shop shop, int count) {
+    static List<Exchange> placeOrders(Shop shop, int count) {
         return LongStream.range(0, count)
                 .mapToObj(_ -> shop.ask(shop.world.shoppers.newOrder(REGULAR)))
                 .toList();
     }
 
-    private static Exchange.Builder again(Exchange placed) {
+    static Exchange.Builder again(Exchange placed) {
         return Exchange.newBuilder().setCustomer(placed.getCustomer()).setPlace(placed.getPlace());
     }
 
-    private static Exchange answer(Shop shop, Exchange.Builder request) {
+    static Exchange answer(Shop shop, Exchange.Builder request) {
         return shop.world.insist(
                 "a shopper",
                 then -> shop.world.clients.shop(
                         request, answer -> then.accept(answer.getHttpStatus() == 0 ? null : answer)));
     }
 
-    private static List<SeenOrder> list(Shop shop, int limit) {
+    static List<SeenOrder> list(Shop shop, int limit) {
         Consumer<Consumer<List<Exchange>>> walk = then -> shop.world.shoppers.walk(
                 REGULAR, limit, pages -> then.accept(pages.getLast().getHttpStatus() == 200 ? pages : null));
         List<Exchange> pages = new ArrayList<>();
@@ -819,7 +819,7 @@ class ArchiveTest {
         return pages.stream().flatMap(page -> page.getOrdersList().stream()).toList();
     }
 
-    private static int ordersOnNodes(Shop shop) {
+    static int ordersOnNodes(Shop shop) {
         return shop.world.fleet.leaders().rows().getOrDefault(ORDERS, 0);
     }
 

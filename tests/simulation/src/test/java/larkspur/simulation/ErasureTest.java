@@ -10,7 +10,9 @@ import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -249,6 +251,7 @@ class ErasureTest {
             erase(shop, ERASED);
 
             assertNeverInArchive(shop);
+            assertThat(failedWrites(shop)).as("alarms for the cancelled upload").isZero();
         });
     }
 
@@ -273,6 +276,50 @@ class ErasureTest {
                 shop.world.simulation.runFor(Duration.ofMillis(100));
             }
         });
+    }
+
+    @Test
+    void anErasureWaitsForADamagedFileAndKeepsTheAlarmOn() {
+        run(shop -> {
+            archiveOrdersOfBoth(shop, 3);
+            Map<String, byte[]> files = shop.world.objectStores.files();
+            Map<String, byte[]> sound = Map.copyOf(files);
+            erase(shop, ERASED);
+            files.replaceAll(
+                    (name, bytes) -> name.contains("/orders/") && sound.containsKey(name) ? new byte[1] : bytes);
+            shop.idle(3 * WITHIN_SECONDS);
+            long failures = failedWrites(shop);
+            shop.idle(WITHIN_SECONDS);
+            assertThat(failedWrites(shop)).isGreaterThan(failures);
+
+            shop.cutPower(() -> files.putAll(sound));
+            shop.idle(WITHIN_SECONDS);
+
+            assertThat(archiveText(shop).contains(secretOf(ERASED))).isFalse();
+        });
+    }
+
+    @Test
+    void anOriginalThatAMoveCopiesBesideItsReplacementIsSweptAgain() {
+        run(shop -> {
+            archiveOrdersOfBoth(shop, 3);
+            Map<String, byte[]> copy = new HashMap<>(shop.world.objectStores.files());
+            erase(shop, ERASED);
+            shop.idle(WITHIN_SECONDS);
+            copy.putAll(shop.world.objectStores.files());
+
+            ArchiveMoveTest.putBack(shop, copy);
+            shop.idle(WITHIN_SECONDS);
+
+            assertThat(archiveText(shop).contains(secretOf(ERASED))).isFalse();
+        });
+    }
+
+    private static long failedWrites(Shop shop) {
+        return PLAN.founders().stream()
+                .mapToLong(
+                        node -> shop.world.fleet.node(node).archive().status().failedWrites())
+                .sum();
     }
 
     /** Not even for a moment, since the writer may die at any. */
