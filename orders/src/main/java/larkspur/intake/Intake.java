@@ -38,6 +38,7 @@ import larkspur.intake.orders.Shipments;
 import larkspur.intake.orders.StockChecks;
 import larkspur.intake.orders.StoredOrder;
 import larkspur.intake.orders.Storefront;
+import larkspur.intake.orders.UnlistedChanges;
 import larkspur.intake.orders.Withholding;
 import larkspur.intake.tables.Tables;
 import larkspur.intake.v1.DeadLetterFilter;
@@ -231,6 +232,13 @@ public final class Intake implements RequestHandler<Request, Reply> {
     public Reply answer(Transaction tx, Request request) {
         if (request.hasRecalled()) {
             ArchivedOrderEvents.recall(tx, request.getRecalled());
+        }
+        if (request.hasRefund() || request.hasAddShipment()) {
+            UnlistedChanges.askBeforeChange(
+                    tx,
+                    request.hasRefund()
+                            ? request.getRefund().getOrder()
+                            : request.getAddShipment().getOrder());
         }
         Reply.Builder reply = switch (request.getKindCase()) {
             case PLACE -> storefront.place(tx, request.getPlace());

@@ -17,11 +17,11 @@ import larkspur.intake.v1.Copies;
 import larkspur.intake.v1.Copy;
 import larkspur.intake.v1.Gather;
 import larkspur.intake.v1.Gathered;
-import larkspur.intake.v1.Lookup;
 import larkspur.intake.v1.Shelve;
 import larkspur.intake.v1.Slice;
 import larkspur.platform.Loop;
 import larkspur.spi.Bytes;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sweeps the shards that this node leads, one batch at a time: gather, begin the upload, have it cleared, write and read back, have a peer find it, shelve, release. It is an ordinary
@@ -111,8 +111,8 @@ final class Archivist {
         ByteString next = ByteString.EMPTY;
         long beganNanos;
 
-        /** The shard's when the sweep began. A recovery makes the next one due at once, since that searches for lost orders. */
-        int timeline;
+        @Nullable
+        LostOrderSearch search;
 
         boolean complete;
 
@@ -120,17 +120,28 @@ final class Archivist {
             this.shard = shard;
         }
 
-        /** Begins a batch, or returns false if none is due. */
+        /** Goes on with the search for lost orders or begins a batch, or returns false if neither is due. */
         boolean advance() {
-            Optional<Home> home = labels.usable().filter(_ -> isDue());
-            home.ifPresent(usable -> new Batch(usable, this).gather());
-            return home.isPresent();
+            Home home = labels.usable().orElse(null);
+            if (home == null) {
+                return false;
+            }
+            if (search == null || !search.isFor(home)) {
+                search = new LostOrderSearch(loop, intakes, archiveWorker, home, shard);
+            }
+            if (search.advance(() -> loop.schedule(BREATH, Archivist.this::takeTurn))) {
+                return true;
+            }
+            boolean due = isDue();
+            if (due) {
+                new Batch(home, this).gather();
+            }
+            return due;
         }
 
         boolean isDue() {
             return !next.isEmpty()
                     || !complete
-                    || timeline != intakes.timelineOf(shard)
                     || loop.nanoTime() - beganNanos >= Math.max(REST.toNanos(), age().toNanos() / SWEEPS_IN_AN_AGE);
         }
 
@@ -155,7 +166,6 @@ final class Archivist {
             this.sweep = sweep;
             if (sweep.next.isEmpty()) {
                 sweep.beganNanos = loop.nanoTime();
-                sweep.timeline = intakes.timelineOf(sweep.shard);
                 sweep.complete = true;
             }
         }
@@ -166,7 +176,8 @@ final class Archivist {
                     .setAgeMillis(sweep.age().toMillis());
             ask(ArchiveRequest.newBuilder().setGather(gather), result -> {
                 if (result.hasUnsearched()) {
-                    search(result.getUnsearched());
+                    sweep.complete = false;
+                    loop.schedule(IDLE_POLL, Archivist.this::takeTurn);
                     return;
                 }
                 Gathered gathered = result.getGathered();
@@ -186,18 +197,6 @@ final class Archivist {
                     begin();
                 }
             });
-        }
-
-        private void search(Lookup known) {
-            sweep.complete = false;
-            new LostOrderSearch(
-                            intakes,
-                            archiveWorker,
-                            home,
-                            sweep.shard,
-                            known,
-                            succeeded -> loop.schedule(succeeded ? BREATH : REST, Archivist.this::takeTurn))
-                    .start();
         }
 
         /**

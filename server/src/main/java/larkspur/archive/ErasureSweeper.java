@@ -1,8 +1,6 @@
 package larkspur.archive;
 
-import com.google.protobuf.ByteString;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -16,6 +14,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
+import larkspur.archive.SweepBatch.File;
 import larkspur.intake.v1.ArchiveRequest;
 import larkspur.intake.v1.Sweep;
 import larkspur.intake.v1.SweepProgress;
@@ -32,18 +31,8 @@ final class ErasureSweeper {
     private static final Logger LOG = LoggerFactory.getLogger(ErasureSweeper.class);
     private static final int ROUNDS_IN_THE_TIME = 30;
     private static final Duration LONGEST_REST = Duration.ofSeconds(20);
-    /** 8 MB a second, of which decoding takes about a twentieth of a core. */
-    private static final long REST_NANOS_A_BYTE = 125;
 
     private static final int FILES_BETWEEN_REPORTS = 16;
-
-    /** The parts of a split shard sweep the same files, and get in each other's way. So only a file that fails this often is reported. */
-    private static final int MOST_TRIES = 8;
-
-    /** The longest pause after a first failure. It doubles with each. */
-    private static final Duration FIRST_BACKOFF = Duration.ofMillis(50);
-
-    private record File(ShardFiles folder, ByteString name) {}
 
     private final Loop loop;
     private final RandomGenerator random;
@@ -136,7 +125,7 @@ final class ErasureSweeper {
 
         void retry() {
             int others = failed.size() - 1;
-            clean(failed.removeFirst(), 0, () -> {
+            clean(List.of(failed.removeFirst()), () -> {
                 if (failed.size() == others) {
                     revisit(shard, home);
                 } else {
@@ -153,22 +142,28 @@ final class ErasureSweeper {
                 folder.list().forEach(name -> files.add(new File(folder, name)));
             }
             return files.stream()
-                    .filter(file -> Bytes.compare(file.name, sweep.getLastFile()) > 0)
+                    .filter(file -> Bytes.compare(file.name(), sweep.getLastFile()) > 0)
                     .sorted(Comparator.comparing(File::name, Bytes::compare))
                     .toList();
         }
 
+        /** Takes the files up to the next report. */
         private void next(List<File> files, int done) {
-            Runnable goOn = () -> clean(files.get(done), 0, () -> next(files, done + 1));
-            if (done == files.size()) {
-                end();
-            } else if (done > 0 && done % FILES_BETWEEN_REPORTS == 0 && failed.isEmpty()) {
-                report(SweepProgress.newBuilder().setLastFile(files.get(done - 1).name), goOn);
-            } else if (intakes.leads(shard) && labels.usable().equals(Optional.of(home))) {
-                goOn.run();
-            } else {
-                leave();
-            }
+            int to = Math.min(files.size(), done + FILES_BETWEEN_REPORTS);
+            clean(files.subList(done, to), () -> {
+                if (to == files.size()) {
+                    end();
+                } else if (failed.isEmpty()) {
+                    report(
+                            SweepProgress.newBuilder()
+                                    .setLastFile(files.get(to - 1).name()),
+                            () -> next(files, to));
+                } else if (intakes.leads(shard)) {
+                    next(files, to);
+                } else {
+                    leave();
+                }
+            });
         }
 
         private void end() {
@@ -181,54 +176,21 @@ final class ErasureSweeper {
             });
         }
 
-        private void clean(File file, int failures, Runnable then) {
-            ByteString nonce = Bytes.of(random.nextLong(), random.nextLong());
-            step(file, failures, then, () -> switch (eraser.eraseFrom(file.folder, file.name, nonce)) {
-                case FileEraser.Clean(long bytesRead) ->
-                    () -> loop.schedule(Duration.ofNanos(bytesRead * REST_NANOS_A_BYTE), then);
-                case FileEraser.Replaced replaced -> () -> deleteOld(file, replaced, failures, then);
-            });
-        }
-
-        /** A copy for a move could otherwise pass the folder before the replacement is there, and the original after it is gone. */
-        private void deleteOld(File file, FileEraser.Replaced replaced, int failures, Runnable then) {
-            labels.confirm(home, stillHome -> {
-                if (!stillHome) {
-                    undeleted.clear();
-                    leave();
-                    return;
-                }
-                step(file, failures, then, () -> {
-                    eraser.deleteOld(replaced);
-                    return () -> clean(file, failures, then);
-                });
-            });
-        }
-
-        /** @param work returns what to do next on the loop */
-        private void step(File file, int failures, Runnable then, StoreWorker.Work<Runnable> work) {
-            worker.<Runnable>run(
-                    () -> {
-                        try {
-                            return work.run();
-                        } catch (IOException | UncheckedIOException e) {
-                            home.require();
-                            return () -> fail(file, failures, e, then);
-                        }
-                    },
-                    next -> next.orElse(this::leave).run());
-        }
-
-        private void fail(File file, int earlierFailures, Exception cause, Runnable then) {
-            if (earlierFailures + 1 < MOST_TRIES) {
-                Duration pause = Duration.ofNanos(random.nextLong(FIRST_BACKOFF.toNanos() << earlierFailures));
-                loop.schedule(pause, () -> clean(file, earlierFailures + 1, then));
-            } else {
-                // It may never be mended, so it must not hold up the other files.
-                worker.complain(cause.toString());
-                failed.addLast(file);
-                then.run();
-            }
+        private void clean(List<File> files, Runnable then) {
+            new SweepBatch(
+                            loop,
+                            random,
+                            labels,
+                            worker,
+                            home,
+                            eraser,
+                            result -> result.ifPresentOrElse(
+                                    left -> {
+                                        failed.addAll(left);
+                                        then.run();
+                                    },
+                                    this::leave))
+                    .start(files);
         }
 
         private void report(SweepProgress.Builder progress, Runnable goOn) {

@@ -33,6 +33,7 @@ final class FileEraser {
     private static final class Versions {
         final List<String> paths = new ArrayList<>();
         final List<Map<Integer, List<Entry>>> intact = new ArrayList<>();
+        List<ByteString> listed = List.of();
         long bytes;
 
         void read(ShardFiles folder, ByteString version) throws IOException {
@@ -83,6 +84,9 @@ final class FileEraser {
         clean.replaceAll((_, block) ->
                 block.stream().map(entry -> erased(entry, erasedElsewhere)).toList());
         if (Collections.frequency(versions.intact, clean) == versions.paths.size()) {
+            if (!versions.listed.isEmpty() && !versions.listed.equals(replacements.listReplacements())) {
+                throw new IOException(replacements.folder() + " keeps changing");
+            }
             return new Clean(versions.bytes);
         }
         Replaced replaced =
@@ -96,12 +100,21 @@ final class FileEraser {
         ShardFiles replacements = replaced.replacements;
         try {
             var _ = replacements.readIntact(replaced.name);
-        } catch (NoSuchFileException | DamagedFileException e) {
+        } catch (NoSuchFileException _) {
+            // Another sweeper has replaced it in turn.
+            undeleted.remove(replacements);
+            return;
+        } catch (DamagedFileException e) {
             undeleted.remove(replacements);
             throw e;
         }
         requireHome.run();
         replacements.objectStore().delete(replaced.old);
+        for (String path : replaced.old) {
+            if (exists(replacements.objectStore(), path)) {
+                throw new IOException(path + " is still there after its deletion");
+            }
+        }
         replacements.objectStore().cancelUploads(replacements.folder());
         undeleted.remove(replacements);
     }
@@ -115,12 +128,9 @@ final class FileEraser {
         } catch (NoSuchFileException _) {
             // It has been replaced.
         }
-        List<ByteString> names = replacements.listReplacements();
-        for (ByteString name : names) {
+        versions.listed = replacements.listReplacements();
+        for (ByteString name : versions.listed) {
             versions.read(replacements, name);
-        }
-        if (!names.isEmpty() && !names.equals(replacements.listReplacements())) {
-            throw new IOException(replacements.folder() + " keeps changing");
         }
         if (versions.paths.isEmpty()) {
             throw new IOException("%s is missing. Put it back, or delete the folder %s if no copy has it"
@@ -139,15 +149,22 @@ final class FileEraser {
      */
     private static ByteString write(List<String> old, ShardFiles replacements, byte[] bytes) throws IOException {
         ShardFiles.Pending replacement = replacements.begin(bytes);
-        try {
-            for (String path : old) {
-                var _ = replacements.objectStore().read(path, 0, 1);
+        for (String path : old) {
+            if (!exists(replacements.objectStore(), path)) {
+                replacement.cancel();
+                throw new ShardFiles.CancelledException(replacement.path());
             }
-        } catch (NoSuchFileException e) {
-            replacement.cancel();
-            throw new ShardFiles.CancelledException(replacement.path(), e);
         }
         return replacement.store();
+    }
+
+    private static boolean exists(ObjectStore store, String path) throws IOException {
+        try {
+            var _ = store.read(path, 0, 1);
+            return true;
+        } catch (NoSuchFileException _) {
+            return false;
+        }
     }
 
     /** Sweepers that replace one file at once may know of different erasures, and each version must end up with them all. */

@@ -1,125 +1,195 @@
 package larkspur.archive;
 
-import com.google.protobuf.ByteString;
 import java.io.IOException;
-import java.util.Iterator;
-import java.util.LinkedHashSet;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.List;
-import java.util.Optional;
-import java.util.Set;
 import java.util.function.Consumer;
+import larkspur.archive.UnnamedFiles.File;
 import larkspur.archive.v1.Entry;
-import larkspur.archive.v1.Index;
-import larkspur.archive.v1.Run;
 import larkspur.intake.v1.ArchiveRequest;
-import larkspur.intake.v1.Copy;
+import larkspur.intake.v1.ArchiveResult;
+import larkspur.intake.v1.Gather;
 import larkspur.intake.v1.Lookup;
 import larkspur.intake.v1.Reattach;
-import larkspur.intake.v1.Slice;
+import larkspur.intake.v1.Reply;
+import larkspur.platform.Loop;
 
 /**
- * Gives a recovered shard the orders in the files that its slices don't name, which were archived after its backup was taken. It
- * stores nothing, and starts over after any failure.
+ * Gives a recovered shard the orders in the files that its slices don't name, which were archived in a history that it has lost. It goes on trying the files
+ * that it can't read. The shard records only that all were read, so its next leader starts over.
  */
 final class LostOrderSearch {
-    private static final int SENT_AT_ONCE = 128;
+    /** After this many rounds the shard goes on without the files that can't be read, since they may never be mended. */
+    private static final int PATIENT_ROUNDS = 3;
 
-    private record File(String archive, ByteString name) {}
+    private static final Duration REST = Duration.ofMillis(200);
+    private static final Duration AFTER_FAILURE = Duration.ofSeconds(1);
+    private static final Duration WHILE_UNREADABLE = Duration.ofSeconds(10);
 
+    private final Loop loop;
     private final Intakes intakes;
     private final StoreWorker worker;
     private final Home home;
     private final int shard;
-    private final Lookup known;
-    private final Consumer<Boolean> then;
+    private final int timeline;
+    private final Deque<File> unread = new ArrayDeque<>();
+    /** The shard's timeline when the files were listed, or zero before that. */
+    private int listedIn;
 
-    /** Calls back once, with whether the search has succeeded. */
-    LostOrderSearch(Intakes intakes, StoreWorker worker, Home home, int shard, Lookup known, Consumer<Boolean> then) {
+    private int rounds;
+    private boolean due;
 
+    LostOrderSearch(Loop loop, Intakes intakes, StoreWorker worker, Home home, int shard) {
+        this.loop = loop;
         this.intakes = intakes;
         this.worker = worker;
         this.home = home;
         this.shard = shard;
-        this.known = known;
-        this.then = then;
+        this.timeline = intakes.timelineOf(shard);
+        this.due = timeline > 0;
     }
 
-    void start() {
-        worker.run(
-                this::unnamedFiles,
-                files -> files.ifPresentOrElse(all -> readNext(all.iterator()), () -> then.accept(false)));
+    /** Each recovery, and each move of the archive, needs a search of its own. */
+    boolean isFor(Home current) {
+        return home.equals(current) && timeline == intakes.timelineOf(shard);
     }
 
-    private List<File> unnamedFiles() throws IOException {
-        // On both sides, since a folder that is unmounted would seem to have no files.
-        home.require();
-        Set<File> files = new LinkedHashSet<>();
-        // A cluster whose backup is older than its archive's label has drawn a new id since.
-        for (String archive : known.getEdition() == 0 ? Labels.idsIn(home.store()) : List.of(home.id())) {
-            ShardFiles.orders(home.store(), archive, intakes.folderOf(shard))
-                    .list()
-                    .forEach(name -> files.add(new File(archive, name)));
+    /** Goes through the files that are left and then runs the task, or returns false if that is not due. */
+    boolean advance(Runnable then) {
+        if (!due) {
+            return false;
         }
-        home.require();
-        ShardFiles indexes = ShardFiles.indexes(home.store(), home.id(), intakes.folderOf(shard));
-        for (Slice slice : known.getSlicesList()) {
-            for (Run index : Index.parseFrom(slice.getIndex()).getRunsList()) {
-                try {
-                    Walk.filesNamedBy(indexes, slice, index).forEach(name -> files.remove(new File(home.id(), name)));
-                } catch (IOException _) {
-                    // The files of a lost index are read too, and the shard ignores their orders. The scrubber reports
-                    // the loss.
-                }
+        due = false;
+        new Round(then).start();
+        return true;
+    }
+
+    /** Nothing is archived during a round, so the slices stay as they are. */
+    private final class Round {
+        private final Runnable then;
+        private int filesLeft;
+
+        Round(Runnable then) {
+            this.then = then;
+        }
+
+        void start() {
+            ask(
+                    ArchiveRequest.newBuilder()
+                            .setGather(Gather.newBuilder()
+                                    .setSearchHome(home.label().getHomes())),
+                    result -> {
+                        if (result.hasUnsearched()) {
+                            list(result.getUnsearched());
+                        } else {
+                            then.run();
+                        }
+                    });
+        }
+
+        private void list(Lookup known) {
+            UnnamedFiles files = new UnnamedFiles(
+                    home, intakes.folderOf(shard), intakes.shardMap().rangeOf(shard), known, new Finder(home::store));
+            if (listedIn == known.getTimeline()) {
+                filesLeft = unread.size();
+                readNext(files);
+                return;
+            }
+            worker.run(
+                    () -> home.within(files::list),
+                    all -> all.ifPresentOrElse(
+                            names -> {
+                                listedIn = known.getTimeline();
+                                unread.clear();
+                                unread.addAll(names);
+                                list(known);
+                            },
+                            this::giveUp));
+        }
+
+        private void readNext(UnnamedFiles files) {
+            if (filesLeft-- > 0) {
+                File file = unread.getFirst();
+                read(files, () -> files.ordersIn(file), orders -> sendAll(files, file, orders));
+            } else if (unread.isEmpty()) {
+                send(
+                        files,
+                        Reattach.newBuilder()
+                                .setLast(true)
+                                .setWholeHome(home.label().getHomes()),
+                        then);
+            } else if (++rounds < PATIENT_ROUNDS) {
+                giveUp();
+            } else {
+                send(files, Reattach.newBuilder().setLast(true), () -> rest(WHILE_UNREADABLE));
             }
         }
-        return List.copyOf(files);
-    }
 
-    private void readNext(Iterator<File> files) {
-        if (!files.hasNext()) {
-            send(Reattach.newBuilder().setLast(true), () -> then.accept(true));
-            return;
-        }
-        File file = files.next();
-        ShardFiles orders = ShardFiles.orders(home.store(), file.archive, intakes.folderOf(shard));
-        worker.run(() -> ordersIn(orders, file.name), read -> {
-            if (read.isEmpty()) {
-                then.accept(false);
-            } else if (read.get().isEmpty()) {
-                // A write that failed its read-back leaves such a file, so it must not hold up the shard for good.
-                worker.complain(orders.pathOf(file.name) + " is damaged, so recovery takes no orders from it");
+        private void sendAll(UnnamedFiles files, File file, List<Entry> orders) {
+            if (orders.isEmpty()) {
+                unread.removeFirst();
                 readNext(files);
             } else {
-                sendAll(file, read.get().get().iterator(), () -> readNext(files));
+                read(
+                        files,
+                        () -> files.firstOf(file, orders),
+                        some -> send(
+                                files,
+                                some,
+                                () -> sendAll(files, file, orders.subList(some.getCopiesCount(), orders.size()))));
             }
-        });
-    }
-
-    private static Optional<List<Entry>> ordersIn(ShardFiles orders, ByteString file) throws IOException {
-        try {
-            return Optional.of(OrderFiles.readAll(orders, file).values().stream()
-                    .flatMap(List::stream)
-                    .toList());
-        } catch (DamagedFileException _) {
-            return Optional.empty();
         }
-    }
 
-    private void sendAll(File file, Iterator<Entry> orders, Runnable next) {
-        Reattach.Builder some =
-                Reattach.newBuilder().setOtherArchive(file.archive.equals(home.id()) ? "" : file.archive);
-        while (orders.hasNext() && some.getCopiesCount() < SENT_AT_ONCE) {
-            Entry order = orders.next();
-            some.addCopies(Copy.newBuilder().setKey(order.getKey()).setRow(order.getRow()));
+        /** Work on the first file that is left. If it fails while the home is there, that file waits for the next round. */
+        private <T> void read(UnnamedFiles files, StoreWorker.Work<T> work, Consumer<T> goOn) {
+            worker.run(
+                    () -> home.<Runnable>within(() -> {
+                        try {
+                            T result = work.run();
+                            return () -> goOn.accept(result);
+                        } catch (IOException e) {
+                            return () -> {
+                                worker.complain(
+                                        "a recovered shard may lack orders or their baskets until this is mended: "
+                                                + e);
+                                unread.addLast(unread.removeFirst());
+                                readNext(files);
+                            };
+                        }
+                    }),
+                    next -> next.orElse(this::giveUp).run());
         }
-        send(some, orders.hasNext() ? () -> sendAll(file, orders, next) : next);
-    }
 
-    private void send(Reattach.Builder found, Runnable next) {
-        intakes.ask(
-                shard,
-                ArchiveRequest.newBuilder().setReattach(found.setTimeline(known.getTimeline())),
-                reply -> reply.filter(answer -> answer.getChore().getDone())
-                        .ifPresentOrElse(_ -> next.run(), () -> then.accept(false)));
+        private void send(UnnamedFiles files, Reattach.Builder found, Runnable goOn) {
+            found.setTimeline(files.known().getTimeline())
+                    .setEdition(files.known().getEdition());
+            ask(ArchiveRequest.newBuilder().setReattach(found), result -> {
+                if (result.getDone()) {
+                    goOn.run();
+                } else {
+                    giveUp();
+                }
+            });
+        }
+
+        /** A closed shard doesn't answer, and withholds its lost orders from when it opens. So it is soon asked again. */
+        private void ask(ArchiveRequest.Builder request, Consumer<ArchiveResult> goOn) {
+            intakes.ask(
+                    shard,
+                    request,
+                    reply ->
+                            reply.filter(Reply::hasChore).map(Reply::getChore).ifPresentOrElse(goOn, () -> rest(REST)));
+        }
+
+        private void giveUp() {
+            rest(AFTER_FAILURE);
+        }
+
+        private void rest(Duration time) {
+            loop.schedule(time, () -> due = true);
+            then.run();
+        }
     }
 }

@@ -51,8 +51,8 @@ record ShardFiles(ObjectStore objectStore, String folder) {
             public ByteString store() throws IOException {
                 try {
                     upload.complete(bytes);
-                } catch (NoSuchFileException e) {
-                    throw new CancelledException(path(), e);
+                } catch (NoSuchFileException _) {
+                    throw new CancelledException(path());
                 }
                 return readBack(file, bytes);
             }
@@ -149,8 +149,8 @@ record ShardFiles(ObjectStore objectStore, String folder) {
     static final class CancelledException extends IOException {
         private static final long serialVersionUID = 1;
 
-        CancelledException(String path, IOException cause) {
-            super("the upload of " + path + " has been cancelled", cause);
+        CancelledException(String path) {
+            super("the upload of " + path + " has been cancelled");
         }
     }
 

@@ -7,7 +7,6 @@ import larkspur.events.OrderRef;
 import larkspur.intake.backlog.Backlogs;
 import larkspur.intake.orders.ArchiveLookups;
 import larkspur.intake.orders.ClientKeys;
-import larkspur.intake.orders.LostOrders;
 import larkspur.intake.orders.OrderKeys;
 import larkspur.intake.orders.StoredOrder;
 import larkspur.intake.recovery.UndecidedOrders;
@@ -38,11 +37,16 @@ public final class ArchiveRequests {
                 switch (archiveRequest.getKindCase()) {
                     case READ_LABEL -> result.setLabel(ArchiveCatalog.label(tx));
                     case SIGHT -> result.setLabel(ArchiveCatalog.sight(tx, archiveRequest.getSight()));
-                    case GATHER ->
-                        LostOrders.awaitSearch(tx)
-                                ? result.setUnsearched(ArchiveLookups.everything(tx))
-                                : result.setGathered(gather(tx, archiveRequest.getGather()));
-                    case REATTACH -> result.setDone(LostOrders.reattach(tx, archiveRequest.getReattach()));
+                    case GATHER -> {
+                        Gather gather = archiveRequest.getGather();
+                        if (FoundCopies.areWanted(tx, gather.getSearchHome())) {
+                            yield result.setUnsearched(ArchiveLookups.everything(tx));
+                        }
+                        yield gather.getSearchHome() > 0
+                                ? result.setDone(true)
+                                : result.setGathered(gather(tx, gather));
+                    }
+                    case REATTACH -> result.setDone(FoundCopies.take(tx, archiveRequest.getReattach()));
                     case SHELVE -> result.setDone(ArchiveCatalog.shelve(tx, archiveRequest.getShelve()));
                     case RELEASE -> {
                         release(tx, archiveRequest.getRelease());

@@ -8,6 +8,7 @@ import larkspur.events.OrderRef;
 import larkspur.intake.orders.ArchiveLookups;
 import larkspur.intake.orders.ArchivedChanges;
 import larkspur.intake.orders.ClientKeys;
+import larkspur.intake.orders.ListedOrders;
 import larkspur.intake.recovery.UndecidedOrders;
 import larkspur.intake.tables.Tables;
 import larkspur.intake.v1.Copy;
@@ -57,7 +58,8 @@ public final class ArchivedOrderEvents {
         if (late == null || restore.getEdition() != ArchiveCatalog.edition(tx)) {
             return false;
         }
-        if (copy.getRow().isEmpty()) {
+        boolean stored = Tables.ORDERS.lenient().get(tx, copy.getKey()) != null;
+        if (copy.getRow().isEmpty() && !stored && !late.hasListed()) {
             // No copy can be shown in error, so the customer's lists need not wait.
             if (late.getMayLackChanges()) {
                 Tables.LATE_EVENTS.put(
@@ -68,7 +70,16 @@ public final class ArchivedOrderEvents {
             return false;
         }
         Tables.LATE_EVENTS.delete(tx, copy.getKey());
-        putBack(tx, copy);
+        if (!stored && !copy.getRow().isEmpty()) {
+            putBack(tx, copy);
+        }
+        if (late.hasListed()) {
+            ListedOrders.resolve(
+                    tx,
+                    new OrderRef(copy.getKey()),
+                    late.getListed(),
+                    !copy.getRow().isEmpty());
+        }
         ArchivedChanges.giveTo(tx, new OrderRef(copy.getKey()), late);
         late.getEventsList().forEach(event -> tx.redeliver(Bytes.decode(Envelope.parser(), event)));
         return true;
@@ -91,7 +102,7 @@ public final class ArchivedOrderEvents {
                 tx, copy.getKey(), row.toBuilder().setKeyDigest(digest).build());
         if (ArchiveLookups.lookup(tx, order).filter(ArchiveLookups::mayBeLost).isPresent()) {
             // The providers know the refunds and shipments that a later copy had.
-            UndecidedOrders.take(tx, order, note -> note.setMayLackChanges(true));
+            UndecidedOrders.takeForChanges(tx, order);
         }
     }
 }

@@ -1,18 +1,25 @@
 package larkspur.intake.orders;
 
 import com.google.protobuf.ByteString;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.stream.Stream;
 import larkspur.events.OrderRef;
 import larkspur.events.PackedBasket;
+import larkspur.events.v1.Refund;
 import larkspur.intake.backlog.Backlogs;
 import larkspur.intake.recovery.UndecidedOrders;
 import larkspur.intake.tables.Tables;
-import larkspur.intake.v1.Catalog;
-import larkspur.intake.v1.Copy;
+import larkspur.intake.v1.Charge;
 import larkspur.intake.v1.OrderRow;
-import larkspur.intake.v1.Reattach;
+import larkspur.intake.v1.Shipment;
+import larkspur.intake.v1.Status;
 import larkspur.spi.Bytes;
 import larkspur.spi.Subject;
 import larkspur.spi.Transaction;
+import larkspur.spi.UnreadableException;
 
 /**
  * Completes the orders that a restore has lost from their archived copies. The providers know such an order's ending and key, and only
@@ -26,34 +33,66 @@ public final class LostOrders {
         return tx.timeline() > 0 && Tables.CATALOG.get(tx).getSearchedTimeline() < tx.timeline();
     }
 
-    /** Returns false if the search is out of date. */
-    public static boolean reattach(Transaction tx, Reattach found) {
-        if (found.getTimeline() != tx.timeline() || !awaitSearch(tx)) {
-            return false;
+    /** Gives an order on the nodes what another of its copies has beyond it. The copies may come in any order. */
+    public static void merge(Transaction tx, OrderRef ref, OrderRow stored, OrderRow archived) {
+        boolean gotBasket = complete(tx, ref, stored, archived);
+        if (!gotBasket && !hasMore(archived, stored)) {
+            return;
         }
-        for (Copy copy : found.getCopiesList()) {
-            OrderRef order = new OrderRef(copy.getKey());
-            // The shards of a family share their folders.
-            if (!tx.range().contains(order.bucket())) {
-                continue;
+        try {
+            StoredOrder order = StoredOrder.get(tx, ref);
+            if (gotBasket) {
+                // It may have been shown without its basket.
+                order.changeUnseen(state -> state.version++);
             }
-            OrderRow archived = Bytes.decode(OrderRow.parser(), copy.getRow());
-            OrderRow stored = Tables.ORDERS.lenient().get(tx, order.key());
-            if (stored != null) {
-                complete(tx, order, stored, archived);
-                noteFormerArchive(tx, found.getOtherArchive());
-            } else if (found.getOtherArchive().isEmpty() && !ArchiveLookups.reach(tx, order.stamp())) {
-                bringBack(tx, order, archived);
-            }
+            takeChanges(order, archived);
+        } catch (UnreadableException _) {
+            // It is shown to nobody, and must not hold up the search.
         }
-        if (found.getLast()) {
-            Tables.CATALOG.set(
-                    tx,
-                    Tables.CATALOG.get(tx).toBuilder()
-                            .setSearchedTimeline(tx.timeline())
-                            .build());
+    }
+
+    /** Versions don't tell, since two copies may be of different histories. */
+    public static boolean hasMore(OrderRow copy, OrderRow other) {
+        return (PackedBasket.hasLines(copy.getBasket()) && !PackedBasket.hasLines(other.getBasket()))
+                || (copy.getErased() && !other.getErased())
+                || !withRefundsOf(copy, other.getRefundsList()).equals(other.getRefundsList())
+                || !withShipmentsOf(copy, other.getShipmentsList()).equals(other.getShipmentsList());
+    }
+
+    private static void takeChanges(StoredOrder order, OrderRow archived) {
+        OrderState before = order.state();
+        List<Refund> refunds =
+                before.charge == Charge.CHARGED ? withRefundsOf(archived, before.refunds) : before.refunds;
+        List<Shipment> shipments =
+                before.status == Status.CONFIRMED ? withShipmentsOf(archived, before.shipments) : before.shipments;
+        if (!refunds.equals(before.refunds) || !shipments.equals(before.shipments)) {
+            order.changeUnseen(
+                    state -> RecoveredOrder.raiseNumbers(state, order.tx().timeline()));
+            order.changeVisibly(state -> {
+                state.refunds = refunds;
+                state.shipments = shipments;
+            });
         }
-        return true;
+        if (archived.getErased() && !before.erased && before.isFinished()) {
+            order.changeUnseen(
+                    state -> RecoveredOrder.raiseNumbers(state, order.tx().timeline()));
+            PersonalData.erase(order);
+        }
+    }
+
+    /** A refund that is still open here is left to its call. */
+    private static List<Refund> withRefundsOf(OrderRow archived, List<Refund> refunds) {
+        return union(refunds, archived.getRefundsList(), Refund::getId);
+    }
+
+    private static List<Shipment> withShipmentsOf(OrderRow archived, List<Shipment> shipments) {
+        return union(shipments, archived.getShipmentsList(), Shipment::getKeyDigest);
+    }
+
+    private static <T> List<T> union(List<T> first, List<T> second, Function<T, Object> keyOf) {
+        Map<Object, T> all = new LinkedHashMap<>();
+        Stream.concat(first.stream(), second.stream()).forEach(each -> all.putIfAbsent(keyOf.apply(each), each));
+        return List.copyOf(all.values());
     }
 
     /**
@@ -75,18 +114,11 @@ public final class LostOrders {
         }
     }
 
-    /** A stamp has random bits, so an archive that has one of the shard's orders was this cluster's. */
-    private static void noteFormerArchive(Transaction tx, String id) {
-        Catalog catalog = Tables.CATALOG.get(tx);
-        if (!id.isEmpty() && !catalog.getFormerArchivesList().contains(id)) {
-            Tables.CATALOG.set(tx, catalog.toBuilder().addFormerArchives(id).build());
-        }
-    }
-
     /** Until now the order's time was that of its stamp, which is too late if a clock had been set back. */
-    private static void complete(Transaction tx, OrderRef order, OrderRow stored, OrderRow archived) {
+    private static boolean complete(Transaction tx, OrderRef order, OrderRow stored, OrderRow archived) {
         ByteString basket = archived.getBasket();
-        if (PackedBasket.hasLines(basket) && !PackedBasket.hasLines(stored.getBasket())) {
+        boolean lacksBasket = PackedBasket.hasLines(basket) && !PackedBasket.hasLines(stored.getBasket());
+        if (lacksBasket) {
             Tables.ORDERS.put(
                     tx,
                     order.key(),
@@ -106,10 +138,11 @@ public final class LostOrders {
                 UndecidedOrders.take(tx, order, note -> note.setWasArchived(true));
             }
         }
+        return lacksBasket;
     }
 
     /** No provider has listed this order, as when they have deleted its calls. The archive keeps too little of its key to restore that. */
-    private static void bringBack(Transaction tx, OrderRef order, OrderRow archived) {
+    public static void bringBack(Transaction tx, OrderRef order, OrderRow archived) {
         Subject subject = new Subject(order.key());
         Tables.ORDERS.insert(
                 tx, order.key(), archived.toBuilder().clearKeyDigest().build());
@@ -119,5 +152,8 @@ public final class LostOrders {
                 order.stamp(),
                 Backlogs.Tally.PENDING,
                 OrderLayout.stateIn(archived, subject).tally());
+        if (OrderLayout.stateIn(archived, subject).status == Status.CONFIRMED) {
+            UndecidedOrders.takeForChanges(tx, order);
+        }
     }
 }

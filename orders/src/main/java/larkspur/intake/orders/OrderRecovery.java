@@ -25,9 +25,11 @@ import larkspur.intake.recovery.UndecidedOrders;
 import larkspur.intake.tables.Tables;
 import larkspur.intake.v1.Charge;
 import larkspur.intake.v1.DeadLetterFilter;
+import larkspur.intake.v1.ListedOrder;
 import larkspur.intake.v1.RecoveryNote;
 import larkspur.intake.v1.Shipment;
 import larkspur.intake.v1.Status;
+import larkspur.platform.Releases;
 import larkspur.spi.Bytes;
 import larkspur.spi.Message;
 import larkspur.spi.RecoveryRow;
@@ -97,14 +99,21 @@ public final class OrderRecovery implements RecoveryRules {
             }
         }
         String digest = call.clientKeyDigest();
-        if (digest.length() == KEY_DIGEST_DIGITS && digest.chars().allMatch(HexFormat::isHexDigit)) {
-            ByteString key = ByteString.fromHex(digest);
-            if (isStored(tx, order)) {
-                claimKey(tx, order, key);
-            } else if (!mayBeArchived(tx, order)) {
-                bringBack(tx, order, call.amount(), call.currency(), key);
-                claimKey(tx, order, key);
+        boolean hasKey = digest.length() == KEY_DIGEST_DIGITS && digest.chars().allMatch(HexFormat::isHexDigit);
+        ByteString key = hasKey ? ByteString.fromHex(digest) : ByteString.EMPTY;
+        if (!isStored(tx, order) && mayBeArchived(tx, order)) {
+            if ((forward || hasKey) && tx.clusterVersion() >= Releases.VERSION_5) {
+                ListedOrders.askArchive(tx, order, call, key);
+                // The shard knew all such calls of an order that it had archived, so this one is very likely lost.
+                if (forward && hasKey) {
+                    claimKey(tx, order, key);
+                }
             }
+        } else if (hasKey) {
+            if (!isStored(tx, order)) {
+                bringBack(tx, order, call.amount(), call.currency(), key);
+            }
+            claimKey(tx, order, key);
         }
     }
 
@@ -112,12 +121,12 @@ public final class OrderRecovery implements RecoveryRules {
         return Tables.ORDERS.lenient().get(tx, order.key()) != null;
     }
 
-    /** Stamps rise in a shard, and an order that the shard has lost was accepted after all that it has archived. */
+    /** An order that is newer than all that the shard has archived is certainly lost. */
     private static boolean mayBeArchived(Transaction tx, OrderRef order) {
         return ArchiveLookups.reach(tx, order.stamp());
     }
 
-    private static StoredOrder bringBack(Transaction tx, OrderRef ref, long total, String currency, ByteString key) {
+    static StoredOrder bringBack(Transaction tx, OrderRef ref, long total, String currency, ByteString key) {
         StoredOrder order = StoredOrder.createLost(tx, ref, total, currency, key);
         if (Tables.FEED_BOUNDS.get(tx).getOn()) {
             order.changeUnseen(state -> state.feedEvents = 1);
@@ -153,6 +162,7 @@ public final class OrderRecovery implements RecoveryRules {
 
     @Override
     public Optional<ByteString> takeParked(Transaction tx, ByteString from, boolean doubted) {
+        UnlistedChanges.noteIfUnlisted(tx);
         List<DeadLetters.Filed> letters =
                 DeadLetters.find(tx, DeadLetterFilter.getDefaultInstance(), from, LETTERS_AT_A_TIME);
         for (DeadLetters.Filed letter : letters) {
@@ -203,7 +213,7 @@ public final class OrderRecovery implements RecoveryRules {
         if (order.isEmpty() && !mayBeArchived(tx, ref) && ledger.hasAnyEffect()) {
             order = Optional.of(bringBack(tx, ref, 0, "", ByteString.EMPTY));
         }
-        order.ifPresentOrElse(stored -> decide(stored, ledger, note), () -> finishSteps(tx, subject, ledger));
+        order.ifPresentOrElse(stored -> decide(stored, ledger, note), () -> decideAbsent(tx, subject, ledger, note));
         UndecidedOrders.remove(tx, ref);
     }
 
@@ -223,15 +233,30 @@ public final class OrderRecovery implements RecoveryRules {
                         hasBasket && !note.getWasArchived() && !state.wishes(Decision.CANCELLED),
                         note.getKeyContested()),
                 ledger);
-        if (note.getKeyContested()
-                && hasBestClaim(order.tx(), order.ref(), state.keyDigest, claimOf(ruling, ledger, hasBasket))
-                && !ClientKeys.holderOf(order.tx(), order.ref(), state.keyDigest)
-                        .equals(OptionalLong.of(order.ref().stamp()))) {
-            ClientKeys.takeBack(order.tx(), order.ref(), state.keyDigest);
+        if (note.getKeyContested()) {
+            contest(order.tx(), order.ref(), state.keyDigest, claimOf(ruling, ledger, hasBasket));
         }
         boolean news = ruling instanceof Ruling.ToCancel && !order.awaitsNote();
         new RecoveredOrder(order, ledger, note).apply(ruling);
         count(order.tx(), news ? Status.CANCELLED : order.status() == before ? Status.PENDING : order.status());
+    }
+
+    private static void decideAbsent(Transaction tx, Subject subject, Ledger ledger, RecoveryNote note) {
+        OrderRef ref = new OrderRef(subject.key());
+        Ruling ruling = Ruling.of(new Ruling.Stored(Status.PENDING, Reason.NO_REASON, false, false, false), ledger);
+        Optional<ListedOrder> postponed = note.getWentOn() ? ListedOrders.postpone(tx, ref) : Optional.empty();
+        if (postponed.isEmpty()) {
+            finishSteps(tx, subject, ledger, ruling);
+        } else if (note.getKeyContested()) {
+            contest(tx, ref, postponed.get().getKeyDigest(), claimOf(ruling, ledger, false));
+        }
+    }
+
+    private static void contest(Transaction tx, OrderRef order, ByteString key, Claim claim) {
+        if (hasBestClaim(tx, order, key, claim)
+                && !ClientKeys.holderOf(tx, order, key).equals(OptionalLong.of(order.stamp()))) {
+            ClientKeys.takeBack(tx, order, key);
+        }
     }
 
     private static Claim claimOf(Ruling ruling, Ledger ledger, boolean hasBasket) {
@@ -248,8 +273,7 @@ public final class OrderRecovery implements RecoveryRules {
     }
 
     /** An archived order owes nothing at payment, but the warehouse may not have undone its part yet. */
-    private static void finishSteps(Transaction tx, Subject subject, Ledger ledger) {
-        Ruling ruling = Ruling.of(new Ruling.Stored(Status.PENDING, Reason.NO_REASON, false, false, false), ledger);
+    private static void finishSteps(Transaction tx, Subject subject, Ledger ledger, Ruling ruling) {
         OrderRef ref = new OrderRef(subject.key());
         List<Shipment> shipments = ShipmentNotes.shipmentsIn(ledger.calls());
         if (!(ledger.refunds().isEmpty() && shipments.isEmpty()) && mayBeArchived(tx, ref)) {

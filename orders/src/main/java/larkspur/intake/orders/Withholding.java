@@ -25,6 +25,14 @@ public final class Withholding {
                 && !ordersIn(reply).stream().allMatch(order -> PackedBasket.hasLines(order.getBasket()))) {
             return Storefront.refuse(Refusal.ARCHIVE_UNAVAILABLE);
         }
+        if (hasArchive
+                && UnlistedChanges.awaitSearch(tx)
+                && !reply.hasChore()
+                && (reply.hasLookup()
+                        || reply.getRefusal() == Refusal.NOT_FOUND
+                        || ordersIn(reply).stream().anyMatch(order -> UnlistedChanges.mayAffect(tx, refOf(order))))) {
+            return Storefront.refuse(Refusal.ARCHIVE_UNAVAILABLE);
+        }
         if (reply.hasLookup() && !reply.hasChore() && ArchivedChanges.mayBeLacking(tx, reply.getLookup())) {
             return Storefront.refuse(Refusal.NOT_RECONCILED);
         }

@@ -63,6 +63,11 @@ public final class UndecidedOrders {
         }
     }
 
+    /** Has the providers asked for the refunds and shipments of an order that has no call under way. */
+    public static void takeForChanges(Transaction tx, OrderRef order) {
+        take(tx, order, note -> note.setMayLackChanges(true));
+    }
+
     public static void remove(Transaction tx, OrderRef order) {
         Tables.RECOVERY.delete(tx, ORDERS.concat(order.key()));
         count(tx, -1);

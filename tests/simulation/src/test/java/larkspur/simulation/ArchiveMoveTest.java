@@ -1,6 +1,5 @@
 package larkspur.simulation;
 
-import static larkspur.simulation.ArchiveTest.AGE;
 import static larkspur.simulation.ArchiveTest.archiveAfter;
 import static larkspur.simulation.ArchiveTest.awaitOrdersOnNodes;
 import static larkspur.simulation.ArchiveTest.list;
@@ -80,12 +79,8 @@ class ArchiveMoveTest {
 
     @Test
     void anOrderWhoseLatestCopyIsLostIsLookedUpAndNotRefundedAgain() {
-        Run run = Run.of(1, Shop.small(Duration.ofSeconds(5), Duration.ofSeconds(1), 3), Plant.NONE, world -> {
-            Shop shop = new Shop(world);
-            shop.awaitNodes();
-            archiveAfter(shop, Optional.of(AGE));
-            SeenOrder order = shop.place(1).getFirst().getOrders(0);
-            awaitOrdersOnNodes(shop, 0);
+        ArchiveTest.withLookUpWhileOpen((shop, placed) -> {
+            SeenOrder order = placed.getOrders(0);
             Map<String, byte[]> copy = Map.copyOf(shop.world.objectStores.files());
             shop.refund(order, "return", 0);
             awaitOrdersOnNodes(shop, 0);
@@ -95,9 +90,6 @@ class ArchiveMoveTest {
             assertThat(shop.refund(order, "other", 0).getProblem()).isEqualTo("refund_too_large");
             assertThat(shop.read(order).getAmountRefunded()).isEqualTo(order.getTotal());
         });
-
-        // The judge expects no look-up outside a recovery, and finds nothing else amiss.
-        assertThat(run.failures()).singleElement().asString().endsWith("was looked up with no call in doubt");
     }
 
     @Test

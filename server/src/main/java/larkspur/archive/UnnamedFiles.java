@@ -1,0 +1,100 @@
+package larkspur.archive;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.nio.file.NoSuchFileException;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import larkspur.archive.v1.Entry;
+import larkspur.archive.v1.Index;
+import larkspur.archive.v1.Run;
+import larkspur.events.OrderRef;
+import larkspur.intake.v1.Copy;
+import larkspur.intake.v1.Lookup;
+import larkspur.intake.v1.Reattach;
+import larkspur.intake.v1.Slice;
+import larkspur.platform.ShardRange;
+import larkspur.spi.Bytes;
+
+/**
+ * Reads the files of orders that a shard's slices don't name. Its calls block.
+ *
+ * @param known has all the shard's slices
+ */
+record UnnamedFiles(Home home, int folder, ShardRange range, Lookup known, Finder finder) {
+    private static final int SENT_AT_ONCE = 128;
+    private static final int MOST_SENT_BYTES = 256 << 10;
+
+    record File(String archive, ByteString name) {}
+
+    List<File> list() throws IOException {
+        Set<File> files = new LinkedHashSet<>();
+        // Each cluster that was restored from before the archive's label has drawn an id of its own.
+        for (String archive : Labels.idsIn(home.store())) {
+            ShardFiles.orders(home.store(), archive, folder).list().forEach(name -> files.add(new File(archive, name)));
+        }
+        for (Slice slice : known.getSlicesList()) {
+            for (Run index : Index.parseFrom(slice.getIndex()).getRunsList()) {
+                try {
+                    Walk.filesNamedBy(home.indexes(folder), slice, index)
+                            .forEach(name -> files.remove(new File(home.id(), name)));
+                } catch (IOException _) {
+                    // The files of a lost index count as unnamed. The scrubber reports the loss.
+                }
+            }
+        }
+        return List.copyOf(files);
+    }
+
+    /** The shard's orders in a file. There are none if an operator has deleted it, as one that is damaged beyond repair. */
+    List<Entry> ordersIn(File file) throws IOException {
+        ShardFiles orders = ShardFiles.orders(home.store(), file.archive, folder);
+        try {
+            return OrderFiles.readAll(orders, file.name).values().stream()
+                    .flatMap(List::stream)
+                    .filter(order -> range.contains(new OrderRef(order.getKey()).bucket()))
+                    .toList();
+        } catch (NoSuchFileException e) {
+            if (orders.list().contains(file.name)) {
+                throw e;
+            }
+            return List.of();
+        }
+    }
+
+    /** As many of the orders as fit into one request, with what the slices have of each. */
+    Reattach.Builder firstOf(File file, List<Entry> orders) throws IOException {
+        Reattach.Builder some =
+                Reattach.newBuilder().setOtherArchive(file.archive.equals(home.id()) ? "" : file.archive);
+        int bytes = 0;
+        for (Entry order : orders.subList(0, Math.min(SENT_AT_ONCE, orders.size()))) {
+            some.addCopies(Copy.newBuilder().setKey(order.getKey()).setRow(order.getRow()));
+            if (new OrderRef(order.getKey()).stamp() <= known.getNewestStamp()) {
+                Copy indexed = indexed(order.getKey());
+                some.addIndexed(indexed);
+                bytes += indexed.getSerializedSize();
+            }
+            bytes += order.getSerializedSize();
+            if (bytes > MOST_SENT_BYTES) {
+                break;
+            }
+        }
+        return some;
+    }
+
+    private Copy indexed(ByteString key) throws IOException {
+        Lookup.Builder one = Lookup.newBuilder()
+                .setArchive(known.getArchive())
+                .setFrom(key)
+                .setTo(Bytes.next(key))
+                .setLimit(1);
+        known.getSlicesList().stream()
+                .filter(slice -> Bytes.compare(key, slice.getTo()) < 0)
+                .findFirst()
+                .ifPresent(one::addSlices);
+        return finder.find(folder, one.build(), () -> false).copies().stream()
+                .findFirst()
+                .orElse(Copy.newBuilder().setKey(key).build());
+    }
+}
