@@ -180,6 +180,11 @@ final class DirectoryLeader implements Store.Leader {
 
     /** Answers with the refusal, or an empty one, once this node's map shows the command and the moves that follow from it. */
     void execute(Command command, Consumer<String> answer) {
+        if (command.hasRefresh()) {
+            // No move follows from it, so it needn't wait for a review. Each batch for the archive asks one.
+            answerWhenShown(List.of(() -> answer.accept("")));
+            return;
+        }
         switch (Commands.judge(clusterMap, command, ledger.nextVersion())) {
             case Commands.Refused(String reason) -> verdicts.add(() -> answer.accept(reason));
             // It would stop before any other node had heard of that.
@@ -318,6 +323,10 @@ final class DirectoryLeader implements Store.Leader {
         new Mover(clusterMap, this::isPresent, this::isOverdue, shortOfDisk)
                 .steps(goals, review - seatsChangedAt < QUIET_REVIEWS)
                 .forEach((group, target) -> aim(clusterMap.groupPlacement(group), target));
+        answerWhenShown(due);
+    }
+
+    private void answerWhenShown(List<Runnable> due) {
         if (!due.isEmpty()) {
             // The tick's news is queued when it is sealed, behind this task. So the answers wait for one more round.
             store.whenCommitted(

@@ -16,6 +16,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import larkspur.archive.Archive;
 import larkspur.archive.ArchiveSettings;
 import larkspur.archive.ObjectStore;
@@ -60,6 +61,7 @@ final class ObjectStores {
     private long reads;
     private Runnable afterUploadBegins = () -> {};
     private Runnable afterWrite = () -> {};
+    private Consumer<String> duringRead = _ -> {};
 
     /** A plan without faults of the archive has none. */
     ObjectStores(Plan plan, Plant plant, Story story, Dice dice) {
@@ -97,6 +99,11 @@ final class ObjectStores {
 
     void afterEachWrite(Runnable listener) {
         afterWrite = listener;
+    }
+
+    /** The listener is given the file's name. */
+    void duringEachRead(Consumer<String> listener) {
+        duringRead = listener;
     }
 
     boolean isInUse() {
@@ -268,6 +275,7 @@ final class ObjectStores {
         @Override
         public byte[] read(String name, int offset, int length) throws IOException {
             reads += name.endsWith(".zst") ? 1 : 0;
+            duringRead.accept(name);
             byte[] file = folder().get(name);
             if (file == null) {
                 throw new NoSuchFileException(name);

@@ -14,8 +14,11 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import larkspur.archive.ArchiveSettings;
+import larkspur.archive.StoreAddress;
 import larkspur.load.v1.Contents;
 import larkspur.load.v1.Exchange;
 import larkspur.load.v1.SeenOrder;
@@ -312,6 +315,33 @@ class ErasureTest {
             shop.idle(WITHIN_SECONDS);
 
             assertThat(archiveText(shop).contains(secretOf(ERASED))).isFalse();
+        });
+    }
+
+    @Test
+    void aSweepThatLearnsOfAMoveDuringItsLastReadDeletesNothingInTheNewPlace() {
+        run(shop -> {
+            ObjectStores stores = shop.world.objectStores;
+            archiveOrdersOfBoth(shop, 1);
+            Map<String, byte[]> copy = Map.copyOf(stores.files());
+            stores.filesElsewhere().putAll(copy);
+            Consumer<ArchiveSettings> follow = settings -> PLAN.founders()
+                    .forEach(node -> shop.world.fleet.node(node).archive().follow(settings));
+            AtomicInteger readsOfReplacements = new AtomicInteger();
+            stores.duringEachRead(name -> {
+                if (name.matches(".*/\\w{32}/../.*") && readsOfReplacements.incrementAndGet() == 2) {
+                    follow.accept(
+                            new ArchiveSettings(StoreAddress.ofFolder(ObjectStores.ELSEWHERE), Duration.ofHours(1)));
+                }
+            });
+
+            erase(shop, ERASED);
+            shop.idle(WITHIN_SECONDS);
+
+            assertThat(readsOfReplacements).hasValueGreaterThanOrEqualTo(2);
+            assertThat(stores.filesElsewhere()).containsOnlyKeys(copy.keySet());
+            follow.accept(stores.settings());
+            shop.idle(WITHIN_SECONDS);
         });
     }
 

@@ -1,0 +1,43 @@
+# Keeping the archive's only copy through moves, sweeps and losses
+
+Testers lost archived orders in five ways (K108 to K110). Only the options in bold were built. The others were turned down on paper.
+
+## When may a node rely on a file that it has written?
+
+| Option | Why not, or why |
+|---|---|
+| Each shard's log names the home, and a move ends once all have switched | A cut-off shard still releases orders into the old place. The operator is only told to wait |
+| A mark in the old place stops its writers | The majority may be unable to reach the old place while the cut-off nodes can, and a dead place must not block a move |
+| A lease on the settings | It needs clocks, and `settings` would have to wait it out |
+| **Ask the directory after the write, and before the release or deletion** | All that counts was then written before step 2, so step 3 copies it. It needs no new format, but it needs the directory |
+
+I had taken that question for free. The directory answered commands only at its next review, so each batch waited for one, and `GrowthTest` ended with 15 orders still on the nodes.
+A refresh is now answered as soon as the leader is confirmed.
+
+## Which version of a file may a sweep delete?
+
+Deletions are safe if they follow one order, in which nobody deletes the last. Release 0.4.0 deleted a version for one with more erased, but also deleted one that read back wrong, and the two rules made a circle.
+
+| Option | Why not, or why |
+|---|---|
+| One sweeper for each file | An old and a new leader are two anyway, and siblings would have to exchange their erasures |
+| Never delete a damaged version | It may hold an address, so each bad write would need an operator |
+| Keep the old order, and delete a damaged version for a fresh copy | Still a circle: one sweeper misreads X and deletes it for Y, while another deletes Y for X |
+| **Delete only for a version that you wrote after reading the others** | The order is that of creation. A sweeper's own write is also known to be synced |
+
+A store that refuses deletions would then get a copy at each try, so a node remembers the deletions that it owes.
+One gap is left: a mount that changes between the last check of the label and the deletion itself. In a move, step 3 mends that.
+
+## What does a copy that is behind serve?
+
+| Option | Why not, or why |
+|---|---|
+| Fall back to older index files | Nothing says which of them belong together, and a copy may have an index without its orders |
+| Bring the unnamed files' orders back to the nodes | One lost index can name half a million orders |
+| Rebuild whenever an index is missing | An operator who is halfway through copying files back would get short lists in place of 503 |
+| **Rebuild from the files of orders, once for each announcement** | The announcement is the operator's word that these are all the files. It now also works in the same place |
+
+A replacement tells its blocks' original offsets and not their lengths. So a rebuilt index may have a length of zero, and an original that is put back is then read whole.
+
+The nodes can't know which orders the lost files held. Their idempotency keys would tell the buckets, but an hour's loss touches every bucket, and every list would fail for good. So lists answer without those orders.
+Nor can they know which copies are outdated, short of a row for each order that was ever recalled. So such a copy is shown, and the providers are asked before it changes.
