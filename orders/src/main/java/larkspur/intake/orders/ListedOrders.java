@@ -40,7 +40,11 @@ public final class ListedOrders {
         return Optional.of(waiting.getListed());
     }
 
-    /** @param archived whether the shard's slices had the order, which is then on the nodes again */
+    /**
+     * Takes the archive's answer.
+     *
+     * @param archived whether the shard's slices had the order, which is then on the nodes again
+     */
     public static void resolve(Transaction tx, OrderRef ref, ListedOrder listed, boolean archived) {
         ByteString key = listed.getKeyDigest();
         StoredOrder order = StoredOrder.find(tx, ref)

@@ -134,6 +134,7 @@ class ErasureTest {
     @Test
     void anErasureWhoseLeaderDiesIsNotRefusedOnceItHasErased() {
         run(shop -> {
+            List<List<Exchange>> answersOnceErased = new ArrayList<>();
             for (int round = 0; round < 40; round++) {
                 SeenOrder order = place(shop, ERASED, 1).getFirst().getOrders(0);
                 shop.awaitRest();
@@ -146,12 +147,18 @@ class ErasureTest {
                 shop.world.fleet.cluster().kill(leader);
                 shop.idle(3);
 
-                assertThat(shop.read(order).getErased() && answers.getFirst().getHttpStatus() == 409)
-                        .isFalse();
+                if (shop.read(order).getErased()) {
+                    answersOnceErased.add(answers);
+                }
                 shop.heal();
                 shop.world.fleet.startIfDead(leader);
                 shop.awaitNodes();
             }
+            // A client that has asked the leader itself hears nothing until it gives up.
+            shop.idle(10);
+            assertThat(answersOnceErased)
+                    .isNotEmpty()
+                    .noneMatch(answers -> answers.getFirst().getHttpStatus() == 409);
         });
     }
 
