@@ -209,6 +209,7 @@ public final class Intake implements RequestHandler<Request, Reply> {
             storefront.turnFeed(tx);
             backlogs.handBack(tx);
             PendingAges.formCohort(tx);
+            loans.noteRecovery(tx);
             loans.shortage(tx).ifPresent(onShortage);
             return true;
         });

@@ -50,7 +50,11 @@ record Preview(PreviewToken token) {
     /** A shard that has split off since has some of its parent's letters, under the same numbers. */
     Previewed part(int shard, ShardMap map) {
         if (shard >= token.getMatchedCount()) {
-            return part(map.parentOf(shard), map);
+            return part(map.parentOf(shard), map).toBuilder()
+                    .setMatchedInAll(token.getMatchedList().stream()
+                            .mapToLong(Long::longValue)
+                            .sum())
+                    .build();
         }
         return Previewed.newBuilder()
                 .setMatched(token.getMatched(shard))

@@ -23,6 +23,7 @@ final class WholeJob {
     private long startedAt = Long.MAX_VALUE;
     private long sequence = Long.MAX_VALUE;
     private long matched;
+    private long mostMatched = Long.MAX_VALUE;
     private long done;
     private long refused;
 
@@ -83,7 +84,7 @@ final class WholeJob {
         json.writeStringProperty("state", Json.name(state(heard, missing)));
         Json.time(json, "started_at", startedAt);
         json.writeNumberProperty("sequence", sequence)
-                .writeNumberProperty("matched", matched)
+                .writeNumberProperty("matched", Math.min(matched, mostMatched))
                 .writeNumberProperty("done", done)
                 .writeNumberProperty("refused", refused);
         Json.numbers(json, "missing_shards", missing);
@@ -98,6 +99,9 @@ final class WholeJob {
         // Earlier releases stored only the time.
         sequence = Math.min(sequence, part.getSequence() == 0 ? part.getStartedAt() : part.getSequence());
         matched += part.getMatched();
+        if (part.getMostMatchedInAll() > 0) {
+            mostMatched = part.getMostMatchedInAll();
+        }
         done += part.getDone();
         refused += part.getRefused();
     }

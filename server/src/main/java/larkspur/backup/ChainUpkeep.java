@@ -10,6 +10,7 @@ import larkspur.backup.v1.BaseManifest;
 import larkspur.backup.v1.BaseRef;
 import larkspur.backup.v1.ChainState;
 import larkspur.backup.v1.ClusterShape;
+import larkspur.platform.ShardRange;
 import larkspur.replication.GroupId;
 import org.jspecify.annotations.Nullable;
 
@@ -22,13 +23,15 @@ final class ChainUpkeep {
 
     private final Destination to;
     private final GroupFolder folder;
+    private final AbandonedFolders abandoned;
     private long checkedNanos;
     private long deletedNanos;
     private boolean busy;
     private @Nullable Chain damaged;
 
-    ChainUpkeep(Destination to, GroupFolder folder) {
+    ChainUpkeep(Destination to, GroupFolder folder, ShardRange range) {
         this.to = to;
+        this.abandoned = new AbandonedFolders(folder, range);
         this.folder = folder;
         this.checkedNanos = to.loop().nanoTime();
         this.deletedNanos = checkedNanos - LONGEST_BETWEEN_DELETIONS.toNanos();
@@ -120,6 +123,7 @@ final class ChainUpkeep {
                     older.deleteAllSegments();
                 }
                 folder.chain(keptChain).deleteSegmentsBefore(oldestKept.get().getFirstSegment());
+                abandoned.deleteBefore(folder.chain(keptChain));
                 return;
             }
         }

@@ -73,7 +73,7 @@ final class Shipper {
         this.folder = new GroupFolder(to.files(), group.fence().lineage(), group.id());
         this.ancestry = new Ancestry(group.store());
         this.bases = new BaseWriter(to, tail, this::isLive);
-        this.upkeep = new ChainUpkeep(to, folder);
+        this.upkeep = new ChainUpkeep(to, folder, group.fence().range());
         this.coveredNanos = to.loop().nanoTime();
         to.loop().execute(this::advance);
         // A node's groups would otherwise all ship in the same tick.

@@ -9,6 +9,7 @@ import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 import larkspur.engine.routing.Requests;
 import larkspur.intake.v1.Borrow;
+import larkspur.intake.v1.Loan;
 import larkspur.intake.v1.Reply;
 import larkspur.intake.v1.Request;
 import larkspur.intake.v1.Shortage;
@@ -51,7 +52,23 @@ final class Borrower {
         private int lastDistance;
 
         void begin(Shortage shortage) {
+            shortage.getUncheckedList().stream()
+                    .filter(lender -> !asked.get(lender))
+                    .forEach(lender -> check(shortage, lender));
             askNext(shortage, shortage.getOwed() > 0 ? ASKED_IN_VAIN_WHILE_OWING : 1);
+        }
+
+        private void check(Shortage shortage, int lender) {
+            if (lender < shardCount.getAsInt()) {
+                borrow(shortage, lender, 0);
+            } else {
+                take(
+                        shortage.getShard(),
+                        Loan.newBuilder()
+                                .setLender(lender)
+                                .setLenderIsGone(true)
+                                .build());
+            }
         }
 
         private void askNext(Shortage shortage, int asksLeft) {
@@ -88,14 +105,20 @@ final class Borrower {
                     .setShare(shortage.getShare())
                     .setBorrowed(borrowed);
             ask(lender, lender, Request.newBuilder().setBorrow(borrow), lent -> {
-                if (lent.getLoan().getTotal() > borrowed) {
-                    ask(lender, shard, Request.newBuilder().setTakeLoan(lent.getLoan()), taken -> {
-                        if (taken.hasShortage()) {
-                            begin(taken.getShortage());
-                        }
-                    });
+                long total = lent.getLoan().getTotal();
+                if (total > borrowed
+                        || (total == borrowed && shortage.getUncheckedList().contains(lender))) {
+                    take(shard, lent.getLoan());
                 } else if (asksLeft > 0) {
                     askNext(shortage, asksLeft);
+                }
+            });
+        }
+
+        private void take(int shard, Loan loan) {
+            ask(loan.getLender(), shard, Request.newBuilder().setTakeLoan(loan), taken -> {
+                if (taken.hasShortage()) {
+                    begin(taken.getShortage());
                 }
             });
         }

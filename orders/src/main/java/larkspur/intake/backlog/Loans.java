@@ -1,6 +1,8 @@
 package larkspur.intake.backlog;
 
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 import larkspur.intake.tables.Tables;
 import larkspur.intake.v1.Borrow;
 import larkspur.intake.v1.Loan;
@@ -12,6 +14,9 @@ import larkspur.spi.Transaction;
  * Moves unused backlog allowance from one shard to another. Each side keeps the total that has ever passed between them. The
  * lender commits a higher total first, and the borrower only ever copies it. So whatever is lost, repeated or late, the
  * allowances never add up to more than the limit. Nothing is paid back: a lender borrows in its turn, until it has its share again.
+ *
+ * <p>A restore brings shards back from different moments. So a recovered shard asks each shard in its book once, and a lender that has
+ * forgotten a loan takes the borrower's word for it.
  */
 public final class Loans {
 
@@ -24,16 +29,37 @@ public final class Loans {
         this.backlogs = backlogs;
     }
 
-    /** Nothing unless the shard should borrow. */
+    /** Call it several times a second. */
+    public void noteRecovery(Transaction tx) {
+        LoanBook book = Tables.LOAN_BOOK.get(tx);
+        if (book.getTimeline() != tx.timeline()) {
+            Set<Integer> others = new TreeSet<>(book.getLentMap().keySet());
+            others.addAll(book.getBorrowedMap().keySet());
+            Tables.LOAN_BOOK.set(
+                    tx,
+                    book.toBuilder()
+                            .setTimeline(tx.timeline())
+                            .clearUnchecked()
+                            .addAllUnchecked(others)
+                            .build());
+        }
+    }
+
+    /** Nothing unless the shard should borrow, or check its loans. */
     public Optional<Shortage> shortage(Transaction tx) {
-        return backlogs.isShort(tx) || backlogs.lacksItsShare(tx) || backlogs.owed(tx) > 0
+        LoanBook book = Tables.LOAN_BOOK.get(tx);
+        return backlogs.isShort(tx)
+                        || backlogs.lacksItsShare(tx)
+                        || backlogs.owed(tx) > 0
+                        || book.getUncheckedCount() > 0
                 ? Optional.of(Shortage.newBuilder()
                         .setShard(tx.shard())
                         .setSpare(backlogs.spare(tx))
                         .setOwed(backlogs.owed(tx))
                         .setShare(backlogs.share(tx))
                         .setWithoutAllowance(backlogs.allowance(tx) <= 0)
-                        .putAllBorrowed(Tables.LOAN_BOOK.get(tx).getBorrowedMap())
+                        .putAllBorrowed(book.getBorrowedMap())
+                        .addAllUnchecked(book.getUncheckedList())
                         .build())
                 : Optional.empty();
     }
@@ -42,7 +68,7 @@ public final class Loans {
     public Loan lend(Transaction tx, Borrow request) {
         LoanBook book = Tables.LOAN_BOOK.get(tx);
         long total = book.getLentOrDefault(request.getBorrower(), 0);
-        long more = total == request.getBorrowed() ? offer(tx, request) : 0;
+        long more = total == request.getBorrowed() ? offer(tx, request) : request.getBorrowed() - total;
         if (more > 0) {
             total += more;
             Tables.LOAN_BOOK.set(
@@ -72,14 +98,24 @@ public final class Loans {
     }
 
     public void take(Transaction tx, Loan loan) {
-        LoanBook book = Tables.LOAN_BOOK.get(tx);
-        long more = loan.getTotal() - book.getBorrowedOrDefault(loan.getLender(), 0);
-        if (more > 0) {
-            Tables.LOAN_BOOK.set(
-                    tx,
-                    book.toBuilder()
-                            .putBorrowed(loan.getLender(), loan.getTotal())
-                            .build());
+        LoanBook before = Tables.LOAN_BOOK.get(tx);
+        LoanBook.Builder book = before.toBuilder();
+        int lender = loan.getLender();
+        long more = loan.getTotal() - before.getBorrowedOrDefault(lender, 0);
+        if (loan.getLenderIsGone()) {
+            more += before.getLentOrDefault(lender, 0);
+            book.removeBorrowed(lender).removeLent(lender);
+        } else if (more > 0) {
+            book.putBorrowed(lender, loan.getTotal());
+        } else if (more < 0) {
+            return;
+        }
+        book.clearUnchecked()
+                .addAllUnchecked(before.getUncheckedList().stream()
+                        .filter(shard -> shard != lender)
+                        .toList());
+        if (!book.build().equals(before)) {
+            Tables.LOAN_BOOK.set(tx, book.build());
             Backlogs.changeAllowance(tx, more);
             backlogs.handBack(tx);
         }

@@ -86,6 +86,7 @@ public final class BulkJobs {
                             .setStartedAt(request.getJobStartedAt() == 0 ? tx.wallMillis() : request.getJobStartedAt())
                             .setSequence(sequence)
                             .setMatched(stopped ? 0 : matched)
+                            .setMostMatchedInAll(request.getPreviewed().getMatchedInAll())
                             .setState(
                                     stopped
                                             ? Job.State.STOPPED

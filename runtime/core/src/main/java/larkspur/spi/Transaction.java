@@ -61,7 +61,7 @@ public interface Transaction extends Rows {
     /** Removes and returns them. */
     List<Envelope> takeParked(ByteString subject);
 
-    /** Whether an event of one of these types about the subject has failed or been deferred, and waits for its next try. It reads all that wait. */
+    /** Whether an event of one of these types about the subject has failed or been deferred, and waits for its next try. While very many wait, it may briefly say yes in error. */
     boolean isRetrying(ByteString subject, Set<Integer> types);
 
     /** Hands an event to this service again, in a transaction of its own that commits with this one. */

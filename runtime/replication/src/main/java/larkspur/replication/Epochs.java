@@ -15,6 +15,9 @@ final class Epochs {
     /** Earlier than any epoch. A node of the first release sends this, as it takes none. */
     static final long NONE = 0;
 
+    /** Only the process that forked a replica has this one. */
+    static final long FIRST = epoch(1, 0);
+
     /** More starts than a replica usually sees under one plan. */
     private static final int COUNTS_PER_PLAN = 256;
     /** Leaves room for the starts that follow. */
@@ -60,8 +63,8 @@ final class Epochs {
 
     /** Takes the earliest epoch that there is, which gives way to every other. */
     long takeFirst() {
-        raise(group.self(), epoch(1, 0));
-        return epoch(1, 0);
+        raise(group.self(), FIRST);
+        return FIRST;
     }
 
     private static GroupLog recordOf(SharedLog log, String store, int node) {

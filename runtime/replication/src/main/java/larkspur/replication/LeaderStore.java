@@ -48,6 +48,7 @@ final class LeaderStore implements Store {
     private final Runnable requestSeal;
     private final Runnable requestEarlySeal;
     private final boolean coldStart;
+    private final boolean birth;
     private final Queue<Waiting> waiting = new ArrayDeque<>();
 
     /** Joins the leader's first write, since only that write makes the cold start count. */
@@ -85,6 +86,9 @@ final class LeaderStore implements Store {
         this.rows = rows;
         this.draft = new Draft(rows);
         this.coldStart = !ColdStartRow.settles(draft, gate.doubts());
+        this.birth = coldStart
+                && gate.isNewborn()
+                && gate.doubts().stream().allMatch(doubt -> doubt.getEpoch() == Epochs.FIRST);
         this.unwritten = coldStart ? gate.coldStart() : null;
         this.requestSeal = requestSeal;
         this.requestEarlySeal = requestEarlySeal;
@@ -193,6 +197,11 @@ final class LeaderStore implements Store {
     @Override
     public boolean isColdStart() {
         return coldStart;
+    }
+
+    @Override
+    public boolean isBirth() {
+        return birth;
     }
 
     @Override

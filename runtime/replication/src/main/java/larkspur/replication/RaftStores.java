@@ -177,6 +177,9 @@ public final class RaftStores implements Stores {
         } else if (expected != null && assignment.names(host.machine.node())) {
             expectedForks.put(
                     id, new ExpectedFork(expected.parent, expected.deadline, () -> place(id, assignment, onLeading)));
+        } else if (expected != null) {
+            // The group has moved on without this node, so the fork must not open it here.
+            expectedForks.remove(id);
         } else if (unopened.remove(id.toString()) || assignment.names(host.machine.node())) {
             open(new Group(id, assignment, host.machine.node()), onLeading, false);
         }

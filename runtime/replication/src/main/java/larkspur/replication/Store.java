@@ -69,6 +69,11 @@ public interface Store {
      */
     boolean isColdStart();
 
+    /** Whether the cold start is only the group's birth: no replica that elected this leader may have forgotten anything since it forked the group. */
+    default boolean isBirth() {
+        return false;
+    }
+
     /** The last committed entry that holds a write, which a term's first entry and a change of members don't. Its index is 0 if there is none. */
     LogPosition lastWrite();
 

@@ -87,6 +87,11 @@ class SameStore implements Store {
     }
 
     @Override
+    public boolean isBirth() {
+        return inner.isBirth();
+    }
+
+    @Override
     public LogPosition lastWrite() {
         return inner.lastWrite();
     }

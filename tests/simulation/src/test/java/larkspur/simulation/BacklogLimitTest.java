@@ -7,8 +7,13 @@ import java.time.Duration;
 import java.time.temporal.ChronoUnit;
 import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
+import larkspur.archive.StoreAddress;
+import larkspur.backup.BackupSettings;
+import larkspur.backup.Restore;
 import larkspur.directory.Directory;
 import larkspur.directory.GroupPlacements;
 import larkspur.load.v1.Exchange;
@@ -221,6 +226,58 @@ class BacklogLimitTest {
             assertThat(beforeTheFirstRefusal(sell(world, SECONDS_TO_FILL + 2, 0.3)))
                     .isBetween(LIMIT * 9L / 10, (long) LIMIT);
         });
+    }
+
+    @Test
+    void aRestoreOfLendersThatHaveForgottenTheirLoansMakesNoAllowance() {
+        run(3, world -> {
+            Set<String> before = beginBackup(world);
+            sell(world, SECONDS_TO_FILL / 2, 1);
+            int borrower = Buckets.shardOf(Buckets.of(world.shoppers.customers().getFirst()), SHARDS);
+
+            restoreAndFill(world, file -> before.contains(file) || file.contains("/orders-" + borrower + "/"));
+
+            assertThat(moving(world)).isEqualTo(LIMIT);
+        });
+    }
+
+    @Test
+    void aRestoreThatUndoesASplitEndsTheLoansOfItsChild() {
+        run(3, world -> {
+            Shop shop = new Shop(world);
+            Set<String> before = beginBackup(world);
+            shop.splitTo(SHARDS + 1);
+            sell(world, SECONDS_TO_FILL / 2, 1);
+
+            restoreAndFill(world, file -> before.contains(file) || !file.matches(".*/orders-(0|24)/.*"));
+
+            assertThat(shop.get("/v1/shards").get("count").asInt()).isEqualTo(SHARDS);
+            assertThat(moving(world)).isEqualTo(LIMIT);
+        });
+    }
+
+    /** Returns the backup's first files. Payment then takes fences, and no orders. */
+    private static Set<String> beginBackup(World world) {
+        Shop shop = new Shop(world);
+        shop.fail("refuse authorize");
+        world.fleet.setBackup(new BackupSettings(StoreAddress.ofFolder("/backup"), Duration.ofDays(7), false));
+        world.fleet.restartAll();
+        shop.awaitNodes();
+        shop.idle(30);
+        return Set.copyOf(world.backupStore.files().keySet());
+    }
+
+    /** Restores a backup that had got only these files, lets the backlog drain, and sells more than the limit in another outage. */
+    private static void restoreAndFill(World world, Predicate<String> shipped) {
+        Shop shop = new Shop(world);
+        shop.idle(3);
+        world.backupStore.files().keySet().removeIf(shipped.negate());
+        world.backups.restoreFromStore(Restore.Choice.LATEST);
+        shop.heal();
+        shop.awaitRecovery();
+        shop.awaitRest();
+        shop.takeDown(PAYMENT);
+        sell(world, SECONDS_TO_FILL + 10, 0);
     }
 
     private static void run(int nodes, Consumer<World> script) {

@@ -484,6 +484,31 @@ class BackupTest {
     }
 
     @Test
+    void theFilesOfShardsThatARestoreHasUndoneAreKeptForTheirTimeAndThenDeleted() {
+        Shop.run(shop -> {
+            turnOn(shop, Duration.ofMinutes(2), false);
+            shop.splitTo(4);
+            List<Exchange> safe = shop.place(20);
+            shop.idle(15);
+            long then = shop.world.story.now().toEpochMilli();
+            shop.idle(2);
+            shop.splitTo(12);
+            shop.idle(15);
+            Set<String> before = Set.copyOf(shop.world.backupStore.files().keySet());
+
+            restore(shop, new Restore.Choice(Optional.empty(), then, Restore.DamageHandler.REFUSE));
+            assertThat(shop.get("/v1/shards").get("count").asInt()).isEqualTo(4);
+            shop.idle(80);
+            assertThat(named(shop, "/orders-11/")).isNotEmpty();
+            shop.idle(220);
+
+            assertThat(shop.world.backupStore.files().keySet()).doesNotContainAnyElementsOf(before);
+            restore(shop, Restore.Choice.LATEST);
+            assertWhole(shop, safe);
+        });
+    }
+
+    @Test
     void aSplitThatTheBackupLacksIsRestoredAsIfItHadNotHappened() {
         run(Layout.TOGETHER, shop -> {
             turnOn(shop, WEEK, false);

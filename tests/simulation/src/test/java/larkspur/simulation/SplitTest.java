@@ -13,12 +13,10 @@ import larkspur.platform.ShardMap;
 import larkspur.replication.GroupId;
 import larkspur.simulators.Provider;
 import larkspur.spi.v1.RecoveryReport.Phase;
-import larkspur.testkit.KnownFailure;
 import larkspur.testkit.SimulatedCluster;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
 /** Each run ends with every promise judged, and with the backlog's counts compared with the orders. */
@@ -57,9 +55,6 @@ class SplitTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "A new shard's first term is a cold start, so it holds requests for the providers' first answers",
-            withExceptions = KnownFailure.class)
     void aNewShardAcceptsWithinTwoSecondsThoughItsFirstFenceRequestHangs() {
         List<Exchange> during = new ArrayList<>();
         Shop.run(Shop.small(Duration.ofMinutes(15), Duration.ofSeconds(10), 10_000), Plant.NONE, shop -> {
@@ -77,8 +72,7 @@ class SplitTest {
                 .mapToLong(placing -> placing.getAnsweredMicros() - placing.getSentMicros())
                 .max()
                 .orElseThrow();
-        assertThat(slowestMicros).isLessThan(2_500_000);
-        KnownFailure.of(() -> assertThat(slowestMicros).isLessThan(2_000_000));
+        assertThat(slowestMicros).isLessThan(2_000_000);
     }
 
     @Test
@@ -143,6 +137,65 @@ class SplitTest {
                             .get("matched")
                             .asInt())
                     .isEqualTo(90);
+        });
+    }
+
+    @Test
+    void aJobMatchesNoMoreThanItsPreviewThoughEachHalfOfASplitHasLaterLetters() {
+        Shop.run(shop -> {
+            shop.takeDown(Provider.PAYMENT);
+            shop.place(20);
+            shop.await("/v1/cluster", status -> status.at("/backlog/stuck").asLong(0) == 20);
+            String preview =
+                    shop.post("/v1/replays?dry_run=true", "{}").get("preview").asString();
+            shop.place(100);
+            shop.await("/v1/cluster", status -> status.at("/backlog/stuck").asLong(0) == 120);
+            shop.heal();
+            shop.splitTo(6);
+
+            JsonNode started = shop.post("/v1/replays", "{\"preview\":\"" + preview + "\"}");
+            JsonNode finished = shop.await(
+                    "/v1/replays/" + started.get("id").asString(),
+                    job -> job.get("state").asString().equals("finished"));
+
+            assertThat(List.of(started.get("matched"), finished.get("matched"), finished.get("done")))
+                    .map(JsonNode::asInt)
+                    .containsOnly(20);
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {20, 40})
+    void aNodeThatMissesASplitKeepsNoReplicaThatTheMapHasTakenFromIt(int secondsCut) {
+        Plan sixNodes = Plan.scripted(
+                Collections.nCopies(6, ""),
+                1,
+                1000,
+                Duration.ofMinutes(15),
+                Duration.ofSeconds(1),
+                SimulatedCluster.SMALL,
+                30);
+        Shop.run(sixNodes, Plant.NONE, shop -> {
+            Fleet fleet = shop.world.fleet;
+            shop.place(20);
+            List<Integer> nodes = fleet.newestMap()
+                    .groupPlacement(sixNodes.groupOf("intake", 0))
+                    .getTargetList();
+            int follower = nodes.getLast();
+            shop.world.simulation.network().cut(nodes.getFirst(), follower);
+            shop.world.simulation.network().cut(follower, nodes.getFirst());
+            shop.askForShards(3);
+            shop.idle(secondsCut);
+            assertThat(fleet.map(follower).shardMap().count()).isEqualTo(3);
+            shop.world.simulation.network().heal();
+            shop.idle(60);
+
+            assertThat(fleet.replicas(follower))
+                    .allMatch(replica -> fleet.newestMap()
+                            .groupPlacement(replica.id())
+                            .getTargetList()
+                            .contains(follower));
+            assertThat(fleet.isReady(follower)).isTrue();
         });
     }
 

@@ -99,7 +99,10 @@ public final class GroupFence {
         if (stored.isEmpty()) {
             save(row.toBuilder());
         } else if (store.isColdStart()) {
-            row = FenceRow.afterColdStart(row);
+            // Replicas that have run since they forked the group are no old copy, so no request waits to be shown that.
+            row = FenceRow.afterColdStart(row).toBuilder()
+                    .setRequestsReleased(store.isBirth())
+                    .build();
             draw(fence.timeline());
         }
         claimRegions();

@@ -55,6 +55,7 @@ public final class Inbox {
     private final Service service;
     private final @Nullable Recoverable recovery;
     private final FailedOutcomes failedOutcomes;
+    private final RetryIndex retries;
     private boolean mayHaveFailed = true;
 
     public Inbox(ServiceStore store, LeaderRouter router) {
@@ -63,6 +64,7 @@ public final class Inbox {
         this.service = store.service();
         this.recovery = service.recovery().orElse(null);
         this.failedOutcomes = new FailedOutcomes(store.rows());
+        this.retries = new RetryIndex(store.rows(), FAILED);
     }
 
     /** Takes a batch from another Raft group, and acknowledges it once it has committed here. */
@@ -159,15 +161,7 @@ public final class Inbox {
     }
 
     public boolean isRetrying(ByteString subject, Set<Integer> types) {
-        boolean[] found = {false};
-        if (mayHaveFailed) {
-            FAILED.scan(store.rows(), ByteString.EMPTY, ByteString.EMPTY, (_, failed) -> {
-                found[0] = types.contains(failed.getEvent().getType())
-                        && failed.getEvent().getSubject().equals(subject);
-                return !found[0];
-            });
-        }
-        return found[0];
+        return retries.mayHave(subject, types);
     }
 
     private void setAside(Message event, int earlierFailures, RuntimeException failure) {
@@ -183,9 +177,11 @@ public final class Inbox {
     private void retryLater(Envelope event, int failures, long mostMillis) {
         long due =
                 store.elapsedMillis() + mostMillis / 2 + store.world().random().nextLong(mostMillis / 2);
+        ByteString key = Bytes.of(due, store.world().random().nextLong());
+        retries.added(key, event);
         FAILED.insert(
                 store.rows(),
-                Bytes.of(due, store.world().random().nextLong()),
+                key,
                 FailedEvent.newBuilder().setEvent(event).setFailures(failures).build());
         mayHaveFailed = true;
     }
@@ -214,6 +210,7 @@ public final class Inbox {
         found.forEach((key, event) -> {
             if (!event.getSubject().isEmpty()) {
                 FAILED.delete(store.rows(), key);
+                retries.removed(key, event);
                 onDropped.accept(open(event));
             }
         });
@@ -242,9 +239,10 @@ public final class Inbox {
         });
         due.forEach((key, failed) -> {
             FAILED.delete(store.rows(), key);
+            retries.removed(key, failed.getEvent());
             handleAgain(failed.getEvent(), failed.getFailures());
         });
-        return due.size() == RETRIES_AT_A_TIME || bytes[0] >= RETRY_BYTES_AT_A_TIME;
+        return retries.readOn() || due.size() == RETRIES_AT_A_TIME || bytes[0] >= RETRY_BYTES_AT_A_TIME;
     }
 
     /** A receipt goes back through the node that passed the delivery on, if one did. */
