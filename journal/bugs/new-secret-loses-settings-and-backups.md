@@ -9,7 +9,8 @@ A restored cluster whose first start had a new secret was never ready, and could
 
 **Fix.** [Nodes and `restore` also take the former secrets](../one-writer-for-settings.md#the-former-secret), and the nodes store the same values under the new one. Without the former secret nothing is overwritten.
 The nodes then stay unready, name the settings that they can't read, and take them again only all at once. An empty value is known by its length, and needs no secret.
+Our first version let the backup go on from a base under the old secret, so the new one alone restored nothing for a day. Each shard now writes a new base at once.
 
-**Tests.** `LiveSettingsTest.aNewSecretKeepsWhatOnlyTheCommandHasSetAndThenNeedsTheOldOneNoMore` and `withoutTheOldSecretTheNodesNameWhatTheyLackAndTakeItOnlyWhole`.
+**Tests.** `LiveSettingsTest.aNewSecretKeepsWhatOnlyTheCommandHasSetAndThenNeedsTheOldOneNoMore` and `withoutTheOldSecretTheNodesNameWhatTheyLackAndTakeItOnlyWhole`, and `BackupIT.afterANewSecretTheLatestStateNeedsOnlyThatAndAnEarlierOneBoth`.
 
 **Cost.** The manual's steps have changed. No format has.

@@ -12,7 +12,10 @@ record ArchiveStatus(JsonNode cluster) {
                 .valueStream()
                 .filter(node -> node.hasNonNull("archive_trouble"))
                 .toList();
-        if (without > 0) {
+        if (without > 0 && cluster.path("detached").asBoolean(false)) {
+            out.println(
+                    "This copy was restored with --detached, so it can't read archived orders. Never give it the real archive.");
+        } else if (without > 0) {
             out.printf(
                     "The archive is missing: %,d of the shards have orders there, and the settings name none. Run `larkspur settings archive=PLACE`.%n",
                     without);

@@ -212,7 +212,8 @@ final class RestoreFromBackup {
                         reached,
                         List.copyOf(skipped),
                         describe(settingsOf(restore)),
-                        describeBackup(options.getOrDefault("--backup", "")));
+                        describeBackup(
+                                settings.backupFor(options.getOrDefault("--backup", ""), ClusterSecret.of(secret))));
             } finally {
                 Disks.delete(draft);
             }

@@ -6,7 +6,9 @@ import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
 import java.nio.file.Files;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -15,6 +17,7 @@ import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import picocli.CommandLine.TypeConversionException;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -40,12 +43,13 @@ final class SettingsCommand implements Callable<Integer> {
             paramLabel = "NAME=VALUE",
             description =
                     "As in backlog-limit=9000000. An empty value, as in allowed-origins=, clears a list. The value - is read from a line of standard input, which keeps a key off the command line. feed-properties names a file.")
-    private Map<String, String> changes = new LinkedHashMap<>();
+    private List<String> changes = new ArrayList<>();
 
     @Override
     public Integer call() throws IOException, InterruptedException {
+        Map<String, String> texts = texts();
         Api api = useSecret ? operator.apiBySecret(secret) : operator.api();
-        JsonNode settings = changes.isEmpty() ? api.get(PATH) : change(api, texts());
+        JsonNode settings = changes.isEmpty() ? api.get(PATH) : send(api, texts);
         operator.print(settings, out -> {
             Table table = new Table("SETTING", "VALUE");
             settings.forEachEntry((name, value) -> table.add(name.replace('_', '-'), value));
@@ -57,17 +61,35 @@ final class SettingsCommand implements Callable<Integer> {
     private Map<String, String> texts() throws IOException {
         BufferedReader input = new BufferedReader(new InputStreamReader(System.in, UTF_8));
         Map<String, String> texts = new LinkedHashMap<>();
-        for (var change : changes.entrySet()) {
-            String name = fieldOf(change.getKey());
-            String text = change.getValue().equals("-") ? input.readLine() : change.getValue();
+        for (int place = 1; place <= changes.size(); place++) {
+            String[] change = changes.get(place - 1).split("=", 2);
+            String name = fieldOf(change[0]);
+            // A key in base 64 may end with an equals sign.
+            if (change.length < 2 || !name.matches("[a-z_]{1,24}")) {
+                throw operator.refusal(
+                        "word %d is not like NAME=VALUE. It is not shown, as it may be a key: write a list with no spaces"
+                                .formatted(place));
+            }
+            if (texts.containsKey(name)) {
+                throw operator.refusal(change[0] + " is given twice. Write a list as one value, with commas");
+            }
+            String text = change[1].equals("-") ? input.readLine() : change[1];
             if (text == null) {
-                throw operator.refusal("standard input has no line for " + change.getKey());
+                throw operator.refusal("standard input has no line for " + change[0]);
             }
             texts.put(
                     name,
                     name.equals("feed_properties") && !text.isEmpty() ? Files.readString(Typed.path(text)) : text);
         }
         return texts;
+    }
+
+    private JsonNode send(Api api, Map<String, String> texts) throws InterruptedException {
+        try {
+            return change(api, texts);
+        } catch (TypeConversionException e) {
+            throw operator.refusal(String.valueOf(e.getMessage()));
+        }
     }
 
     /** The present values tell each setting's type. The node refuses a value that is not of it. */
@@ -78,8 +100,8 @@ final class SettingsCommand implements Callable<Integer> {
             String name = fieldOf(given);
             if (current.path(name).isNumber()) {
                 body.put(name, Typed.number(text));
-            } else if (current.path(name).isBoolean() && text.matches("true|false")) {
-                body.put(name, Boolean.parseBoolean(text));
+            } else if (current.path(name).isBoolean() && text.strip().matches("(?i)true|false")) {
+                body.put(name, Boolean.parseBoolean(text.strip()));
             } else {
                 body.put(name, text);
             }

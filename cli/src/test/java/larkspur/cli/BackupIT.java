@@ -5,6 +5,7 @@ import static org.awaitility.Awaitility.await;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -102,7 +103,35 @@ class BackupIT {
             cluster.run("down").succeeded();
             cluster.run("restore", "--from=" + backup, "--detached").succeeded();
             cluster.run("up").succeeded();
-            assertThat(cluster.run("status").out()).contains("The archive is missing");
+            assertThat(cluster.run("status").out()).contains("--detached").doesNotContain("settings archive=");
+        }
+    }
+
+    @Test
+    void afterANewSecretTheLatestStateNeedsOnlyThatAndAnEarlierOneBoth() throws Exception {
+        String from = "--from=" + elsewhere;
+        try (var cluster = TestCluster.up(
+                dir, "--nodes=1", "--shards=1", "--warm-up=0s", "--backup=" + elsewhere, "--backup-wait")) {
+            List<JsonNode> orders = place(cluster, 0);
+            cluster.kill(0);
+            String before = "--before=" + Instant.now();
+            String old = cluster.file().path("cluster_secret").asString();
+            for (Path file : List.of(ClusterFile.in(dir), Secrets.file(dir))) {
+                Files.writeString(file, Files.readString(file).replace(old, "a-new-secret"));
+            }
+            String withOld = "--old-cluster-secret=" + old;
+            Process node = cluster.startByHand(0, Map.of(), word -> word, withOld);
+            cluster.awaitReady(0);
+            await().atMost(Run.PATIENCE)
+                    .ignoreExceptions()
+                    .until(() -> Disks.find(elsewhere, "**/manifest").size() > 1);
+            await().atMost(Run.PATIENCE).until(() -> cluster.run("status").out().contains(" s behind"));
+            node.destroyForcibly().onExit().join();
+
+            cluster.run("restore", from).succeeded();
+            cluster.run("restore", from, before).failedWith("--old-cluster-secret");
+            cluster.run("restore", from, before, withOld).succeeded();
+            requireRecovered(cluster, orders);
         }
     }
 

@@ -15,10 +15,12 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ExecutionException;
+import larkspur.feed.FeedSettings;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.AlterConfigOp;
 import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.NewPartitions;
+import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.common.TopicPartition;
@@ -65,7 +67,6 @@ final class Broker implements AutoCloseable {
                 listener.name.client.plain.sasl.jaas.config=%3$s
                 broker.session.timeout.ms=3000
                 broker.heartbeat.interval.ms=500
-                num.partitions=4
                 log.dirs=%4$s/data
                 ssl.keystore.type=PEM
                 ssl.keystore.location=%4$s/identity.pem
@@ -120,8 +121,9 @@ final class Broker implements AutoCloseable {
         return access;
     }
 
-    /** Returns once it serves. */
-    void start() throws IOException {
+    /** Returns once it serves, and has the feed's topic. */
+    void start() throws IOException, ExecutionException, InterruptedException {
+        boolean isNew = process == null;
         Path log = dir.resolve("log");
         process = java("kafka.Kafka", settings.toString())
                 .redirectErrorStream(true)
@@ -130,6 +132,13 @@ final class Broker implements AutoCloseable {
         await().atMost(Run.PATIENCE)
                 .until(() -> !process.isAlive() || Files.readString(log).contains(STARTED));
         assertThat(log).content().contains(STARTED);
+        if (isNew) {
+            try (Admin admin = Admin.create(options())) {
+                admin.createTopics(List.of(new NewTopic(FeedSettings.DEFAULT_TOPIC, 4, (short) 1)))
+                        .all()
+                        .get();
+            }
+        }
     }
 
     /** Sets {@code max.message.bytes} of a topic that exists. */

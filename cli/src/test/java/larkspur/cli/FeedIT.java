@@ -211,6 +211,7 @@ class FeedIT {
             String feed = "feed=" + broker.address();
             String properties = "feed-properties=" + properties(broker.accessByToken());
             cluster.run("settings", feed).failedWith("feed is refused", "need TLS");
+            cluster.run("settings", feed, properties, "feed-topic=mistyped").failedWith("feed is refused", "mistyped");
             assertThat(cluster.run("settings", feed, properties).succeeded().out())
                     .doesNotContain(Broker.PASSWORD);
             await().atMost(Run.PATIENCE).until(() -> cluster.run("status").out().contains(" s behind"));

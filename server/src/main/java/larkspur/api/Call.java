@@ -31,11 +31,13 @@ final class Call {
     private Segments path = Segments.NONE;
     private Query query = Query.NONE;
     private boolean abandoned;
+    private boolean waits;
     private @Nullable String leader;
     private @Nullable Headers added;
     private boolean operators;
     private boolean secretHolders;
     private long heldNanos;
+    private @Nullable Runnable lastCheck;
     private Runnable onAnswered = () -> {};
 
     Call(Exchange exchange, RequestMetrics metrics, RandomGenerator random) {
@@ -59,9 +61,37 @@ final class Call {
         if (route.access() != Access.ANYONE) {
             query = Query.parse(exchange.request().query(), route.parameters());
         }
-        if (!query.text("wait").isEmpty()) {
+        waits = !query.text("wait").isEmpty();
+        if (waits) {
             metricName = route.waitingName();
         }
+    }
+
+    /** Whether it has asked to wait for a change. */
+    boolean waits() {
+        return waits;
+    }
+
+    /** The check runs just before the answer goes out. A {@link Problem} that it throws is sent in its place. */
+    void checkBeforeAnswer(Runnable check) {
+        lastCheck = check;
+    }
+
+    private boolean failsLastCheck() {
+        Runnable check = lastCheck;
+        if (check == null) {
+            return false;
+        }
+        lastCheck = null;
+        try {
+            check.run();
+            return false;
+        } catch (Problem refusal) {
+            fail(refusal);
+        } catch (Guard.InDoubt doubt) {
+            fail(Problem.unavailable(doubt.reason));
+        }
+        return true;
     }
 
     /** Has {@link #isAbandoned} tell of a hang-up from now on. */
@@ -184,6 +214,9 @@ final class Call {
     }
 
     void respond(HttpResponse response) {
+        if (failsLastCheck()) {
+            return;
+        }
         metrics.record(metricName, response.status(), startNanos);
         onAnswered.run();
         exchange.respond(
@@ -193,6 +226,9 @@ final class Call {
     }
 
     void respond(int status, Headers headers, JsonBuffer body) {
+        if (failsLastCheck()) {
+            return;
+        }
         metrics.record(metricName, status, startNanos);
         onAnswered.run();
         Headers named = leader == null ? headers : headers.with("larkspur-leader", leader);

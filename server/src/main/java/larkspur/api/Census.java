@@ -115,6 +115,7 @@ final class Census {
             Json.object(json, "backlog", shardsHeard, this::writeBacklog);
             json.writeNumberProperty("oldest_pending_ms", oldestPendingMillis);
             json.writeNumberProperty("shards_without_archive", shardsWithoutArchive);
+            json.writeBooleanProperty("detached", cluster.settingsAccess().isDetached());
             Json.object(json, "feed", feed, FeedSum::write);
             map.writeMoves(json);
         }

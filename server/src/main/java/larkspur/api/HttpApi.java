@@ -173,6 +173,10 @@ public final class HttpApi implements HttpHandler {
                 exchange.vouch();
             }
             call.readQuery(route);
+            if (call.waits()) {
+                // Its key may be removed, or its token expire, while it waits.
+                call.checkBeforeAnswer(() -> guard.check(call, route));
+            }
             Runnable endpoint = route.endpoint().prepare(call);
             Runnable prepared = route.access() == OPERATOR ? () -> runWithinBudget(call, route, endpoint) : endpoint;
             work = route.method().equals("GET") ? prepared : () -> lateWrites.run(call, prepared);

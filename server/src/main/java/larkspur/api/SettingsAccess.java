@@ -28,6 +28,11 @@ public interface SettingsAccess {
 
     int clusterVersion();
 
+    /** Whether the cluster was restored without its archive and feed, as for a rehearsal. */
+    default boolean isDetached() {
+        return false;
+    }
+
     /** As this node goes by them. */
     Map<String, Value> values();
 

@@ -66,6 +66,18 @@ public record BackupFiles(ObjectStore store, ClusterSecret secret) {
         return Zstd.decompress(compressed, (int) Zstd.getFrameContentSize(compressed));
     }
 
+    /** For a file that can be read. */
+    boolean needsOldSecret(String name) throws IOException {
+        try {
+            if (!secret.old().isEmpty()) {
+                var _ = new BackupFiles(store, secret.current()).read(name);
+            }
+            return false;
+        } catch (DamagedBackup _) {
+            return true;
+        }
+    }
+
     void requirePresent(String name) throws IOException {
         var _ = fetch(name, 1);
     }

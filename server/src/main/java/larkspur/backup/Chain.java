@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 import larkspur.archive.ObjectStore;
 import larkspur.backup.v1.ChainState;
@@ -84,17 +85,22 @@ record Chain(GroupFolder folder, String name) {
 
     /** The number of its last segment, or -1 if it has none. */
     long lastSegment() throws IOException {
-        return lastIn(path() + "/log", 0, LEVELS);
+        return firstIn(path() + "/log", 0, LEVELS, List::reversed);
     }
 
-    private long lastIn(String path, long number, int levels) throws IOException {
+    /** The same for the first that has not been deleted. */
+    long firstSegment() throws IOException {
+        return firstIn(path() + "/log", 0, LEVELS, UnaryOperator.identity());
+    }
+
+    private long firstIn(String path, long number, int levels, UnaryOperator<List<String>> order) throws IOException {
         if (levels == 0) {
             return number;
         }
-        for (String child : numberedIn(path).reversed()) {
-            long last = lastIn(path + "/" + child, number * FAN_OUT + Long.parseLong(child), levels - 1);
-            if (last >= 0) {
-                return last;
+        for (String child : order.apply(numberedIn(path))) {
+            long first = firstIn(path + "/" + child, number * FAN_OUT + Long.parseLong(child), levels - 1, order);
+            if (first >= 0) {
+                return first;
             }
         }
         return -1;

@@ -67,6 +67,10 @@ public final class Restore {
     private final ClusterShape shape;
     private final Settings settings;
     private final ShardMap shardMap;
+
+    /** The sum of the groups' latest timelines in the store. It rises with every recovery that is backed up there. */
+    private final long recoveries;
+
     private final Map<GroupId, RestorePoint> points = new LinkedHashMap<>();
 
     /** Finds where each group's backup ends, and writes nothing. */
@@ -77,21 +81,41 @@ public final class Restore {
                 .filter(name -> name.endsWith("-0"))
                 .findFirst()
                 .orElseThrow(() -> new DamagedBackup(lineage + " has nothing of shard 0"));
-        ChainState ofShard0 = latest(
-                        new GroupFolder(files, lineage, new GroupId(first.substring(0, first.lastIndexOf('-')), 0)))
-                .state();
-        this.shape = ofShard0.getShape();
-        this.settings = Settings.parseFrom(ofShard0.getSettings());
+        GroupFolder shard0 =
+                new GroupFolder(files, lineage, new GroupId(first.substring(0, first.lastIndexOf('-')), 0));
+        this.shape = latest(shard0).state().getShape();
+        this.settings = Settings.parseFrom(newestState(shard0).getSettings());
         ReadAhead<RestorePoint> ends = new ReadAhead<>(
                 readers, groupsOf(shape).stream().map(group -> () -> latest(new GroupFolder(files, lineage, group))));
         for (GroupId group : groupsOf(shape)) {
             points.put(group, ends.next());
         }
         this.shardMap = addSplits(files, lineage);
+        this.recoveries = countRecoveries();
         Optional<String> refusal = Releases.refusal(Releases.CURRENT, "The backup", clusterVersion());
         if (refusal.isPresent()) {
             throw new IOException(refusal.get());
         }
+    }
+
+    /** Whatever time is restored, so that no key comes back that was revoked since, and no store that was left. */
+    private ChainState newestState(GroupFolder folder) throws IOException {
+        Choice newest = new Choice(choice.lineage(), Long.MAX_VALUE, choice.onDamage());
+        for (Chain chain : folder.chains().reversed()) {
+            RestorePoint end = new SegmentSearch(chain, newest).run();
+            if (end != null) {
+                return end.state();
+            }
+        }
+        throw new DamagedBackup(folder.path() + " has no segment");
+    }
+
+    private long countRecoveries() throws IOException {
+        long sum = 0;
+        for (RestorePoint point : points.values()) {
+            sum += point.chain().folder().chains().getLast().fence().timeline();
+        }
+        return sum;
     }
 
     /** A group that has been idle since the version was raised still names the one before. */
@@ -219,11 +243,11 @@ public final class Restore {
         return reached;
     }
 
-    /** Founders that have restored different states get different ids, and so refuse each other. */
+    /** Founders that have restored different states get different ids, and so refuse each other. So do those of two restores with a recovery between them. */
     private String clusterId(Founding founding) {
         String source = points.values().stream()
                 .map(point -> point.chain().segmentPath(point.segment()))
-                .collect(Collectors.joining("\n", founding.fingerprint(), ""));
+                .collect(Collectors.joining("\n", founding.fingerprint(), "\n" + recoveries));
         return HexFormat.of().formatHex(Seal.sha256(source.getBytes(UTF_8)), 0, Long.BYTES);
     }
 

@@ -8,7 +8,6 @@ import larkspur.backup.v1.BaseRef;
 import larkspur.backup.v1.ChainState;
 import larkspur.backup.v1.ChainStateOrBuilder;
 import larkspur.backup.v1.LogSegment;
-import org.jspecify.annotations.Nullable;
 
 /** A state of one group that the store can give back: that at the end of a segment, from a base and the segments since. Its methods that can fail block. */
 record RestorePoint(Chain chain, long segment, ChainState state) {
@@ -47,7 +46,7 @@ record RestorePoint(Chain chain, long segment, ChainState state) {
             if (best != null && !chain.fence().equals(best.chain.fence())) {
                 break;
             }
-            RestorePoint end = endOf(chain, choice);
+            RestorePoint end = new SegmentSearch(chain, choice).run();
             if (end != null
                     && (end.state.hasBase()
                             || (end.state.hasForkedAt() && !end.state.getName().isEmpty()))) {
@@ -62,42 +61,6 @@ record RestorePoint(Chain chain, long segment, ChainState state) {
             }
         }
         return Optional.ofNullable(best);
-    }
-
-    /** The chain's last segment that is early enough. It steps back base by base, since what precedes a base may have been deleted. */
-    private static @Nullable RestorePoint endOf(Chain chain, Restore.Choice choice) throws IOException {
-        RestorePoint late = lastReadable(chain, choice);
-        if (late == null || late.isBefore(choice)) {
-            return late;
-        }
-        RestorePoint early = at(chain, late.firstSegmentHere());
-        while (!early.isBefore(choice)) {
-            if (early.segment == 0) {
-                return null;
-            }
-            late = early;
-            early = at(chain, Math.min(early.segment - 1, early.firstSegmentHere()));
-        }
-        while (early.segment + 1 < late.segment) {
-            RestorePoint middle = at(chain, (early.segment + late.segment) / 2);
-            if (middle.isBefore(choice)) {
-                early = middle;
-            } else {
-                late = middle;
-            }
-        }
-        return early;
-    }
-
-    private static @Nullable RestorePoint lastReadable(Chain chain, Restore.Choice choice) throws IOException {
-        for (long number = chain.lastSegment(); number >= 0; number--) {
-            try {
-                return at(chain, number);
-            } catch (DamagedBackup e) {
-                choice.onDamage().accept(e);
-            }
-        }
-        return null;
     }
 
     static RestorePoint at(Chain chain, long segment) throws IOException {
@@ -126,7 +89,12 @@ record RestorePoint(Chain chain, long segment, ChainState state) {
 
     /** The same state from the base before, or if there is none, the latest state of the chains before this base's. */
     Optional<RestorePoint> withoutItsBase(Restore.Choice choice) throws IOException {
-        Optional<RestorePoint> same = fromEarlierBase();
+        Optional<RestorePoint> same = Optional.empty();
+        try {
+            same = fromEarlierBase();
+        } catch (DamagedBackup e) {
+            choice.onDamage().accept(e);
+        }
         return same.isPresent()
                 ? same
                 : latestBefore(state.hasBase() ? chain.folder().chain(base().getChain()) : chain, choice);
@@ -157,13 +125,5 @@ record RestorePoint(Chain chain, long segment, ChainState state) {
                         .filter(other -> other.isBefore(chain.name()))
                         .toList(),
                 choice);
-    }
-
-    private boolean isBefore(Restore.Choice choice) {
-        return state.getAtMillis() <= choice.beforeMillis();
-    }
-
-    private long firstSegmentHere() {
-        return base().getChain().equals(chain.name()) ? base().getFirstSegment() : 0;
     }
 }

@@ -24,6 +24,14 @@ record Survey(Chain chain, long lastSegment, ChainState state, Optional<String> 
         return latest;
     }
 
+    /** A chain under an old secret shows no base, so the next begins with one of its own, and the latest state needs only the current secret. */
+    private static ChainState stateAt(Chain chain, long segment) throws IOException {
+        ChainState state = chain.read(segment).getState();
+        return chain.folder().files().needsOldSecret(chain.segmentPath(segment))
+                ? state.toBuilder().clearBase().clearForkedAt().build()
+                : state;
+    }
+
     private static Optional<Survey> latest(GroupFolder folder, Fence own) throws IOException {
         List<Chain> all = folder.chains();
         for (Chain chain : all.reversed().stream()
@@ -35,8 +43,7 @@ record Survey(Chain chain, long lastSegment, ChainState state, Optional<String> 
                 boolean overtaken =
                         chain.fence().equals(own) && !all.getLast().fence().equals(own);
                 try {
-                    return Optional.of(
-                            new Survey(chain, last, chain.read(last).getState(), Optional.empty(), overtaken));
+                    return Optional.of(new Survey(chain, last, stateAt(chain, last), Optional.empty(), overtaken));
                 } catch (DamagedBackup e) {
                     return Optional.of(new Survey(
                             chain,

@@ -18,6 +18,7 @@ import org.apache.kafka.clients.producer.internals.ProducerMetadata;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.internals.ClusterResourceListeners;
 import org.apache.kafka.common.network.Selector;
+import org.apache.kafka.common.requests.MetadataRequest;
 import org.apache.kafka.common.serialization.Serializer;
 import org.apache.kafka.common.utils.Time;
 import org.apache.kafka.common.utils.internals.LogContext;
@@ -43,13 +44,24 @@ record CheckedProducer(Producer<String, byte[]> kafka, ProducerMetadata metadata
         ProducerConfig config = new ProducerConfig(settings);
         LogContext log = new LogContext();
         List<String> brokers = config.getList(ProducerConfig.BOOTSTRAP_SERVERS_CONFIG);
-        ProducerMetadata metadata = new ProducerMetadata(
-                config.getLong(ProducerConfig.RETRY_BACKOFF_MS_CONFIG),
-                config.getLong(ProducerConfig.RETRY_BACKOFF_MAX_MS_CONFIG),
-                config.getLong(ProducerConfig.METADATA_MAX_AGE_CONFIG),
-                config.getLong(ProducerConfig.METADATA_MAX_IDLE_CONFIG),
-                log,
-                new ClusterResourceListeners());
+        ProducerMetadata metadata =
+                new ProducerMetadata(
+                        config.getLong(ProducerConfig.RETRY_BACKOFF_MS_CONFIG),
+                        config.getLong(ProducerConfig.RETRY_BACKOFF_MAX_MS_CONFIG),
+                        config.getLong(ProducerConfig.METADATA_MAX_AGE_CONFIG),
+                        config.getLong(ProducerConfig.METADATA_MAX_IDLE_CONFIG),
+                        log,
+                        new ClusterResourceListeners()) {
+                    @Override
+                    public synchronized MetadataRequest.Builder newMetadataRequestBuilder() {
+                        return withoutCreation(super.newMetadataRequestBuilder());
+                    }
+
+                    @Override
+                    public synchronized MetadataRequest.Builder newMetadataRequestBuilderForNewTopics() {
+                        return withoutCreation(super.newMetadataRequestBuilderForNewTopics());
+                    }
+                };
         ClientUtils.maybeBootstrapMetadataSynchronously(config, brokers, metadata);
         ApiVersions versions = new ApiVersions();
         Selector selector = new ProbingSelector(config, new BrokerProbe(settings), onRefusal, log);
@@ -79,6 +91,11 @@ record CheckedProducer(Producer<String, byte[]> kafka, ProducerMetadata metadata
             selector.close();
             throw new KafkaException("Failed to construct kafka producer", e);
         }
+    }
+
+    /** A producer asks brokers to create any topic that it names. A mistyped one would take the events, with a single replica. */
+    private static MetadataRequest.Builder withoutCreation(MetadataRequest.Builder request) {
+        return new MetadataRequest.Builder(request.topics(), /* allowAutoTopicCreation= */ false);
     }
 
     @SuppressWarnings({"unchecked", "rawtypes"}) // The settings name the serializers of these two types.

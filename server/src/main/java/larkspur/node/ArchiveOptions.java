@@ -29,6 +29,7 @@ final class ArchiveOptions {
 
     @Option(
             names = "--archive-after",
+            converter = Retention.class,
             defaultValue = "168h",
             paramLabel = "TIME",
             description =

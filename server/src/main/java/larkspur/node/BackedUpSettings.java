@@ -8,33 +8,34 @@ import larkspur.directory.v1.Setting;
 import larkspur.directory.v1.Settings;
 import larkspur.platform.ClusterSecret;
 
-/**
- * The settings that a restored cluster begins with. They lack those of the backup itself, because a rehearsal's copy that wrote to the real store would
- * become the history which the next restore takes.
- */
+/** The settings that a restored cluster begins with. Those that lead to the backup itself are {@linkplain FormerBackup kept apart}. */
 public record BackedUpSettings(Settings row) {
+    /** Marks the settings of a rehearsal's copy. */
+    static final String DETACHED = "detached";
+
     static BackedUpSettings of(ClusterMap map) {
         Settings.Builder row =
                 Settings.newBuilder().addAllChanges(map.settings().getChangesList());
         Map<String, Setting> current = map.settings().getByNameMap();
-        flags(flag -> !flag.startsWith(ClusterOption.BACKUP.flag)).forEach(flag -> {
+        for (ClusterOption option : ClusterOption.values()) {
+            String flag = option.flag;
             Setting setting = current.get(flag);
             if (setting != null) {
                 row.putByName(
-                        flag,
+                        FormerBackup.OPTIONS.contains(option) ? FormerBackup.nameOf(option) : flag,
                         setting.toBuilder()
                                 .clearBackedUpDigests()
                                 .addAllBackedUpDigests(
                                         KeyHistory.digestsOf(map, flag).toList())
                                 .build());
             }
-        });
+        }
         return new BackedUpSettings(row.build());
     }
 
     /** Without the archive and the feed. */
     public BackedUpSettings detached() {
-        Settings.Builder rest = row.toBuilder();
+        Settings.Builder rest = row.toBuilder().putByName(DETACHED, Setting.getDefaultInstance());
         flags(flag -> flag.startsWith(ClusterOption.ARCHIVE.flag) || flag.startsWith(ClusterOption.FEED.flag))
                 .forEach(rest::removeByName);
         return new BackedUpSettings(rest.build());
@@ -56,6 +57,14 @@ public record BackedUpSettings(Settings row) {
                         flag,
                         row.getByNameOrThrow(flag).toBuilder().mergeFrom(fresh).build()));
         return new BackedUpSettings(next.build());
+    }
+
+    /** Where founders whose options name this place will be backed up. */
+    public String backupFor(String place, ClusterSecret secret) {
+        return new FormerBackup(row, new SettingCodec(secret))
+                .replacing(ClusterOption.BACKUP, place, place)
+                .map(latest -> latest.getValue().toStringUtf8())
+                .orElse(place);
     }
 
     /** Its place, or "". */

@@ -26,6 +26,7 @@ final class BackupOptions {
 
     @Option(
             names = "--backup-keep",
+            converter = Retention.class,
             defaultValue = "168h",
             paramLabel = "TIME",
             description = "How far back a restore can go (default: ${DEFAULT-VALUE}).")

@@ -16,6 +16,7 @@ import java.util.concurrent.Executors;
 import larkspur.archive.StoreAddress;
 import larkspur.backup.BackupFiles;
 import larkspur.backup.Restore;
+import larkspur.backup.RestoreSource;
 import larkspur.directory.ClusterId;
 import larkspur.directory.Founding;
 import larkspur.directory.v1.Profile;
@@ -38,7 +39,7 @@ public final class FolderRestore {
 
     /** Reads where the backup ends, and writes nothing. */
     public FolderRestore(StoreAddress from, ClusterSecret secret, Restore.Choice choice) throws IOException {
-        restore = new Restore(new BackupFiles(from.open(), secret), choice, readers);
+        restore = new Restore(new BackupFiles(new RestoreSource(from.open()), secret), choice, readers);
     }
 
     public BackedUpSettings settings() {

@@ -126,6 +126,7 @@ final class FounderOptions {
 
     @Option(
             names = "--key-window",
+            converter = Retention.class,
             defaultValue = "24h",
             paramLabel = "TIME",
             description =
@@ -157,6 +158,7 @@ final class FounderOptions {
 
     @Option(
             names = "--erase-within",
+            converter = Retention.class,
             defaultValue = "24h",
             paramLabel = "TIME",
             description =

@@ -57,6 +57,8 @@ public final class LiveSettings {
     private final OwnOptions options;
     private final Resealer resealer;
     private final List<Runnable> listeners = new ArrayList<>();
+    /** What this node goes by where the cluster has no setting yet. */
+    private final Map<ClusterOption, Setting> firstValues = new EnumMap<>(ClusterOption.class);
     /** Lacks a key that this node can't know. */
     private final Map<ClusterOption, String> texts = new EnumMap<>(ClusterOption.class);
 
@@ -84,11 +86,16 @@ public final class LiveSettings {
         this.codec = new SettingCodec(own.secret());
         this.resealer = new Resealer(loop, clock, directory, codec);
         this.options = new OwnOptions(loop, directory, own.id());
+        FormerBackup former = new FormerBackup(row(), codec);
         for (ClusterOption option : ClusterOption.values()) {
-            options.add(
-                    option.flag,
-                    codec.encode(option, option.textIn(own.cluster())),
-                    own.given().contains(option));
+            String text = option.textIn(own.cluster());
+            Setting first = former.replacing(option, text, ClusterOption.BACKUP.textIn(own.cluster()))
+                    .orElseGet(() -> codec.encode(option, text));
+            options.add(option.flag, first, own.given().contains(option));
+            // The keys that a node has from its last join may have been replaced since.
+            if (!option.secret || isFounder()) {
+                firstValues.put(option, first);
+            }
         }
         tuning = read();
         directory.onSettings(this::review);
@@ -272,11 +279,9 @@ public final class LiveSettings {
 
     private Tuning read() {
         for (ClusterOption option : ClusterOption.values()) {
-            Setting setting = row().getByNameMap().get(option.flag);
-            Optional<String> text = setting == null
-                    // The keys that a node has from its last join may have been replaced since.
-                    ? Optional.of(option.textIn(own.cluster())).filter(_ -> !option.secret || isFounder())
-                    : codec.decode(option, setting);
+            Optional<String> text = Optional.ofNullable(row().getByNameMap().get(option.flag))
+                    .or(() -> Optional.ofNullable(firstValues.get(option)))
+                    .flatMap(setting -> codec.decode(option, setting));
             texts.compute(option, (_, _) -> text.orElse(null));
         }
         return new Tuning(

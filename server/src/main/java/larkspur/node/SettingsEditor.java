@@ -92,6 +92,11 @@ record SettingsEditor(
     }
 
     @Override
+    public boolean isDetached() {
+        return directory.clusterMap().settings().containsByName(BackedUpSettings.DETACHED);
+    }
+
+    @Override
     public int clusterVersion() {
         return directory.clusterVersion();
     }

@@ -17,6 +17,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import larkspur.api.Keys;
@@ -35,6 +36,9 @@ record SettingsParser(NodeSettings own, LiveSettings live, boolean asFounder, Fu
     /** Too many to guess over a network, even if they are only hexadecimal digits. */
     private static final int SHORTEST_NEW_KEY = 16;
 
+    private static final Set<ClusterOption> RETENTIONS =
+            Set.of(KEY_WINDOW, BACKUP_KEEP, ClusterOption.ARCHIVE_AFTER, ClusterOption.ERASE_WITHIN);
+
     /** Throws {@link IllegalArgumentException}, whose message begins with the option at fault if there is one. */
     ClusterSettings parse() {
         Function<ClusterOption, List<String>> keys =
@@ -42,6 +46,11 @@ record SettingsParser(NodeSettings own, LiveSettings live, boolean asFounder, Fu
                         ? ClusterOption.keysIn(text.apply(option))
                         : List.of(text.apply(option).split(FounderOptions.COMMA, -1));
         Function<ClusterOption, Duration> time = option -> {
+            Checks.require(
+                    !RETENTIONS.contains(option) || !Retention.isUnclear(text.apply(option)),
+                    "%s %s",
+                    option.flag,
+                    Retention.NEEDS_UNIT);
             try {
                 return Durations.parse(text.apply(option));
             } catch (IllegalArgumentException e) {
@@ -76,7 +85,18 @@ record SettingsParser(NodeSettings own, LiveSettings live, boolean asFounder, Fu
         NodeSettings.requireOtherThanKeys(own.clusterSecret(), next.keys());
         requireNewKeysLong(STOREFRONT_KEY, next.keys().storefront());
         requireNewKeysLong(OPERATOR_KEY, next.keys().operator());
+        requireNewAtLeast(CALL_TIMEOUT, next.callTimeout(), Duration.ofMillis(100), "no provider would answer in time");
+        requireNewAtLeast(REPAIR_AFTER, next.repairAfter(), Duration.ofSeconds(2), "sound nodes would count as lost");
         return next;
+    }
+
+    private void requireNewAtLeast(ClusterOption option, Duration value, Duration least, String otherwise) {
+        Checks.require(
+                !isChanged(option) || value.compareTo(least) >= 0,
+                "%s must be at least %s, or %s",
+                option.flag,
+                Durations.text(least),
+                otherwise);
     }
 
     /** A short key that the cluster was started with may stay, so that its callers can move to a new one. */

@@ -61,6 +61,20 @@ class ReadingTest {
                         "{\"step\": \"payment\", \"outcome\": \"authorized\", \"at\": \"2027-01-05T09:30:00.007Z\"}"));
     }
 
+    @Test
+    void aKeyThatIsRemovedWhileItsReadWaitsIsShownNothing() {
+        rig.cluster.latency = Duration.ofSeconds(20);
+        var exchange = new RecordedExchange(HttpRequest.get(ORDERS + "/o1?after_version=3&wait=60s", Rig.STOREFRONT));
+        rig.simulation.loop().execute(() -> {
+            rig.api.handle(exchange);
+            assertThat(exchange.responses()).isEmpty();
+            rig.api.replaceKeys(AcceptedKeys.of(Keys.of("next-shop-key", "ops-key")));
+        });
+        rig.simulation.runUntil(() -> !exchange.responses().isEmpty(), Duration.ofMinutes(2));
+
+        Rig.assertProblem(exchange.responses().getFirst(), 401, "unauthorized");
+    }
+
     @ParameterizedTest
     @CsvSource({"20s, 20000", "500ms, 500", "20, 20000", "1.5S, 1500", "1m, 60000", "0, 0", "'', 0"})
     void passesTheWaitOn(String wait, long millis) {

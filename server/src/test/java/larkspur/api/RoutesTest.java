@@ -16,6 +16,18 @@ class RoutesTest {
     private final Rig rig = new Rig();
 
     @Test
+    void theProbesAnswerOptionsAsTheyAnswerGet() {
+        for (String probe : List.of("/livez", "/healthz", "/readyz")) {
+            assertThat(rig.send(HttpRequest.of("OPTIONS", probe, Rig.OPERATOR, new byte[0]))
+                            .status())
+                    .isEqualTo(rig.get(probe).status());
+        }
+        assertThat(rig.send(HttpRequest.of("OPTIONS", "/v1/orders", Rig.OPERATOR, new byte[0]))
+                        .status())
+                .isEqualTo(405);
+    }
+
+    @Test
     void everyRouteTakesTheKeysThatItsDescriptionNames() {
         for (Route route : rig.api.routes()) {
             List<String> roles = OpenApi.operation(route)

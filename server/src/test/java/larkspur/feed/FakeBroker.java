@@ -8,13 +8,16 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
 import org.apache.kafka.common.message.InitProducerIdResponseData;
+import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.message.ProduceResponseData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.ByteBufferAccessor;
 import org.apache.kafka.common.requests.ApiVersionsResponse;
 import org.apache.kafka.common.requests.RequestHeader;
 import org.apache.kafka.common.requests.RequestUtils;
@@ -27,6 +30,9 @@ final class FakeBroker implements AutoCloseable {
     static final String TOPIC = "orders";
 
     private static final Uuid TOPIC_ID = new Uuid(7, 7);
+
+    /** What each request for metadata has allowed. */
+    final List<Boolean> mayCreateTopics = new CopyOnWriteArrayList<>();
 
     private final ServerSocket server = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
     /** A broker's id is its port. */
@@ -65,7 +71,12 @@ final class FakeBroker implements AutoCloseable {
             var in = new DataInputStream(caller.getInputStream());
             var out = new DataOutputStream(caller.getOutputStream());
             while (!server.isClosed()) {
-                RequestHeader asked = RequestHeader.parse(ByteBuffer.wrap(in.readNBytes(in.readInt())));
+                ByteBuffer request = ByteBuffer.wrap(in.readNBytes(in.readInt()));
+                RequestHeader asked = RequestHeader.parse(request);
+                if (asked.apiKey() == ApiKeys.METADATA) {
+                    mayCreateTopics.add(new MetadataRequestData(new ByteBufferAccessor(request), asked.apiVersion())
+                            .allowAutoTopicCreation());
+                }
                 ResponseHeader header = asked.toResponseHeader();
                 ByteBuffer answer = RequestUtils.serialize(
                         header.data(), header.headerVersion(), answerTo(asked.apiKey()), asked.apiVersion());

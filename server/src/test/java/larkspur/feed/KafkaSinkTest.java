@@ -61,6 +61,21 @@ class KafkaSinkTest {
         }
     }
 
+    @Test
+    void noBrokerIsAskedToCreateTheTopic() throws Exception {
+        try (FakeBroker broker = new FakeBroker()) {
+            var found = new CompletableFuture<Object>();
+            KafkaSink sink = new KafkaSink(
+                    new FeedSettings("127.0.0.1:" + broker.port(), FakeBroker.TOPIC, "max.block.ms=60000"));
+
+            sink.locate(found::complete, found::complete);
+
+            assertThat(found.get()).isNotInstanceOf(String.class);
+            assertThat(broker.mayCreateTopics).containsOnly(false);
+            sink.close();
+        }
+    }
+
     private static void answerAll(ServerSocket server, String answer) {
         while (!server.isClosed()) {
             try (Socket caller = server.accept()) {

@@ -60,6 +60,10 @@ class SettingsEditorTest {
         'backlog_limit': '9000'             | backlog_limit must be a whole number
         'retry_budget': 'soon'              | retry_budget must be a duration
         'call_timeout': '0s'                | call_timeout must be more than zero
+        'call_timeout': '10ms'              | call_timeout must be at least
+        'repair_after': '60ms'              | repair_after must be at least
+        'backup_keep': '6M'                 | backup_keep needs a clear unit
+        'archive_after': '7'                | archive_after needs a clear unit
         'operator_key': ''                  | must both be set
         'storefront_key': 'two words'       | storefront_key must be visible ASCII
         'storefront_key': 'secret'          | must differ

@@ -200,7 +200,10 @@ final class Fleet {
     /** Replaces the disk of a node that is down, and marks it as {@code larkspur restore} does if the restore is announced. */
     void putBack(int node, SimulatedDisk copy, boolean announced) {
         cluster.disk(node).restore(copy);
-        unsent.addAll(changed);
+        // A folder from the continuous backup has the latest settings, and has not numbered them yet.
+        if (!changed.isEmpty() && MapFile.load(cluster.disk(node)).getSettings().getNumber() > 0) {
+            unsent.addAll(changed);
+        }
         if (announced) {
             RestoreCount.mark(cluster.disk(node));
         }

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -13,11 +15,13 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
+import larkspur.api.Topology;
 import larkspur.api.v1.NodeReport;
 import larkspur.archive.StoreAddress;
 import larkspur.backup.BackupFiles;
 import larkspur.backup.BackupSettings;
 import larkspur.backup.Restore;
+import larkspur.directory.ClusterId;
 import larkspur.load.v1.Exchange;
 import larkspur.load.v1.SeenOrder;
 import larkspur.simulation.BackupStore.Trouble;
@@ -329,6 +333,95 @@ class BackupTest {
             shop.awaitRecovery();
             assertWhole(shop, unheard);
         });
+    }
+
+    @Test
+    void aRestoreToAnEarlierTimeUndoesNoLaterChangeOfTheSettings() {
+        Shop.run(shop -> {
+            turnOn(shop, WEEK, false);
+            Restore.Choice earlier = before(shop, Restore.DamageHandler.REFUSE);
+            shop.idle(2);
+            assertThat(FeedTest.change(shop, Map.of("key_window", "9h", "backup", "/moved")))
+                    .isEqualTo(new Topology.Done());
+            shop.idle(10);
+
+            restore(shop, earlier);
+
+            assertThat(shop.get("/v1/settings").path("key_window").asString()).isEqualTo("9h");
+            assertThat(shop.get("/v1/settings").path("backup").asString()).isEqualTo("/moved");
+        });
+    }
+
+    @Test
+    void aRestoreKeepsTheHistoryForAsLongAsAnOperatorLastSaid() {
+        Shop.run(shop -> {
+            turnOn(shop, Duration.ofMinutes(1), false);
+            assertThat(FeedTest.change(shop, Map.of("backup_keep", "2160h"))).isEqualTo(new Topology.Done());
+            shop.idle(3);
+            Set<String> history = Set.copyOf(shop.world.backupStore.files().keySet());
+
+            restore(shop, Restore.Choice.LATEST);
+            shop.idle(200);
+
+            assertThat(shop.world.backupStore.files().keySet()).containsAll(history);
+        });
+    }
+
+    @Test
+    void damageAfterTheChosenTimeStopsNoRestore() {
+        Shop.run(shop -> {
+            turnOn(shop, WEEK, false);
+            shop.sell(4);
+            shop.idle(3);
+            List<String> skipped = new ArrayList<>();
+            Restore.Choice choice = before(shop, damage -> skipped.add(damage.getMessage()));
+            List<String> needed = named(shop, "/log/");
+            String restored = idOfRestored(shop, choice);
+            shop.sell(8);
+            var files = shop.world.backupStore.files();
+            List<String> later = named(shop, "/orders-1/").stream()
+                    .filter(name -> name.contains("/log/") && !needed.contains(name))
+                    .toList();
+            assertThat(later).hasSizeGreaterThan(6);
+
+            for (String segment : later) {
+                byte[] sound = files.put(segment, new byte[9]);
+                assertThat(idOfRestored(shop, choice)).isEqualTo(restored);
+                files.put(segment, sound);
+            }
+
+            // Only the first might have been early enough.
+            assertThat(skipped).containsOnly(later.getFirst() + " is damaged");
+        });
+    }
+
+    @Test
+    void aSecondRestoreOfTheSameStateMakesAnotherCluster() {
+        Shop.run(shop -> {
+            turnOn(shop, WEEK, false);
+            Restore.Choice choice = before(shop, Restore.DamageHandler.REFUSE);
+            shop.idle(2);
+            String first = idOfRestored(shop, choice);
+            shop.sell(2);
+            assertThat(idOfRestored(shop, choice)).isEqualTo(first);
+
+            restore(shop, choice);
+            shop.idle(3);
+
+            assertThat(idOfRestored(shop, choice)).isNotEqualTo(first);
+        });
+    }
+
+    private static Restore.Choice before(Shop shop, Restore.DamageHandler onDamage) {
+        return new Restore.Choice(Optional.empty(), shop.world.story.now().toEpochMilli(), onDamage);
+    }
+
+    private static String idOfRestored(Shop shop, Restore.Choice choice) {
+        try {
+            return ClusterId.load(shop.world.backups.fromStore(choice).disks().get(0));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     @Test

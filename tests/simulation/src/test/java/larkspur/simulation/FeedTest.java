@@ -487,7 +487,7 @@ class FeedTest {
                 .ask(shard, Request.newBuilder().setRead(read).build(), Duration.ofSeconds(60), _ -> {}, onFailure);
     }
 
-    private static Topology.Result change(Shop shop, Map<String, String> settings) {
+    static Topology.Result change(Shop shop, Map<String, String> settings) {
         List<Topology.Result> results = new ArrayList<>();
         shop.world.fleet.node(0).cluster().settingsAccess().change(settings, results::add);
         shop.world.simulation.runUntil(() -> !results.isEmpty(), DRAINING);

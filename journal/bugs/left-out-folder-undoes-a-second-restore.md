@@ -1,0 +1,16 @@
+# A folder that was left out of a second restore undid it
+
+**Found by** a model tester (K98).
+
+**How it showed.** The same state was restored twice, the second time on two founders of three. The third was let in, and the shard opened with its later orders and no `recover`.
+
+**Cause.** Each founder restores by itself, so the new cluster's id is derived from what was restored. Two restores of one state got one id.
+
+**Fix.** The id also covers each group's latest timeline in the store, which the first restore's recovery has raised. The newest segment would not do, since founders that rehearse beside a running cluster would each see another.
+A random id would need the operator to carry it from founder to founder.
+
+**Test.** `BackupTest.aSecondRestoreOfTheSameStateMakesAnotherCluster`.
+
+**Cost.** A founder can't be restored once the others have recovered. It starts on an empty folder instead.
+
+**What is left.** If the first restored cluster never wrote to that store, the store shows no difference, and the ids are still equal.

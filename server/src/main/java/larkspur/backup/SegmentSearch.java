@@ -1,0 +1,69 @@
+package larkspur.backup;
+
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** One bisection of a chain for its last segment that is early enough. Damage counts only where it may hide that segment. It blocks. */
+final class SegmentSearch {
+    /** Under a wrong secret no segment can be read, and a chain may have millions. */
+    private static final int MOST_PASSED_IN_SILENCE = 16;
+
+    private final Chain chain;
+    private final Restore.Choice choice;
+    private final Map<Long, DamagedBackup> damage = new HashMap<>();
+
+    SegmentSearch(Chain chain, Restore.Choice choice) {
+        this.chain = chain;
+        this.choice = choice;
+    }
+
+    /** Null if the chain has no such segment. */
+    @Nullable
+    RestorePoint run() throws IOException {
+        long end = chain.lastSegment() + 1;
+        if (end == 0) {
+            return null;
+        }
+        RestorePoint found = firstReadableIfEarly(end - 1, end);
+        if (found != null) {
+            return found;
+        }
+        long start = chain.firstSegment();
+        for (end--; start < end; ) {
+            long middle = (start + end) / 2;
+            RestorePoint early = firstReadableIfEarly(middle, end);
+            if (early == null) {
+                end = middle;
+            } else {
+                found = early;
+                start = early.segment() + 1;
+            }
+        }
+        DamagedBackup ofNext = damage.get(end);
+        if (ofNext != null) {
+            choice.onDamage().accept(ofNext);
+        } else if (found == null && start > 0) {
+            choice.onDamage()
+                    .accept(new DamagedBackup(chain.segmentPath(start - 1)
+                            + " is missing, with all before it. That time may be older than backup-keep"));
+        }
+        return found;
+    }
+
+    private @Nullable RestorePoint firstReadableIfEarly(long from, long end) throws IOException {
+        for (long number = from; number < end; number++) {
+            try {
+                RestorePoint point = RestorePoint.at(chain, number);
+                return point.state().getAtMillis() <= choice.beforeMillis() ? point : null;
+            } catch (DamagedBackup e) {
+                damage.put(number, e);
+                if (damage.size() > MOST_PASSED_IN_SILENCE) {
+                    choice.onDamage().accept(e);
+                }
+            }
+        }
+        return null;
+    }
+}
