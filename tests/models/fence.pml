@@ -93,7 +93,7 @@ hidden byte j, ok, a, b, touch;
 #ifdef ONE_FENCE_FOR_NOTES
 #define MAY_NOTE(p) G.holds[p]
 #else
-#define MAY_NOTE(p) (BOTH || G.holds[p] && !G.begun)
+#define MAY_NOTE(p) (BOTH || G.holds[p] && (p == PAY || !G.begun))   /* payment's fence bars a rival's capture */
 #endif
 #ifdef NO_REFUSAL
 #define PASSES(p, f) true

@@ -73,8 +73,12 @@ final class EventFormat {
             case OrderCancelled(boolean moving) ->
                 out.getOrderCancelledBuilder().setMoving(moving);
             case PaymentStopped _ -> out.getPaymentStoppedBuilder();
-            case ShipmentNoteWanted(String note, long total, String currency) ->
-                out.getShipmentNoteWantedBuilder().setNote(note).setTotal(total).setCurrency(currency);
+            case ShipmentNoteWanted(String note, long total, String currency, boolean charged) ->
+                out.getShipmentNoteWantedBuilder()
+                        .setNote(note)
+                        .setTotal(total)
+                        .setCurrency(currency)
+                        .setCharged(charged);
             case ShipmentNoted(String note) -> out.getShipmentNotedBuilder().setNote(note);
             case RefundWanted(Refund refund, String currency) ->
                 out.getRefundWantedBuilder().setRefund(refund).setCurrency(currency);
@@ -196,7 +200,8 @@ final class EventFormat {
             case PAYMENT_STOPPED -> new PaymentStopped();
             case SHIPMENT_NOTE_WANTED -> {
                 var wanted = in.getShipmentNoteWanted();
-                yield new ShipmentNoteWanted(wanted.getNote(), wanted.getTotal(), wanted.getCurrency());
+                yield new ShipmentNoteWanted(
+                        wanted.getNote(), wanted.getTotal(), wanted.getCurrency(), wanted.getCharged());
             }
             case SHIPMENT_NOTED -> new ShipmentNoted(in.getShipmentNoted().getNote());
             case REFUND_WANTED ->

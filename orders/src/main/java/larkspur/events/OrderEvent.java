@@ -19,7 +19,10 @@ import larkspur.spi.v1.OutageClock;
 public sealed interface OrderEvent extends Message.Payload {
     // From intake.
     /** The order has an item that may be sold out, so the warehouse is asked before the card is touched. */
-    record CheckWanted(long total, String currency, ByteString keyDigest) implements OrderEvent {}
+    record CheckWanted(long total, String currency, ByteString keyDigest) implements OrderEvent {
+        /** For how long after its acceptance an order waits for the answer. */
+        public static final long PATIENCE_MILLIS = 1000;
+    }
 
     record OrderPlaced(long total, String currency, String paymentToken, ByteString keyDigest) implements OrderEvent {}
 
@@ -105,7 +108,7 @@ public sealed interface OrderEvent extends Message.Payload {
      *
      * @param note names the series of its keys
      */
-    record ShipmentNoteWanted(String note, long total, String currency) implements OrderEvent {}
+    record ShipmentNoteWanted(String note, long total, String currency, boolean charged) implements OrderEvent {}
 
     // From payment. A reference is the provider's name for the payment, or "" if it gave none.
     record PaymentAuthorized(long holdExpiresAt, String reference) implements OrderEvent {}

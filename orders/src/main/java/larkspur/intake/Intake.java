@@ -74,7 +74,7 @@ public final class Intake implements RequestHandler<Request, Reply> {
 
     private final BulkJobs jobs;
     private final ArchiveRequests archiveRequests;
-    private final Optional<Recoverable> recovery = Optional.of(new OrderRecovery());
+    private final Optional<Recoverable> recovery = Optional.of(new OrderRecovery(BulkJobs::stopAll));
     private Duration keyWindow;
     private boolean hasArchive;
 
@@ -337,7 +337,7 @@ public final class Intake implements RequestHandler<Request, Reply> {
     @Override
     public boolean awaitsBackup(Request request) {
         return switch (request.getKindCase()) {
-            case PLACE, REPLAY, CANCEL, DISMISS, REFUND, ADD_SHIPMENT, ERASE, START_JOB -> true;
+            case PLACE, REPLAY, CANCEL, DISMISS, REFUND, ADD_SHIPMENT, ERASE, START_JOB, STOP_JOB -> true;
             default -> false;
         };
     }

@@ -18,8 +18,8 @@ final class ShipmentNoteCalls implements SideCalls {
     @Override
     public void subscribe(Reactions reactions) {
         reactions.on(ShipmentNoteWanted.class, (work, wanted) -> {
-            // A confirmed order's calls need the fences at both providers.
-            CallRequest note = CallRequest.toNote(Decision.SHIPMENT, ByteString.EMPTY, true)
+            // An old copy's confirmation may not stand, so both providers must vouch for it. A capture always does.
+            CallRequest note = CallRequest.toNote(Decision.SHIPMENT, ByteString.EMPTY, !wanted.charged())
                     .withTotal(wanted.total(), wanted.currency());
             CallKey key = CallKey.firstOf(work.tx().timeline(), wanted.note());
             work.tx().call(work.subject(), new Call(Operation.UNBOOK, note, key, work.replay(), false, 0));

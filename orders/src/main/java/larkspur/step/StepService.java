@@ -51,6 +51,8 @@ import org.jspecify.annotations.Nullable;
 /** Makes a service of a step's rules, by adding what every step does when it is delayed, parked or replayed. */
 public final class StepService implements Caller {
     private static final int WAITS_AT_A_TIME = 200;
+    /** A note has had about five tries by then, so a proxy's passing fault makes no work for an operator. */
+    private static final Duration NOTE_PATIENCE = Duration.ofSeconds(30);
 
     private final StepRules rules;
     private final StepLayout layout;
@@ -203,6 +205,16 @@ public final class StepService implements Caller {
         return isNote(call);
     }
 
+    /** The letter only tells an operator. The note is still tried, and a replay clears the letter. */
+    @Override
+    public void onInsisting(Transaction tx, Subject subject, Call call, String error, Duration failingFor) {
+        if (failingFor.compareTo(NOTE_PATIENCE) >= 0) {
+            String letter = "a note was turned down, and is still being tried: " + error;
+            new OrderWork(tx, subject, call.replay())
+                    .publish(new FollowUpParked(rules.step(), Reason.PROCESSING_ERROR, letter));
+        }
+    }
+
     private static boolean isNote(Call call) {
         return CallRequest.in(call).reason() != null;
     }
@@ -210,6 +222,12 @@ public final class StepService implements Caller {
     @Override
     public boolean hasWithdrawn(Object state) {
         return ((StepState) state).cancellation() != Cancellation.NOT_CANCELLED;
+    }
+
+    /** Until the cancellation has its note the order is still open, and must read stuck when its budget is spent. */
+    @Override
+    public boolean holdsBack(Object state) {
+        return ((StepState) state).cancellation() == Cancellation.STOPPED;
     }
 
     /** While an authorization waits, there is no hold that its withdrawal would free. */

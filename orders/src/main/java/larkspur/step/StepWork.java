@@ -6,6 +6,7 @@ import java.util.Optional;
 import java.util.Set;
 import larkspur.events.CallRequest;
 import larkspur.events.Decision;
+import larkspur.events.Effect;
 import larkspur.events.Holds;
 import larkspur.events.Operation;
 import larkspur.events.OrderEvent;
@@ -33,9 +34,6 @@ import org.jspecify.annotations.Nullable;
  * has no state of the order by then will never be started, and need remember nothing.
  */
 public final class StepWork {
-    /** A stock check's deadline. It is long after intake has stopped waiting, whatever the providers' clocks say. */
-    private static final long CHECK_LIFE_MILLIS = 60_000;
-
     private final OpenStep step;
     private final @Nullable Message cause;
     private final Set<Integer> startTypes;
@@ -71,10 +69,10 @@ public final class StepWork {
         new Undoing(step).end();
     }
 
-    /** Asks whether the order's goods are in stock. Nothing depends on an answer, so the call is dropped in the end. */
+    /** Asks whether the order's goods are in stock. The call is dropped once intake has stopped waiting, since the order may then finish, and be erased. */
     public void check(CheckWanted wanted) {
         CallRequest request = CallRequest.toPay(wanted.total(), wanted.currency(), "", wanted.keyDigest());
-        long deadline = step.tx.knowsProviderTime(step.subject) ? step.providerMillis() + CHECK_LIFE_MILLIS : 0;
+        long deadline = step.providerMillis() + CheckWanted.PATIENCE_MILLIS;
         step.submit(step.newCall(Operation.CHECK, request).asking(request, deadline));
     }
 
@@ -116,9 +114,11 @@ public final class StepWork {
     /** Has the provider take a note of a decision, by an undo of a key that was never used. */
     public void note(NoteWanted wanted) {
         heed(wanted);
+        // Intake may not have heard yet that shipping has begun.
+        boolean mayBeBooked = wanted.mayBeBooked() || (step.rules.effect() == Effect.BOOKING && step.state != null);
         step.submit(step.newCall(
                 step.rules.effect().undo,
-                CallRequest.toNote(wanted.decision(), wanted.keyDigest(), wanted.mayBeBooked())
+                CallRequest.toNote(wanted.decision(), wanted.keyDigest(), mayBeBooked)
                         .withTotal(wanted.total(), wanted.currency()),
                 wanted.decision().noteKey(step.tx.timeline(), wanted.number(), wanted.steps())));
     }

@@ -333,6 +333,23 @@ class ClientKeysTest {
         assertThat(rowsOf('k')).isOne();
     }
 
+    @Test
+    void aKeyFromAFastClockMakesOneOrderUnderAShortWindow() {
+        Duration window = Duration.ofMinutes(1);
+        bench.intakeRules.setLimits(10_000, window);
+        String key = datedKey(bench.wallMillis + Duration.ofMinutes(10).toMillis(), 1);
+        archive(finish(key));
+
+        for (int windows = 0; windows < 15; windows++) {
+            bench.wallMillis += window.toMillis();
+            passMillis(window.toMillis());
+            assertThat(bench.place("ada", key, "tok").hasOrder()).isFalse();
+        }
+
+        assertThat(bench.place("ada", key, "tok").getRefusal()).isEqualTo(Refusal.KEY_EXPIRED);
+        assertThat(bench.place(datedKey(bench.wallMillis, 2)).getId()).isNotEmpty();
+    }
+
     /** Release 0.1.0 moved a final order's key to the current epoch, and left no digest in the order. */
     private void fileKeysAsTheEarlierRelease(List<Order> orders) {
         ByteString epoch =

@@ -8,6 +8,7 @@ import larkspur.intake.v1.Order;
 import larkspur.intake.v1.Refusal;
 import larkspur.intake.v1.Request;
 import larkspur.spi.Bytes;
+import larkspur.spi.v1.Verdict;
 import larkspur.step.v1.StepRow;
 import org.junit.jupiter.api.Test;
 
@@ -88,6 +89,36 @@ class NewPaymentTokenTest {
 
         assertThat(bench.read(order).getCharge()).isEqualTo(Charge.FAILED);
         assertThat(bench.payment.calls).isEmpty();
+    }
+
+    @Test
+    void aChargeNeverShowsTheReferenceOfTheHoldThatWasReplaced() {
+        Order order = bench.place("key");
+        bench.payment.answer(Verdict.newBuilder().setResult("authorized").setReceipt("old"));
+        bench.stock.answer("reserved");
+        bench.shipping.answer("booked");
+        bench.payment.answer("no_hold");
+        bench.ask(replay(order, "tok_new"));
+        bench.payment.answer("nothing");
+        RulesBench.Sent renewal = bench.payment.calls.removeFirst();
+        bench.payment
+                .caller()
+                .onVerdict(
+                        bench.payment,
+                        renewal.subject(),
+                        renewal.call(),
+                        Verdict.newBuilder()
+                                .setResult("authorized")
+                                .setReceipt("new")
+                                .build());
+        bench.intake.park(bench.intake.waitingSenders().getFirst().remove());
+
+        bench.payment.answer("captured");
+        assertThat(bench.read(order).getPaymentReference()).isEmpty();
+
+        bench.ask(replay(order, ""));
+        bench.intake.hear(bench.intake.redelivered.remove());
+        assertThat(bench.read(order).getPaymentReference()).isEqualTo("new");
     }
 
     private Order refuseCapture() {

@@ -6,9 +6,12 @@ import java.util.List;
 import java.util.stream.IntStream;
 import larkspur.events.CallRequest;
 import larkspur.events.Decision;
+import larkspur.events.OrderEvent.ShipmentCancelled;
+import larkspur.events.OrderWork;
 import larkspur.intake.orders.HistoryEntries;
 import larkspur.intake.v1.Charge;
 import larkspur.intake.v1.HistoryEntry;
+import larkspur.intake.v1.Hold;
 import larkspur.intake.v1.Job;
 import larkspur.intake.v1.Order;
 import larkspur.intake.v1.PendingChange;
@@ -20,6 +23,7 @@ import larkspur.intake.v1.Status;
 import larkspur.intake.v1.Verb;
 import larkspur.orders.RulesBench.Sent;
 import larkspur.spi.CallKey;
+import larkspur.spi.Subject;
 import larkspur.spi.v1.Envelope;
 import larkspur.spi.v1.Verdict;
 import org.junit.jupiter.api.Test;
@@ -209,6 +213,51 @@ class NotesTest {
         bench.shipping.takeNotes();
         assertThat(run(start)).extracting(Job::getState, Job::getDone).containsExactly(Job.State.FINISHED, 200L);
         assertThat(orders).map(order -> bench.read(order).getStatus()).containsOnly(Status.CANCELLED);
+    }
+
+    @Test
+    void aHoldWhoseVoidWasDismissedIsNotCalledReleased() {
+        Order order = bench.place("key");
+        bench.payment.answer("authorized");
+        bench.stock.answer("out_of_stock");
+        Subject subject = bench.payment.calls.getFirst().subject();
+        bench.payment.refuse("400");
+        bench.deliverAll();
+        bench.decide(dismiss(order));
+
+        // A cancellation that has crossed the rejection ends the order a second time.
+        new OrderWork(bench.shipping, subject, 0).publish(new ShipmentCancelled());
+        bench.deliverAll();
+
+        assertThat(bench.read(order).getHold()).isEqualTo(Hold.UNKNOWN);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aMovingOrdersNoteAtTheWarehouseNeedsBothFencesOnlyOnceShippingHasBegun(boolean begun) {
+        Order order = bench.place("key");
+        bench.payment.answer("authorized");
+        if (begun) {
+            Sent reserve = bench.stock.calls.removeFirst();
+            bench.stock
+                    .caller()
+                    .onVerdict(
+                            bench.stock,
+                            reserve.subject(),
+                            reserve.call(),
+                            Verdict.newBuilder().setResult("reserved").build());
+            bench.shipping.hear(bench.shipping.waitingSenders().getFirst().remove());
+        }
+
+        bench.ask(cancel(order));
+        bench.deliverAll();
+
+        assertThat(bench.payment.notes())
+                .map(sent -> sent.call().needsBothFences())
+                .containsExactly(false);
+        assertThat(bench.shipping.notes())
+                .map(sent -> sent.call().needsBothFences())
+                .containsExactly(begun);
     }
 
     private Job run(Request.Builder start) {

@@ -2,6 +2,7 @@ package larkspur.orders;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;
@@ -13,12 +14,15 @@ import larkspur.intake.orders.HistoryEntries;
 import larkspur.intake.v1.AddShipment;
 import larkspur.intake.v1.Charge;
 import larkspur.intake.v1.HistoryEntry.Outcome;
+import larkspur.intake.v1.Job;
 import larkspur.intake.v1.Order;
 import larkspur.intake.v1.OrderName;
 import larkspur.intake.v1.RefundOrder;
 import larkspur.intake.v1.Refusal;
 import larkspur.intake.v1.Request;
 import larkspur.intake.v1.Shipment;
+import larkspur.intake.v1.StartJob;
+import larkspur.intake.v1.Verb;
 import larkspur.orders.RulesBench.Place;
 import larkspur.orders.RulesBench.Sent;
 import larkspur.spi.Message;
@@ -34,6 +38,8 @@ class RecoveredChangesTest {
     private final RulesBench bench = new RulesBench(1, 1000);
     private final Order order = bench.place("key");
     private final OrderName name = RulesBench.nameOf(order);
+    private final RecoveryRules rules =
+            (RecoveryRules) bench.intakeRules.recovery().orElseThrow();
     private final List<Verdict> ledger = new ArrayList<>();
 
     @Test
@@ -182,6 +188,20 @@ class RecoveredChangesTest {
                 .containsExactly("RA644000001RU", "RA718230455RO");
     }
 
+    @Test
+    void aJobThatWasRunningInTheBackupIsStopped() {
+        bench.payment.abandon(false);
+        Request.Builder start = Request.newBuilder()
+                .setStartJob(StartJob.newBuilder().setId("j").setVerb(Verb.CANCEL));
+        bench.ask(start);
+
+        rules.takeParked(bench.intake, ByteString.EMPTY, false);
+        bench.upkeep();
+
+        assertThat(bench.ask(start).getJobs().getJobs(0).getState()).isEqualTo(Job.State.STOPPED);
+        assertThat(bench.read(order).getPendingChangesList()).isEmpty();
+    }
+
     private void reserve() {
         answer(bench.payment, "authorized");
         answer(bench.stock, "reserved");
@@ -257,7 +277,6 @@ class RecoveredChangesTest {
 
     /** Drops all calls and intake's undelivered events, as the engine does, and has the order decided from the ledger. */
     private void recover() {
-        RecoveryRules rules = (RecoveryRules) bench.intakeRules.recovery().orElseThrow();
         Subject subject = new Subject(
                 OrderRef.parse(name.getCustomer(), name.getId()).orElseThrow().key());
         bench.timeline++;

@@ -35,6 +35,7 @@ final class Call {
     private @Nullable String leader;
     private @Nullable Headers added;
     private boolean operators;
+    private boolean bodyRead;
     private boolean secretHolders;
     private long heldNanos;
     private @Nullable Runnable lastCheck;
@@ -178,8 +179,21 @@ final class Call {
         return !new String(exchange.request().body(), UTF_8).matches("\\s*+(\\{\\s*+}\\s*+)?");
     }
 
+    /** For a request that is turned away before its body is parsed. */
+    void skipBody() {
+        bodyRead = true;
+    }
+
+    /** A field that nobody has read may be one that narrows the request, such as a dry run or a list of lines. */
+    void refuseUnreadBody() {
+        if (!bodyRead && exchange.request().body().length > 0 && hasFields()) {
+            throw Problem.invalid("body", "must be empty, since this request takes no fields");
+        }
+    }
+
     /** A body with no content type is taken for JSON. A charset is ignored, as RFC 8259 says. */
     JsonInput json() {
+        bodyRead = true;
         String type = headers().get("content-type");
         if (type != null && !type.equals(JSON) && !type.split(";", 2)[0].trim().equalsIgnoreCase(JSON)) {
             throw unsupported("Content-Type", JSON, type);

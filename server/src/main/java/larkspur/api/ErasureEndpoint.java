@@ -14,9 +14,6 @@ record ErasureEndpoint(Loop loop, Shards shards) {
     Runnable erase(Call call) {
         ErasureStep first =
                 ErasureStep.newBuilder().setCustomer(call.customer()).build();
-        if (call.hasFields()) {
-            throw Problem.invalid("body", "must be empty, since an erasure takes all of the customer's orders");
-        }
         return () -> LatestAction.find(loop, shards, latest -> send(call, first, latest));
     }
 

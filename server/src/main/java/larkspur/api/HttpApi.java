@@ -178,6 +178,9 @@ public final class HttpApi implements HttpHandler {
                 call.checkBeforeAnswer(() -> guard.check(call, route));
             }
             Runnable endpoint = route.endpoint().prepare(call);
+            if (route.access() != Access.ANYONE) {
+                call.refuseUnreadBody();
+            }
             Runnable prepared = route.access() == OPERATOR ? () -> runWithinBudget(call, route, endpoint) : endpoint;
             work = route.method().equals("GET") ? prepared : () -> lateWrites.run(call, prepared);
         } catch (Guard.InDoubt doubt) {

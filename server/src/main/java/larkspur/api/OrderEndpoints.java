@@ -53,6 +53,7 @@ final class OrderEndpoints {
         // Overload is checked before the body is parsed, since parsing would double the cost of a refusal.
         Optional<Duration> spell = shards.overloadedFor(call);
         if (spell.isPresent()) {
+            call.skipBody();
             return () -> call.shed(spell.get());
         }
         String customer = call.customer();

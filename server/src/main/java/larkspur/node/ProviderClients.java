@@ -82,7 +82,7 @@ final class ProviderClients {
 
         private void connect() {
             ClientLimits limits =
-                    ClientLimits.ofProviderRegion(provider.in(cluster).size());
+                    ClientLimits.ofProviderRegion(provider.in(cluster).size()).withLongLookUps();
             connections = new Http2Client(loop, url, access.trust(), limits);
             client = watch.watch(provider, index, access.withKey(provider, connections));
         }

@@ -173,7 +173,7 @@ public final class HttpProvider implements Provider {
                         result -> callback.accept(
                                 result instanceof HttpResponse response
                                         ? answerToLookUp(response, reader)
-                                        : unanswered(LOOK_UP, result)));
+                                        : unansweredLookUp(result)));
     }
 
     /**
@@ -183,6 +183,13 @@ public final class HttpProvider implements Provider {
     private Duration patienceFor(Call call) {
         int doublings = Math.clamp(Math.min(call.replay(), call.key().tries() - 1), 0, MOST_DOUBLINGS);
         return doublings == 0 ? timeout : timeout.multipliedBy(1L << doublings);
+    }
+
+    /** A look-up never shrinks, so one that is too large is this order's trouble, and no outage. */
+    private static Answer unansweredLookUp(HttpClient.Result failure) {
+        return failure instanceof HttpClient.InDoubt doubt && doubt.wasTooLarge()
+                ? new Unusable(LOOK_UP + ": " + doubt.cause())
+                : unanswered(LOOK_UP, failure);
     }
 
     private static Answer unanswered(String path, HttpClient.Result failure) {

@@ -1,10 +1,12 @@
 package larkspur.api;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static larkspur.api.Rig.assertProblem;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.swagger.v3.parser.OpenAPIV3Parser;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import larkspur.transport.Headers;
 import larkspur.transport.HttpRequest;
@@ -134,6 +136,32 @@ class RoutesTest {
                         "larkspur_http_requests_seconds_count{method=\"POST\",route=\"/v1/customers/{customer}/orders\",status=\"202\"} 2")
                 .contains("_sum{method=\"GET\",route=\"/v1/customers/{customer}/orders/{id}?wait\",status=\"503\"} 5.0")
                 .doesNotContain("alice");
+    }
+
+    @Test
+    void noRouteIgnoresABody() {
+        for (Route route : rig.api.routes()) {
+            if (route.access() != Access.ANYONE && !OpenApi.operation(route).has("requestBody")) {
+                String path = String.join("/", route.segments()).replace("{customer}", "x");
+                String id = Map.of(
+                                "nodes",
+                                "1",
+                                "replays",
+                                "replay_1",
+                                "cancellations",
+                                "cancel_1",
+                                "dismissals",
+                                "dismiss_1")
+                        .getOrDefault(route.segments().get(2), "x");
+                HttpResponse response = rig.send(HttpRequest.of(
+                        route.method(), path.replace("{id}", id), Rig.OPERATOR, "{\"dry_run\": true}".getBytes(UTF_8)));
+
+                assertThat(response.status())
+                        .as(route.name())
+                        .isIn(route.method().equals("GET") ? List.of(400, 404) : List.of(400));
+                assertThat(rig.cluster.asked).as(route.name()).isEmpty();
+            }
+        }
     }
 
     private static Stream<JsonNode> integersWithoutAFormat(JsonNode node) {

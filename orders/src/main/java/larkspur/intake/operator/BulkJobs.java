@@ -122,6 +122,12 @@ public final class BulkJobs {
         return read(tx, id);
     }
 
+    public static void stopAll(Transaction tx) {
+        book(tx).getEntriesList().stream()
+                .filter(BulkJobs::isRunning)
+                .forEach(entry -> stop(tx, entry.getJob().getSpec().getId()));
+    }
+
     private static Reply.Builder read(Transaction tx, String id) {
         return read(tx, id, List.of());
     }

@@ -86,14 +86,15 @@ public final class ClientKeys {
         }
     }
 
-    static void open(Transaction tx, Key key, long stamp) {
+    /** A key that is dated ahead is kept that much longer, so that it looks old by the time that it is dropped. */
+    static void open(Transaction tx, Key key, long stamp, long leadMillis) {
         Tables.CLIENT_KEYS.insert(
                 tx,
                 key.row(),
                 KeyRow.newBuilder()
                         .setStamp(stamp)
                         .setTokenDigest(key.tokenDigest())
-                        .setAcceptedElapsedMillis(tx.elapsedMillis())
+                        .setAcceptedElapsedMillis(tx.elapsedMillis() + leadMillis)
                         .build());
     }
 

@@ -24,7 +24,17 @@ final class DatedKeys {
         }
         long newestMillis = Math.min(
                 Stamps.millis(droppedStamp) + CLOCK_LEAD.toMillis(), tx.wallMillis() - KeyEpochs.droppedAgeMillis(tx));
-        return UUID_V7.matcher(key).matches() && millisOf(key) <= newestMillis;
+        return isDated(key) && millisOf(key) <= newestMillis;
+    }
+
+    /** How far the key is dated ahead of this leader's clock, up to the allowed lead. */
+    static long leadMillis(Transaction tx, String key) {
+        return isDated(key) ? Math.clamp(millisOf(key) - tx.wallMillis(), 0, CLOCK_LEAD.toMillis()) : 0;
+    }
+
+    /** Every order passes here, and the version's digit spares most other keys the pattern. */
+    private static boolean isDated(String key) {
+        return key.startsWith("-7", 13) && UUID_V7.matcher(key).matches();
     }
 
     /** The first twelve hexadecimal digits, which a hyphen divides after the eighth. */

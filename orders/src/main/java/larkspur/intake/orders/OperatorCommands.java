@@ -27,7 +27,9 @@ public final class OperatorCommands {
             case REPLAY -> replay(order, paymentToken);
             case CANCEL -> cancel(order);
             case DISMISS ->
-                isDismissible(state) ? wish(order, Decision.DISMISSED) : Optional.of(Refusal.NOT_DISMISSIBLE);
+                state.wishes(Decision.DISMISSED) || isDismissible(state)
+                        ? wish(order, Decision.DISMISSED)
+                        : Optional.of(Refusal.NOT_DISMISSIBLE);
             case STOP, ERASE, UNRECOGNIZED ->
                 throw new IllegalArgumentException(verb + " is nothing to do to an order");
         };

@@ -5,6 +5,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import larkspur.events.Decision;
 import larkspur.events.Effect;
@@ -55,6 +56,12 @@ public final class OrderRecovery implements RecoveryRules {
         LOST_AND_AUTHORIZED,
         AUTHORIZED,
         CONFIRMED
+    }
+
+    private final Consumer<Transaction> stopJobs;
+
+    public OrderRecovery(Consumer<Transaction> stopJobs) {
+        this.stopJobs = stopJobs;
     }
 
     @Override
@@ -163,6 +170,10 @@ public final class OrderRecovery implements RecoveryRules {
     @Override
     public Optional<ByteString> takeParked(Transaction tx, ByteString from, boolean doubted) {
         UnlistedChanges.noteIfUnlisted(tx);
+        if (from.isEmpty() && !RecoveryRow.read(tx).getUpgrading()) {
+            // An operator may have stopped a job in the lost history, and no provider would know.
+            stopJobs.accept(tx);
+        }
         List<DeadLetters.Filed> letters =
                 DeadLetters.find(tx, DeadLetterFilter.getDefaultInstance(), from, LETTERS_AT_A_TIME);
         for (DeadLetters.Filed letter : letters) {

@@ -6,6 +6,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
+import larkspur.events.Decision;
 import larkspur.events.Events;
 import larkspur.events.OrderEvent;
 import larkspur.events.OrderEvent.FollowUpParked;
@@ -102,8 +103,14 @@ public final class Progress {
 
     /** Intake itself could not handle an event. */
     public static void parkedHere(Transaction tx, Message event, String error) {
-        Events.refuseToParkNote(event);
         StoredOrder order = StoredOrder.get(tx, event.subject());
+        // A cancellation is the way out for an order whose events fail. An open order has no other note, so the type
+        // says all.
+        if (event.type() == Events.typeOf(Noted.class) && order.state().wishes(Decision.CANCELLED)) {
+            Wishes.carryOut(order);
+            return;
+        }
+        Events.refuseToParkNote(event);
         order.change(state -> {
             DeadLetters.file(order, state, Step.DONE, Reason.PROCESSING_ERROR, error, false);
             if (DECISIVE.contains(event.type()) && !isStale(order, event.replay())) {
@@ -196,11 +203,24 @@ public final class Progress {
                     letter -> letter.getStep() == Step.PAYMENT && letter.getReason() == Reason.PROVIDER_REFUSED);
             state.charge = Charge.CHARGED;
             state.hold = Hold.HELD;
+            if (state.replays.count() > 0
+                    && History.has(state, Step.DONE, Outcome.REPLAYED)
+                    && hasMissedRenewal(order)) {
+                state.paymentReference = "";
+            }
         });
     }
 
+    /** Whether the news of a new hold has failed, so that the order still has the reference of the hold before it. */
+    private static boolean hasMissedRenewal(StoredOrder order) {
+        int renewed = Events.typeOf(HoldRenewed.class);
+        return order.tx().parked(order.subject().key()).stream().anyMatch(event -> event.getType() == renewed)
+                || order.tx().isRetrying(order.subject().key(), Set.of(renewed));
+    }
+
     private static void holdReleased(StoredOrder order) {
-        if (order.state().hold != Hold.NONE) {
+        // Payment forgets a hold whose void was dismissed, and would then say that it has none.
+        if (order.state().hold != Hold.NONE && !order.state().trouble.dismissed()) {
             order.change(state -> {
                 History.add(state, Step.PAYMENT, Outcome.HOLD_RELEASED, order.age());
                 state.hold = Hold.NONE;

@@ -6,6 +6,7 @@ import java.util.stream.Stream;
 import larkspur.events.OrderEvent.ShipmentNoteWanted;
 import larkspur.events.OrderEvent.ShipmentNoted;
 import larkspur.intake.v1.AddShipment;
+import larkspur.intake.v1.Charge;
 import larkspur.intake.v1.Refusal;
 import larkspur.intake.v1.Reply;
 import larkspur.intake.v1.Shipment;
@@ -114,7 +115,8 @@ public final class Shipments {
 
     private static void ask(StoredOrder order, String note) {
         String series = ShipmentNotes.seriesOf(note, order.state().shipments.size());
-        order.publish(new ShipmentNoteWanted(series, order.state().total, order.currency()));
+        order.publish(new ShipmentNoteWanted(
+                series, order.state().total, order.currency(), order.state().charge == Charge.CHARGED));
     }
 
     private static Optional<Shipment> find(List<Shipment> shipments, Shipment sameKey) {

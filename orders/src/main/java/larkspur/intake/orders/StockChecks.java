@@ -22,7 +22,6 @@ import larkspur.spi.Transactions;
  * that its goods are in stock, or has taken too long to say. So a check can reject an order, but never makes one stuck.
  */
 public final class StockChecks {
-    private static final long PATIENCE_MILLIS = 1000;
     private static final int AT_A_TIME = 200;
 
     private final SoldOutSkus soldOut = new SoldOutSkus();
@@ -68,7 +67,7 @@ public final class StockChecks {
         store.attempt(tx -> {
             Tables.AWAITED_CHECKS.lenient().scan(tx, ByteString.EMPTY, ByteString.EMPTY, (key, row) -> {
                 OrderRef order = new OrderRef(key.substring(Long.BYTES));
-                boolean due = tx.elapsedMillis() - row.getAskedElapsedMillis() >= PATIENCE_MILLIS;
+                boolean due = tx.elapsedMillis() - row.getAskedElapsedMillis() >= CheckWanted.PATIENCE_MILLIS;
                 if (due && UndecidedOrders.find(tx, order) == null) {
                     overdue.add(order);
                 }

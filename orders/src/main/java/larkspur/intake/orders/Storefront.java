@@ -85,7 +85,7 @@ public final class Storefront {
         long stamp = Stamps.next(Backlogs.lastStamp(tx), tx.wallMillis(), tx.random());
         Backlogs.countAccepted(tx, stamp);
         OrderRef ref = OrderRef.of(request.getCustomer(), stamp);
-        ClientKeys.open(tx, key, ref.stamp());
+        ClientKeys.open(tx, key, ref.stamp(), DatedKeys.leadMillis(tx, request.getIdempotencyKey()));
         PackedBasket basket = baskets.read(request.getBasket());
         StoredOrder order = StoredOrder.create(tx, ref, request, basket, ClientKeys.digestOf(key.row()), fed);
         Order view = order.show(request.getCustomer(), ref.id());
@@ -111,12 +111,23 @@ public final class Storefront {
                 .setShardsBacklogFull(backlogs.isFull(tx) ? 1 : 0);
     }
 
-    /** An order that is erased, or whose basket a restore has lost, is returned whatever the content, since a refusal would invite a new key. */
     public static Reply.Builder repeat(PlaceOrder request, Order earlier) {
-        return earlier.getBasket().equals(request.getBasket())
-                        || !PackedBasket.of(earlier.getBasket()).hasAddress()
+        return matches(request, earlier)
                 ? Reply.newBuilder().setOrder(earlier).setRepeated(true)
                 : refuse(Refusal.KEY_REUSED);
+    }
+
+    /** Compares all that the order still has. An erasure leaves its lines and money, and a restore may leave only its money, or nothing. */
+    private static boolean matches(PlaceOrder request, Order earlier) {
+        PackedBasket kept = PackedBasket.of(earlier.getBasket());
+        if (kept.lines() > 0) {
+            return earlier.getBasket()
+                    .equals(kept.hasAddress() ? request.getBasket() : PersonalData.removedFrom(request.getBasket()));
+        }
+        PackedBasket asked = PackedBasket.of(request.getBasket());
+        return kept.currency().isEmpty()
+                || (kept.currency().equals(asked.currency())
+                        && earlier.getTotal() == asked.sumOfLines() + request.getAdjustedBy());
     }
 
     public static Reply.Builder read(Transaction tx, ReadOrder request) {

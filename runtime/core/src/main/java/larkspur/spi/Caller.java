@@ -44,11 +44,19 @@ public interface Caller extends Service {
         return false;
     }
 
+    /** A call that the service insists on was turned down again, and has been failing for so long. */
+    default void onInsisting(Transaction tx, Subject subject, Call call, String error, Duration failingFor) {}
+
     /**
      * Whether a subject in this {@linkplain #layout state} no longer wants its forward call. The call is then not sent again, and ends in
      * {@link #onExpired}. A key that is in doubt is closed first, and may still yield its verdict.
      */
     default boolean hasWithdrawn(Object state) {
+        return false;
+    }
+
+    /** Whether a withdrawn call must not end yet. It is not sent, but goes on waiting, and spends its budget once it has begun to. */
+    default boolean holdsBack(Object state) {
         return false;
     }
 

@@ -30,7 +30,7 @@ final class AnswerBudget {
     @Nullable
     InDoubt append(Call call, ByteBuf piece) {
         if (call.bodyBytes + piece.readableBytes() > limits.answerBytes()) {
-            return new InDoubt("the answer is larger than " + limits.answerBytes() + " bytes");
+            return new InDoubt(InDoubt.TOO_LARGE + limits.answerBytes() + " bytes");
         }
         InDoubt failure = take(call, piece.readableBytes());
         if (failure == null) {

@@ -31,4 +31,10 @@ public record ClientLimits(int connections, long waitingBytes, int answerBytes, 
                 PROVIDER_READING_BYTES / regions,
                 PROVIDER_RESETS);
     }
+
+    /** A look-up lists every try that had no verdict, so a node lets one answer take all the room that large answers share. */
+    public ClientLimits withLongLookUps() {
+        return new ClientLimits(
+                connections, waitingBytes, (int) Math.max(answerBytes, readingBytes / 2), readingBytes, resets);
+    }
 }

@@ -23,5 +23,12 @@ public interface HttpClient {
     record NotSent(String cause) implements Result {}
 
     /** The request may have arrived, or may yet. */
-    record InDoubt(String cause) implements Result {}
+    record InDoubt(String cause) implements Result {
+        static final String TOO_LARGE = "the answer is larger than ";
+
+        /** Whether an answer came, and was over this client's limit. */
+        public boolean wasTooLarge() {
+            return cause.startsWith(TOO_LARGE);
+        }
+    }
 }

@@ -10,7 +10,6 @@ import java.util.List;
 import larkspur.load.v1.SeenOrder;
 import larkspur.load.v1.SeenRefund;
 import larkspur.platform.Loop;
-import larkspur.testkit.KnownFailure;
 import larkspur.testkit.SimulatedNetwork.Conditions;
 import larkspur.transport.HttpClient;
 import larkspur.transport.HttpResponse;
@@ -18,7 +17,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Orders that change after checkout, through outages and restores. */
 class CancelAndRefundTest {
@@ -42,7 +40,6 @@ class CancelAndRefundTest {
     }
 
     @Test
-    @ExpectedToFail(value = "Intake hears of the provider's note by an event", withExceptions = KnownFailure.class)
     void anOrderOnWhoseEventsIntakeThrowsCanBeCancelled() {
         int status = Shop.outcome(plan(false), Plant.NONE, shop -> {
             shop.world.fleet.poison().failEvents("intake", true);
@@ -59,8 +56,7 @@ class CancelAndRefundTest {
             return answered;
         });
 
-        assertThat(status).isIn(202, 503);
-        KnownFailure.of(() -> assertThat(status).isEqualTo(202));
+        assertThat(status).isEqualTo(202);
     }
 
     /** The first order's call has failed and waits for a retry. The last one's has never been tried, since the gate is shut by then. */

@@ -74,7 +74,8 @@ class ErasureTest {
             Exchange.Builder otherContent = shop.world.shoppers.newOrder(ERASED);
             otherContent.getPlaceBuilder().setKey(placed.getPlace().getKey());
 
-            assertThat(shop.decide(otherContent).getOrdersList()).containsExactly(shop.read(order));
+            assertThat(shop.decide(otherContent).getProblem()).isEqualTo("key_reused");
+            assertThat(shop.repeat(placed).getOrdersList()).containsExactly(shop.read(order));
             assertThat(shop.decide(Clients.shipping(order, "a")).getOrders(0).getErased())
                     .isTrue();
             assertThat(shop.refund(order, "return", 0).getHttpStatus()).isEqualTo(202);

@@ -122,6 +122,22 @@ record SoldOutTest(boolean apart) {
         });
     }
 
+    @Test
+    void aCheckIsNotSentOnceItsOrderHasGoneOn() {
+        run(shop -> {
+            stock(shop, 1);
+            shop.fail("refuse check");
+            buy(shop, "GONE");
+            shop.awaitRest();
+            int calls = shop.world.providers.calls().size();
+
+            shop.heal();
+            shop.idle(30);
+
+            assertThat(shop.world.providers.calls()).hasSize(calls);
+        });
+    }
+
     private void run(Consumer<Shop> script) {
         Shop.run(apart ? Shop.apart(BUDGET) : Shop.small(BUDGET, Duration.ofSeconds(2), 3), Plant.NONE, shop -> {
             stock(shop, 0);

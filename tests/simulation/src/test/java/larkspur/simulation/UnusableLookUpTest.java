@@ -8,7 +8,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
-import java.util.function.UnaryOperator;
+import java.util.function.Function;
 import larkspur.load.v1.SeenOrder;
 import larkspur.platform.Loop;
 import larkspur.simulators.v1.Call;
@@ -17,15 +17,16 @@ import larkspur.transport.HttpResponse;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A provider's adapter answers the look-up of a call in doubt with a verdict that the call's operation can't have. */
 class UnusableLookUpTest {
     /** Spoils every look-up's answer, until it is fixed. */
     private static final class FaultyAdapter implements Plant {
-        private final UnaryOperator<HttpResponse> spoil;
+        private final Function<HttpResponse, HttpClient.Result> spoil;
         boolean fixed;
 
-        FaultyAdapter(UnaryOperator<HttpResponse> spoil) {
+        FaultyAdapter(Function<HttpResponse, HttpClient.Result> spoil) {
             this.spoil = spoil;
         }
 
@@ -88,9 +89,12 @@ class UnusableLookUpTest {
         });
     }
 
-    @Test
-    void aRefundOfUnknownOutcomeIsParkedAndGetsNoNewKey() {
-        FaultyAdapter adapter = new FaultyAdapter(response -> new HttpResponse(409, response.headers(), new byte[0]));
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aRefundOfUnknownOutcomeIsParkedAndGetsNoNewKey(boolean tooLarge) {
+        FaultyAdapter adapter = new FaultyAdapter(response -> tooLarge
+                ? new HttpClient.InDoubt("the answer is larger than 9 bytes")
+                : new HttpResponse(409, response.headers(), new byte[0]));
         Shop.run(Shop.small(Duration.ofSeconds(20), Duration.ofSeconds(1), 2), adapter, shop -> {
             SeenOrder order = shop.placeHeldUpBy("lose_reply refund");
             shop.awaitRest();

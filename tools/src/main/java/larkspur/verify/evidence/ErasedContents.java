@@ -60,8 +60,8 @@ public final class ErasedContents {
                 order.setContentsDigest(before);
             } else if (order.getErased() && request != null && digestOfRest(request) == order.getContentsDigest()) {
                 order.setContentsDigest(OrderJson.digest(request.getContents()));
-                // An erased order's key returns it whatever is sent under it.
-                if (exchange.hasPlace()) {
+                // An erased order's key returns it for any address, metadata and card.
+                if (exchange.hasPlace() && digestOfRest(exchange.getPlace()) == digestOfRest(request)) {
                     whole.getPlaceBuilder()
                             .setContents(request.getContents())
                             .setPaymentToken(request.getPaymentToken());

@@ -45,6 +45,11 @@ final class CallOutcomes {
             case Outcome.Decided(Verdict verdict, boolean lookedUp) -> decide(task, verdict, lookedUp, tookMillis);
             case Outcome.Invalid(String error) ->
                 giveBack(task, error, tookMillis, tx -> caller.onInvalid(tx, task.subject, task.call, error));
+            case Outcome.Expired _
+            when task.isHeldBack(store) ->
+                failingMillis(task) > 0
+                        ? fail(task, "not sent again, since a cancellation waits for a provider's note", tookMillis)
+                        : RetryPolicy.postponed(historyOf(task));
             case Outcome.Expired _ -> expire(task) ? null : RetryPolicy.postponed(historyOf(task));
             case Outcome.Interrupted _ -> new RetryPolicy.Requeue();
             case Outcome.KeyClosed _ -> RetryPolicy.afterClosing(historyOf(task));
@@ -97,9 +102,12 @@ final class CallOutcomes {
     }
 
     private @Nullable Decision giveBack(Task task, String error, long tookMillis, Consumer<OpenTransaction> rule) {
-        return caller.insistsOn(task.call)
-                ? fail(task, error, tookMillis)
-                : conclude(task, park(task, rule), tookMillis);
+        if (!caller.insistsOn(task.call)) {
+            return conclude(task, park(task, rule), tookMillis);
+        }
+        store.attempt(
+                tx -> caller.onInsisting(tx, task.subject, task.call, error, Duration.ofMillis(failingMillis(task))));
+        return fail(task, error, tookMillis);
     }
 
     /** If the rule threw, the call stays in doubt, and a later attempt fetches the same verdict. */

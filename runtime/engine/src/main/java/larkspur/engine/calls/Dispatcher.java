@@ -266,7 +266,7 @@ public final class Dispatcher {
     }
 
     private boolean endIfWithdrawn(Task task) {
-        return store.fence().isWorking() && task.isWithdrawn(store) && outcomes.expire(task);
+        return store.fence().isWorking() && task.isWithdrawn(store) && !task.isHeldBack(store) && outcomes.expire(task);
     }
 
     /** Takes a task out of its slot. That ends the task, unless the caller queues it again. */

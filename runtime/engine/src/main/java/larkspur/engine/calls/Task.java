@@ -1,6 +1,7 @@
 package larkspur.engine.calls;
 
 import com.google.protobuf.ByteString;
+import java.util.function.BiPredicate;
 import larkspur.engine.gate.Gate;
 import larkspur.engine.gate.Traits;
 import larkspur.engine.transactions.ProviderTime;
@@ -8,6 +9,7 @@ import larkspur.engine.transactions.ServiceStore;
 import larkspur.engine.transactions.Slot;
 import larkspur.engine.v1.StoredTask;
 import larkspur.spi.Call;
+import larkspur.spi.Caller;
 import larkspur.spi.RecordReader;
 import larkspur.spi.RecordWriter;
 import larkspur.spi.UnreadableException;
@@ -148,12 +150,20 @@ final class Task extends Slot.Pin implements Traits {
 
     /** Whether its service no longer wants it. A call in doubt must first have its key closed, and so is not withdrawn yet. */
     boolean isWithdrawn(ServiceStore store) {
+        return hasState(store, Caller::hasWithdrawn);
+    }
+
+    boolean isHeldBack(ServiceStore store) {
+        return hasState(store, Caller::holdsBack);
+    }
+
+    private boolean hasState(ServiceStore store, BiPredicate<Caller, Object> test) {
         if (call.inDoubt() || !call.operation().equals(binding.caller().forwardOperation()) || !store.isCurrent()) {
             return false;
         }
         try {
             Object state = store.slots().peek(store.slots().current(subject), store.number());
-            return state != null && binding.caller().hasWithdrawn(state);
+            return state != null && test.test(binding.caller(), state);
         } catch (RuntimeException _) {
             // The rule that takes the verdict meets the same row, and reports it.
             return false;
