@@ -1,6 +1,6 @@
 #!/bin/sh
 # Checks the models with Spin and a C compiler: each rule must hold, and must fail without any one of its parts.
-# Usage: tests/models/check.sh [quick | start-gate | cold-start | membership | twins | fence | split] [OPTION...]. The options go to every run, such as -DTERMS=3.
+# Usage: tests/models/check.sh [quick | start-gate | cold-start | membership | twins | fence | split | rollback] [OPTION...]. The options go to every run, such as -DTERMS=3.
 set -eu
 models="$(cd "$(dirname "$0")" && pwd)"
 work="$(mktemp -d)"
@@ -104,7 +104,32 @@ split() {
   check 0 "$@"
 }
 
+rollback() {
+  model=rollback
+  # Each way to forget charges twice by itself: a dropped key, a snapshot of memory, and --forget-lost-orders.
+  check 1 "$@" -DNO_GUARD -DONLY_CHARGES -DNO_SNAPSHOTS -DNO_RESTORES
+  check 1 "$@" -DNO_GUARD -DONLY_CHARGES -DKEEP_KEYS -DNO_RESTORES
+  check 1 "$@" -DNO_GUARD -DONLY_CHARGES -DKEEP_KEYS -DNO_SNAPSHOTS
+  for rule in NO_MATCH_BY_KEY NO_KEY_AT_WAREHOUSE NO_CALLS_IN_DOUBT NO_CAPTURED_HOLDS NO_RELEASE CHECK_APART \
+    NO_CLOSING_THE_KEY NO_KEEPING NO_CLOSING_THE_SHARD NO_DROPPED_STAMP NO_TIMELINE NO_WAITING; do
+    check 1 "$@" "-D$rule"
+  done
+  check 1 "$@" -DKEEP_KEYS -DFIRST_ORDER_FOR_GOOD
+  for rule in NO_MATCH_BY_ORDER NO_OLD_ROWS UNIQUE_INDEX; do
+    check 1 "$@" -DOLD_ROWS "-D$rule"
+  done
+  # These fail too. They are the limits that journal/last-guard.md states.
+  for promise in FRESH_VERDICTS OLD_KEYS EVERY_RENEWAL; do
+    check 1 "$@" -DOLD_ROWS "-DWANT_$promise"
+  done
+  check 0 "$@"
+  check 0 "$@" -DOLD_ROWS
+}
+
 quick() {
+  model=rollback
+  check 1 -DMISHAPS=1 -DNO_MATCH_BY_KEY
+  check 0 -DMISHAPS=1 -DOLD_ROWS
   model=split
   check 1 -DNO_NEW_PARENT_FENCE
   check 0
@@ -134,5 +159,6 @@ case "${1:-}" in
   twins) shift; twins "$@" ;;
   fence) shift; fence "$@" ;;
   split) shift; split "$@" ;;
-  *) start_gate "$@"; cold_start "$@"; membership "$@"; twins "$@"; fence "$@"; split "$@" ;;
+  rollback) shift; rollback "$@" ;;
+  *) start_gate "$@"; cold_start "$@"; membership "$@"; twins "$@"; fence "$@"; split "$@"; rollback "$@" ;;
 esac
