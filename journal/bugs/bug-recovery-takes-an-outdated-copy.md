@@ -6,7 +6,7 @@
 
 **Cause.** A lost order got the first copy that the search met, and one that the backup had archived kept its old copy.
 
-**Fix.** Every copy adds its refunds, shipments and erasure. "The later version wins" would not do, since two histories number their versions alike. After a recovery without the providers' lists, an older order is also looked up before its next refund or shipment, since its last one may be in no file.
+**Fix.** Every copy adds its refunds, shipments and erasure. "The later version wins" would not do, since two histories number their versions alike. After a recovery without the providers' lists, an older order is also looked up before its next refund or shipment, since its last one may be in no file. At first a merged copy counted as such a look-up, so an order with one archived refund and a later one still took a third.
 
 **Test.** `ArchiveRestoreTest.withoutTheProvidersListsNoOrderIsRefundedAgain`.
 

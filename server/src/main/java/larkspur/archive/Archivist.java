@@ -205,8 +205,8 @@ final class Archivist {
          */
         private void begin() {
             Packer packer = new Packer(
-                    home.orders(intakes.folderOf(sweep.shard)),
-                    home.indexes(intakes.folderOf(sweep.shard)),
+                    home.orders(first.getArchive(), intakes.folderOf(sweep.shard)),
+                    home.indexes(first.getArchive(), intakes.folderOf(sweep.shard)),
                     sizes,
                     Bytes.of(random.nextLong(), random.nextLong()));
             archiveWorker.run(
@@ -237,6 +237,7 @@ final class Archivist {
                             return Optional.<Written>empty();
                         }
                         Shelve.Builder shelve = Shelve.newBuilder()
+                                .setArchive(home.idFor(first.getArchive()))
                                 .setEdition(first.getEdition())
                                 .addAllSlices(slices)
                                 .setNewestStamp(copies.stream()

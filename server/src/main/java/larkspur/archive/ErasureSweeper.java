@@ -111,8 +111,10 @@ final class ErasureSweeper {
             this.shard = shard;
             this.home = home;
             this.sweep = sweep;
-            this.folders = Stream.concat(Stream.of(home.id()), sweep.getFormerArchivesList().stream())
-                    .map(id -> ShardFiles.orders(home.store(), id, intakes.folderOf(shard)))
+            this.folders = Stream.concat(
+                            Stream.of(home.id(), sweep.getArchive()), sweep.getFormerArchivesList().stream())
+                    .map(id -> home.orders(id, intakes.folderOf(shard)))
+                    .distinct()
                     .toList();
             this.eraser = new FileEraser(sweep.getErasuresList(), home::require, undeleted);
         }

@@ -60,12 +60,17 @@ record Home(StoreAddress address, ObjectStore store, Label label) {
         return result;
     }
 
-    ShardFiles orders(int folder) {
-        return ShardFiles.orders(store, id(), folder);
+    /** The id of a shard's files: the one that it has archived under, if any. A restore that takes shard 0 further back gives the cluster a new one. */
+    String idFor(String archive) {
+        return archive.isEmpty() ? id() : archive;
     }
 
-    ShardFiles indexes(int folder) {
-        return ShardFiles.indexes(store, id(), folder);
+    ShardFiles orders(String archive, int folder) {
+        return ShardFiles.orders(store, idFor(archive), folder);
+    }
+
+    ShardFiles indexes(String archive, int folder) {
+        return ShardFiles.indexes(store, idFor(archive), folder);
     }
 
     /** A copy that is put back into the same bucket needs no announcement to pass for the home, but does to have its indexes rebuilt. */

@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import larkspur.archive.UnnamedFiles.File;
 import larkspur.archive.v1.Entry;
@@ -112,7 +113,10 @@ final class LostOrderSearch {
         private void readNext(UnnamedFiles files) {
             if (filesLeft-- > 0) {
                 File file = unread.getFirst();
-                read(files, () -> files.ordersIn(file), orders -> sendAll(files, file, orders));
+                read(
+                        files,
+                        () -> files.ordersIn(file),
+                        orders -> sendAll(files, file, orders, new AtomicReference<>()));
             } else if (unread.isEmpty()) {
                 send(
                         files,
@@ -127,19 +131,29 @@ final class LostOrderSearch {
             }
         }
 
-        private void sendAll(UnnamedFiles files, File file, List<Entry> orders) {
-            if (orders.isEmpty()) {
-                unread.removeFirst();
-                readNext(files);
-            } else {
+        private void sendAll(UnnamedFiles files, File file, List<Entry> orders, AtomicReference<IOException> failure) {
+            IOException unknown = failure.get();
+            if (!orders.isEmpty()) {
                 read(
                         files,
-                        () -> files.firstOf(file, orders),
+                        () -> files.firstOf(file, orders, failure::set),
                         some -> send(
                                 files,
                                 some,
-                                () -> sendAll(files, file, orders.subList(some.getCopiesCount(), orders.size()))));
+                                () -> sendAll(
+                                        files, file, orders.subList(some.getCopiesCount(), orders.size()), failure)));
+            } else if (unknown != null) {
+                putOff(files, unknown);
+            } else {
+                unread.removeFirst();
+                readNext(files);
             }
+        }
+
+        private void putOff(UnnamedFiles files, IOException cause) {
+            worker.complain("a recovered shard may lack orders or their baskets until this is mended: " + cause);
+            unread.addLast(unread.removeFirst());
+            readNext(files);
         }
 
         /** Work on the first file that is left. If it fails while the home is there, that file waits for the next round. */
@@ -150,13 +164,7 @@ final class LostOrderSearch {
                             T result = work.run();
                             return () -> goOn.accept(result);
                         } catch (IOException e) {
-                            return () -> {
-                                worker.complain(
-                                        "a recovered shard may lack orders or their baskets until this is mended: "
-                                                + e);
-                                unread.addLast(unread.removeFirst());
-                                readNext(files);
-                            };
+                            return () -> putOff(files, e);
                         }
                     }),
                     next -> next.orElse(this::giveUp).run());

@@ -110,7 +110,13 @@ final class MoveCheck {
                 int folder = intakes.folderOf(shard);
                 run(
                         lookup,
-                        new SliceRepair(home.orders(folder), home.indexes(folder), lookup, range(), announced, spans));
+                        new SliceRepair(
+                                home.orders(lookup.getArchive(), folder),
+                                home.indexes(lookup.getArchive(), folder),
+                                lookup,
+                                range(),
+                                announced,
+                                spans));
             } else {
                 pass(lookup);
             }
@@ -145,8 +151,10 @@ final class MoveCheck {
         }
 
         private void shelve(Lookup lookup, SliceRepair.Repaired repaired) {
-            Shelve.Builder shelve =
-                    Shelve.newBuilder().setEdition(lookup.getEdition()).addSlices(repaired.slice());
+            Shelve.Builder shelve = Shelve.newBuilder()
+                    .setArchive(lookup.getArchive())
+                    .setEdition(lookup.getEdition())
+                    .addSlices(repaired.slice());
             shelver.shelve(home, shard, shelve, repaired.index(), () -> pass(lookup), this::giveUp);
         }
 

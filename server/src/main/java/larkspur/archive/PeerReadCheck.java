@@ -71,9 +71,14 @@ final class PeerReadCheck {
      * Calls back once, with whether another of the shard's nodes has found the index, and all that answer have. A shard on one node needs
      * none to.
      */
-    void confirm(int shard, ByteString index, Consumer<Boolean> then) {
+    void confirm(String archive, int shard, ByteString index, Consumer<Boolean> then) {
         Inquiry inquiry = new Inquiry(
-                Sighting.newBuilder().setShard(shard).setIndex(index).build(), then);
+                Sighting.newBuilder()
+                        .setArchive(archive)
+                        .setShard(shard)
+                        .setIndex(index)
+                        .build(),
+                then);
         awaited.put(index, inquiry);
         ask(inquiry);
     }
@@ -149,7 +154,7 @@ final class PeerReadCheck {
 
     /** Throws if the object store has lost its label too, as an empty mount point, since that says nothing about the writer's. */
     private boolean has(Home archive, int folder, Sighting question) throws IOException {
-        String path = archive.indexes(folder).pathOf(question.getIndex());
+        String path = archive.indexes(question.getArchive(), folder).pathOf(question.getIndex());
         try {
             return archive.store().read(path, 0, 1).length > 0;
         } catch (NoSuchFileException _) {

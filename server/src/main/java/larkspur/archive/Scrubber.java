@@ -44,19 +44,19 @@ final class Scrubber {
         List<Check> run(Home home) throws IOException;
     }
 
-    private record OrdersCheck(int folder, ByteString file) implements Check {
+    private record OrdersCheck(String archive, int folder, ByteString file) implements Check {
         @Override
         public List<Check> run(Home home) throws IOException {
-            var _ = OrderFiles.readAll(home.orders(folder), file);
+            var _ = OrderFiles.readAll(home.orders(archive, folder), file);
             return List.of();
         }
     }
 
-    private record IndexCheck(int folder, Slice slice, Run index) implements Check {
+    private record IndexCheck(String archive, int folder, Slice slice, Run index) implements Check {
         @Override
         public List<Check> run(Home home) throws IOException {
-            return Walk.filesNamedBy(home.indexes(folder), slice, index).stream()
-                    .<Check>map(file -> new OrdersCheck(folder, file))
+            return Walk.filesNamedBy(home.indexes(archive, folder), slice, index).stream()
+                    .<Check>map(file -> new OrdersCheck(archive, folder, file))
                     .toList();
         }
     }
@@ -195,7 +195,7 @@ final class Scrubber {
             loop.schedule(betweenRounds, () -> restingShards.remove(shard));
         }
         for (Run index : Bytes.decode(Index.parser(), slice.getIndex()).getRunsList()) {
-            due.add(new IndexCheck(intakes.folderOf(shard), slice, index));
+            due.add(new IndexCheck(lookup.getArchive(), intakes.folderOf(shard), slice, index));
         }
     }
 }

@@ -8,8 +8,8 @@ import larkspur.intake.v1.Shelve;
 record Shelver(Intakes intakes, Labels labels, PeerReadCheck witnesses, StoreWorker worker) {
     /** @param index the last file that was written */
     void shelve(Home home, int shard, Shelve.Builder shelve, ByteString index, Runnable then, Runnable otherwise) {
-        ArchiveRequest.Builder request = ArchiveRequest.newBuilder().setShelve(shelve.setArchive(home.id()));
-        witnesses.confirm(shard, index, found -> {
+        ArchiveRequest.Builder request = ArchiveRequest.newBuilder().setShelve(shelve);
+        witnesses.confirm(shelve.getArchive(), shard, index, found -> {
             if (!found) {
                 worker.complain("other nodes don't find what this one has written to " + home.address()
                         + ". Some node may see a copy of the archive, or their archive may be down");

@@ -6,6 +6,7 @@ import java.nio.file.NoSuchFileException;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 import larkspur.archive.v1.Entry;
 import larkspur.archive.v1.Index;
 import larkspur.archive.v1.Run;
@@ -32,13 +33,13 @@ record UnnamedFiles(Home home, int folder, ShardRange range, Lookup known, Finde
         Set<File> files = new LinkedHashSet<>();
         // Each cluster that was restored from before the archive's label has drawn an id of its own.
         for (String archive : Labels.idsIn(home.store())) {
-            ShardFiles.orders(home.store(), archive, folder).list().forEach(name -> files.add(new File(archive, name)));
+            home.orders(archive, folder).list().forEach(name -> files.add(new File(archive, name)));
         }
         for (Slice slice : known.getSlicesList()) {
             for (Run index : Index.parseFrom(slice.getIndex()).getRunsList()) {
                 try {
-                    Walk.filesNamedBy(home.indexes(folder), slice, index)
-                            .forEach(name -> files.remove(new File(home.id(), name)));
+                    Walk.filesNamedBy(home.indexes(known.getArchive(), folder), slice, index)
+                            .forEach(name -> files.remove(new File(known.getArchive(), name)));
                 } catch (IOException _) {
                     // The files of a lost index count as unnamed. The scrubber reports the loss.
                 }
@@ -49,7 +50,7 @@ record UnnamedFiles(Home home, int folder, ShardRange range, Lookup known, Finde
 
     /** The shard's orders in a file. There are none if an operator has deleted it, as one that is damaged beyond repair. */
     List<Entry> ordersIn(File file) throws IOException {
-        ShardFiles orders = ShardFiles.orders(home.store(), file.archive, folder);
+        ShardFiles orders = home.orders(file.archive, folder);
         try {
             return OrderFiles.readAll(orders, file.name).values().stream()
                     .flatMap(List::stream)
@@ -63,17 +64,26 @@ record UnnamedFiles(Home home, int folder, ShardRange range, Lookup known, Finde
         }
     }
 
-    /** As many of the orders as fit into one request, with what the slices have of each. */
-    Reattach.Builder firstOf(File file, List<Entry> orders) throws IOException {
-        Reattach.Builder some =
-                Reattach.newBuilder().setOtherArchive(file.archive.equals(home.id()) ? "" : file.archive);
+    /**
+     * As many of the orders as fit into one request, with what the slices have of each.
+     *
+     * @param onUnknown told when that can't be read, which must not keep the file's other orders from the shard
+     */
+    Reattach.Builder firstOf(File file, List<Entry> orders, Consumer<IOException> onUnknown) {
+        Reattach.Builder some = Reattach.newBuilder()
+                .setOtherArchive(List.of(home.id(), known.getArchive()).contains(file.archive) ? "" : file.archive);
         int bytes = 0;
         for (Entry order : orders.subList(0, Math.min(SENT_AT_ONCE, orders.size()))) {
             some.addCopies(Copy.newBuilder().setKey(order.getKey()).setRow(order.getRow()));
             if (new OrderRef(order.getKey()).stamp() <= known.getNewestStamp()) {
-                Copy indexed = indexed(order.getKey());
-                some.addIndexed(indexed);
-                bytes += indexed.getSerializedSize();
+                try {
+                    Copy indexed = indexed(order.getKey());
+                    some.addIndexed(indexed);
+                    bytes += indexed.getSerializedSize();
+                } catch (IOException e) {
+                    onUnknown.accept(e);
+                    break;
+                }
             }
             bytes += order.getSerializedSize();
             if (bytes > MOST_SENT_BYTES) {

@@ -79,6 +79,7 @@ public final class ArchiveRequests {
                 request.getFrom().isEmpty() ? OrderKeys.startOf(tx.range().first()) : request.getFrom();
         Gathered.Builder gathered = Gathered.newBuilder()
                 .setEdition(ArchiveCatalog.edition(tx))
+                .setArchive(Tables.CATALOG.get(tx).getArchive())
                 .setErasures(ErasureQueue.mark(tx))
                 .setSlice(ArchiveCatalog.sliceOf(tx, from));
         long buckets = Math.ceilDiv(MOST_EVER_STORED * tx.range().size(), Backlogs.accepted(tx) + 1);

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import larkspur.events.OrderRef;
 import larkspur.intake.orders.LostOrders;
 import larkspur.intake.tables.Tables;
+import larkspur.intake.v1.Catalog;
 import larkspur.intake.v1.Erasure;
 import larkspur.intake.v1.ErasureBounds;
 import larkspur.intake.v1.ErasureMark;
@@ -81,8 +82,10 @@ public final class ErasureQueue {
         if (!bounds.build().equals(before)) {
             Tables.ERASURE_BOUNDS.put(tx, ByteString.EMPTY, bounds.build());
         }
-        return sweep.setRound(bounds.getRound())
-                .addAllFormerArchives(Tables.CATALOG.get(tx).getFormerArchivesList())
+        Catalog catalog = Tables.CATALOG.get(tx);
+        return sweep.setArchive(catalog.getArchive())
+                .setRound(bounds.getRound())
+                .addAllFormerArchives(catalog.getFormerArchivesList())
                 .setLastFile(bounds.getLastFile());
     }
 

@@ -51,7 +51,7 @@ final class FoundCopies {
         return true;
     }
 
-    /** @param indexed null if the order is too new for the slices, or a node of release 0.4.0 has searched */
+    /** @param indexed null if the order is too new for the slices, or the search can't tell */
     private static void take(Transaction tx, Reattach found, Copy copy, @Nullable Copy indexed) {
         OrderRef order = new OrderRef(copy.getKey());
         OrderRow archived = Bytes.decode(OrderRow.parser(), copy.getRow());

@@ -66,18 +66,22 @@ public final class LostOrders {
         List<Shipment> shipments =
                 before.status == Status.CONFIRMED ? withShipmentsOf(archived, before.shipments) : before.shipments;
         if (!refunds.equals(before.refunds) || !shipments.equals(before.shipments)) {
-            order.changeUnseen(
-                    state -> RecoveredOrder.raiseNumbers(state, order.tx().timeline()));
+            enterTimeline(order);
             order.changeVisibly(state -> {
                 state.refunds = refunds;
                 state.shipments = shipments;
             });
         }
         if (archived.getErased() && !before.erased && before.isFinished()) {
-            order.changeUnseen(
-                    state -> RecoveredOrder.raiseNumbers(state, order.tx().timeline()));
+            enterTimeline(order);
             PersonalData.erase(order);
         }
+    }
+
+    private static void enterTimeline(StoredOrder order) {
+        UnlistedChanges.askBeforeChange(order);
+        order.changeUnseen(
+                state -> RecoveredOrder.raiseNumbers(state, order.tx().timeline()));
     }
 
     /** A refund that is still open here is left to its call. */

@@ -27,14 +27,20 @@ public final class UnlistedChanges {
 
     /** Has such an order looked up before its first new refund or shipment. That raises its version into the present timeline. */
     public static void askBeforeChange(Transaction tx, OrderName name) {
-        int timeline = Tables.CATALOG.get(tx).getUnlistedTimeline();
-        if (timeline > 0) {
-            StoredOrder.find(tx, name)
-                    .filter(order -> mayAffect(tx, order.ref())
-                            && Versions.timelineOf(order.state().version) < Math.min(timeline, Versions.LAST_TIMELINE))
-                    .filter(order -> order.state().charge == Charge.CHARGED
-                            && order.state().isFinished())
-                    .ifPresent(order -> UndecidedOrders.takeForChanges(tx, order.ref()));
+        if (tx.timeline() > 0) {
+            StoredOrder.find(tx, name).ifPresent(UnlistedChanges::askBeforeChange);
+        }
+    }
+
+    static void askBeforeChange(StoredOrder order) {
+        Transaction tx = order.tx();
+        OrderState state = order.state();
+        int timeline = Math.min(Tables.CATALOG.get(tx).getUnlistedTimeline(), Versions.LAST_TIMELINE);
+        if (mayAffect(tx, order.ref())
+                && Versions.timelineOf(state.version) < timeline
+                && state.charge == Charge.CHARGED
+                && state.isFinished()) {
+            UndecidedOrders.takeForChanges(tx, order.ref());
         }
     }
 

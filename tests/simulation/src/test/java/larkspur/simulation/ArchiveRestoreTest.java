@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -17,6 +18,7 @@ import java.util.Set;
 import larkspur.load.v1.Exchange;
 import larkspur.load.v1.SeenOrder;
 import larkspur.simulators.Provider;
+import larkspur.testkit.SimulatedCluster;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -57,6 +59,7 @@ class ArchiveRestoreTest {
     @Test
     void withoutTheProvidersListsNoOrderIsRefundedAgain() {
         ArchiveTest.withLookUpWhileOpen((shop, old) -> {
+            SeenOrder refundedTwice = placeOrders(shop, 1).getFirst().getOrders(0);
             SeenOrder refundedLast = placeOrders(shop, 1).getFirst().getOrders(0);
             awaitOrdersOnNodes(shop, 0);
             Backups.Copy backup = shop.world.backups.take();
@@ -64,9 +67,11 @@ class ArchiveRestoreTest {
             placed.add(old);
             awaitOrdersOnNodes(shop, 0);
             placed.forEach(order -> shop.refund(order.getOrders(0), "return", 0));
+            shop.refund(refundedTwice, "part", 1);
             awaitOrdersOnNodes(shop, 0);
             archiveAfter(shop, Optional.of(Duration.ofHours(1)));
-            shop.refund(refundedLast, "return", 0);
+            List<SeenOrder> inNoFile = List.of(refundedTwice, refundedLast);
+            inNoFile.forEach(order -> shop.refund(order, "return", 0));
             shop.awaitRest();
             var refunds =
                     shop.read(placed).stream().map(SeenOrder::getRefundsList).toList();
@@ -77,7 +82,9 @@ class ArchiveRestoreTest {
             shop.idle(30);
 
             assertThat(shop.read(placed)).map(SeenOrder::getRefundsList).isEqualTo(refunds);
-            assertThat(shop.refund(refundedLast, "other", 0).getProblem()).isEqualTo("refund_too_large");
+            assertThat(inNoFile)
+                    .map(order -> shop.refund(order, "other", 0).getProblem())
+                    .containsOnly("refund_too_large");
         });
     }
 
@@ -133,6 +140,39 @@ class ArchiveRestoreTest {
             shop.idle(10);
 
             assertThat(shop.read(placed)).noneMatch(SeenOrder::getBasketLost);
+        });
+    }
+
+    @Test
+    void aShardKeepsToItsIdIfTheLabelsShardIsRestoredFromEarlier() {
+        Plan plan = Plan.scripted(
+                Collections.nCopies(6, ""),
+                2,
+                1000,
+                Duration.ofSeconds(5),
+                Duration.ofSeconds(1),
+                SimulatedCluster.SMALL,
+                12_000);
+        Shop.run(plan, Plant.NONE, shop -> {
+            Backups.Copy early = shop.world.backups.take();
+            archiveAfter(shop, Optional.of(AGE));
+            placeOrders(shop, 3);
+            awaitOrdersOnNodes(shop, 0);
+            Backups.Copy mixed = shop.world.backups.take();
+            for (JsonNode node : shop.get("/v1/topology").at("/shards/0/nodes")) {
+                mixed.disks().put(node.asInt(), early.disks().get(node.asInt()));
+            }
+
+            shop.restore(mixed);
+            archiveAfter(shop, Optional.of(AGE));
+            placeOrders(shop, 3);
+
+            awaitOrdersOnNodes(shop, 0);
+            assertThat(shop.world.objectStores.files().keySet())
+                    .filteredOn(name -> name.endsWith("/label"))
+                    .hasSizeGreaterThan(1);
+            shop.idle(120);
+            assertThat(ArchiveMoveTest.troubles(shop)).isEmpty();
         });
     }
 
