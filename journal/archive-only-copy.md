@@ -41,3 +41,14 @@ A replacement tells its blocks' original offsets and not their lengths. So a reb
 
 The nodes can't know which orders the lost files held. Their idempotency keys would tell the buckets, but an hour's loss touches every bucket, and every list would fail for good. So lists answer without those orders.
 Nor can they know which copies are outdated, short of a row for each order that was ever recalled. So such a copy is shown, and the providers are asked before it changes.
+
+## On real stores
+
+Three nodes archived 320 orders, split one shard into four, and erased 30 of 40 customers with `erase-within=1m`. The files of 20 later orders were then taken out of the bucket.
+
+| | SeaweedFS | MinIO 2024-12-18 |
+|---|---|---|
+| Reads during the sweeps, all 200 | 3,450 | 3,358 |
+| Erased addresses left after a minute | 0 | 0 |
+| Orders that read 200, before and after the announcement | 0, 320 | 0, 320 |
+| The 20 lost orders, and once their files were back | 503, 200 | 503, 200 |
