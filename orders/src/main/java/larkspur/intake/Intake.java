@@ -344,7 +344,9 @@ public final class Intake implements RequestHandler<Request, Reply> {
 
     @Override
     public boolean isServedWhileClosed(Request request) {
-        return request.hasRecover() || request.hasReadBacklog();
+        return request.hasRecover()
+                || request.hasReadBacklog()
+                || request.getChore().getEvenIfClosed();
     }
 
     @Override

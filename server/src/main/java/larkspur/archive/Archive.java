@@ -118,6 +118,7 @@ public final class Archive {
         long nonce = random.nextLong();
         Labels.read(
                 intakes,
+                true,
                 known -> known.ifPresentOrElse(
                         label -> setup.readers().execute(() -> {
                             Optional<String> objection = objectionTo(address, label, nonce);

@@ -21,6 +21,7 @@ record Home(StoreAddress address, ObjectStore store, Label label) {
         String identity = Labels.identityIn(store, known.getId());
         if (known.getHomes() == 0
                 || note(store, announcementOf(known, identity)).isPresent()) {
+            store.sync(Labels.pathOf(known.getId()));
             return known.toBuilder()
                     .setHome(identity)
                     .setHomes(known.getHomes() + 1)

@@ -103,10 +103,10 @@ final class Labels {
     }
 
     /** Calls back with the cluster's label, or with nothing if its shard doesn't answer. */
-    static void read(Intakes intakes, Consumer<Optional<Label>> then) {
+    static void read(Intakes intakes, boolean evenIfClosed, Consumer<Optional<Label>> then) {
         intakes.ask(
                 KEEPER,
-                ArchiveRequest.newBuilder().setReadLabel(true),
+                ArchiveRequest.newBuilder().setReadLabel(true).setEvenIfClosed(evenIfClosed),
                 reply -> then.accept(reply.map(known -> known.getChore().getLabel())));
     }
 
@@ -121,7 +121,7 @@ final class Labels {
             return;
         }
         askedNanos = loop.nanoTime();
-        read(intakes, reply -> {
+        read(intakes, false, reply -> {
             reply.ifPresent(known -> label = known);
             if (label.getSettled()
                     || (reply.isPresent()
@@ -210,7 +210,7 @@ final class Labels {
         }
     }
 
-    private static String pathOf(String id) {
+    static String pathOf(String id) {
         return id + "/label";
     }
 

@@ -71,6 +71,10 @@ record ShardFiles(ObjectStore objectStore, String folder) {
         return file;
     }
 
+    void sync(ByteString file) throws IOException {
+        objectStore.sync(pathOf(file));
+    }
+
     List<Entry> read(ByteString file, Place block) throws IOException {
         return Blocks.decode(pathOf(file), objectStore.read(pathOf(file), block.getOffset(), block.getLength()));
     }

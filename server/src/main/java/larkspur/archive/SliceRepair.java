@@ -144,6 +144,7 @@ final class SliceRepair {
         String path = indexes.pathOf(run.getRoot().getFile());
         try {
             Set<ByteString> files = Walk.filesNamedBy(indexes, own, run);
+            indexes.sync(run.getRoot().getFile());
             readable.put(run, files);
             files.forEach(file -> steps.addFirst(() -> lookFor(run, file)));
         } catch (NoSuchFileException | DamagedFileException e) {
@@ -156,11 +157,18 @@ final class SliceRepair {
 
     private void lookFor(Run run, ByteString file) throws IOException {
         try {
-            var _ = OrderFiles.withAnyVersion(
-                    orders, file, (folder, version) -> folder.objectStore().read(folder.pathOf(version), 0, 1));
+            lookFor(file);
         } catch (NoSuchFileException _) {
             lost.put(run, orders.pathOf(file));
         }
+    }
+
+    /** It syncs the file too, since whoever copied it may not have, and is about to delete the old place. */
+    private void lookFor(ByteString file) throws IOException {
+        var _ = OrderFiles.withAnyVersion(orders, file, (folder, version) -> {
+            folder.sync(version);
+            return folder.objectStore().read(folder.pathOf(version), 0, 1);
+        });
     }
 
     private List<Run> kept() {
@@ -200,6 +208,7 @@ final class SliceRepair {
         if (copies.isEmpty()) {
             return;
         }
+        lookFor(file);
         spans.put(file, new Span(copies.firstKey(), copies.lastKey()));
         Map<ByteString, Candidate> ours = copies.subMap(own.getFrom(), own.getTo());
         // Any other file is of a history that a restore has lost, and stays unnamed for the search for lost orders.
