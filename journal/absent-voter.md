@@ -1,5 +1,7 @@
 # A dead voter leaves its groups, even if nobody replaces it
 
+Release 0.5.0 [undid this](third-member.md), because of the loss in the model's last row.
+
 ## The problem
 
 With one of three nodes dead, a restart of a second closed the shop until the dead one came back. Its [start gate](start-gate.md) waits for every member, and

@@ -1,12 +1,11 @@
 """Each fault is a context in which something is wrong."""
-import json
 import signal
 import subprocess
 import threading
 import time
 from contextlib import contextmanager
 
-from cluster import SICK, wait_for
+from cluster import SICK
 
 
 @contextmanager
@@ -102,18 +101,6 @@ def killed(cluster):
 
 
 @contextmanager
-def absent(cluster):
-    """One node is killed. Once it is lost the other two are killed and started in turn, and then it returns. Give it 150 s."""
-    cluster.nodes[SICK].kill()
-    wait_for(lambda: json.loads(cluster.ask(cluster.url(0) + "/v1/nodes"))["nodes"][SICK]["holds"] == 0)
-    for node in 0, 1:
-        cluster.restart([node], signal.SIGKILL)
-        cluster.await_ready([node])
-    yield
-    cluster.start_nodes([SICK])
-
-
-@contextmanager
 def rolling(cluster):
     """Each node in turn gets SIGTERM, and is started again."""
     for node in range(3):
@@ -142,4 +129,4 @@ def blackout(cluster):
     yield
 
 
-FAULTS = {fault.__name__: fault for fault in (none, stolen, in_turn, starved, disk, link, crowded, outage, frozen, killed, absent, rolling, joined, surge, blackout)}
+FAULTS = {fault.__name__: fault for fault in (none, stolen, in_turn, starved, disk, link, crowded, outage, frozen, killed, rolling, joined, surge, blackout)}

@@ -1,6 +1,6 @@
 # With one node down, restarting a second closes the shop
 
-**Found by** the project's own tests, and listed by a model reader of the journal. It is open for the first minute of the first node's silence. After that, [the dead voter has left its groups](../absent-voter.md).
+**Found by** the project's own tests, and listed by a model reader of the journal. It is K37, and is open until [another node has the dead one's place](../third-member.md), or the dead one is declared gone.
 
 **How it shows.** Node A is down. B restarts on a sound disk, and its start gate waits for A, so their shards answer 503 although B and C hold everything.
 

@@ -59,9 +59,8 @@ membership() {
   check 1 "$@" -DNO_ANSWER_WITHOUT_REPLICA
   check 1 "$@" -DTWIN -DDELETIONS=0 -DNO_EPOCHS_TO_LEARNERS -DONLY_KEPT
   check 1 "$@" -DTWIN -DDELETIONS=0 -DLOSSES=2 -DCHANGES=0 -DNO_DROPPING_ANSWERS -DONLY_KEPT
-  # This fails too. Of two voters, a replaced process that still lives and a lost disk are both copies.
   check 1 "$@" -DTWIN -DDELETIONS=0 -DLOSSES=2 -DCHANGES=1 -DONLY_KEPT
-  check 0 "$@" -DTWIN -DDELETIONS=0 -DLOSSES=2 -DCHANGES=0
+  check 0 "$@" -DTWIN -DDELETIONS=0 -DLOSSES=2 -DCHANGES=1 -DFEWEST_MEMBERS=3 -DN=4
   check 0 "$@" -DTWIN -DDELETIONS=0
   check 0 "$@" -DFOUNDERS=2
   check 0 "$@"

@@ -51,6 +51,13 @@
 #ifndef PAUSES
 #define PAUSES 0
 #endif
+/*
+ * MembershipChange.java keeps three. With two, a twin and a second lost disk lose an entry. All else holds with two, which takes a node
+ * less to search, and is what a cluster of two nodes has.
+ */
+#ifndef FEWEST_MEMBERS
+#define FEWEST_MEMBERS 2
+#endif
 #define NOBODY N
 
 /* All logs are paths in one tree, so a position names an entry, and also the log that ends with it. 0 is the empty log. */
@@ -298,6 +305,7 @@ inline checkElectable() {
 #define isSettled(x) (commitOf[x] == logs[x])
 #endif
 #define mayChange(x) (role[x] == LEADER && changes < CHANGES && isSettled(x) && b != x)
+#define mayRemove(leader, x) (mayChange(leader) && has(membersOf(leader), x) && count(votersOf(leader) & ~only(x)) >= 2)
 #define isLearner(leader, x) has(membersOf(leader) & ~votersOf(leader), x)
 #ifdef NO_CATCHING_UP
 #define isCaughtUp(leader, x) true
@@ -368,8 +376,11 @@ active proctype group() {
          :: mayChange(a) && !has(membersOf(a), b) -> d_step { change(a, votersOf(a), membersOf(a) | only(b)) }
          :: mayChange(a) && isLearner(a, b) && isCaughtUp(a, b) ->
               d_step { change(a, votersOf(a) | only(b), membersOf(a)) }
-         :: mayChange(a) && has(membersOf(a), b) && count(votersOf(a) & ~only(b)) >= 2 ->
+         :: mayRemove(a, b) && count(membersOf(a)) > FEWEST_MEMBERS ->
               d_step { change(a, votersOf(a) & ~only(b), membersOf(a) & ~only(b)) }
+         /* A learner takes a member's place in one step. */
+         :: mayRemove(a, b) && count(membersOf(a)) <= FEWEST_MEMBERS && count(membersOf(a)) < N -> anyOf(only(N) - 1 - membersOf(a), p);
+              d_step { change(a, votersOf(a) & ~only(b), membersOf(a) & ~only(b) | only(p)) }
          :: true
          fi
 

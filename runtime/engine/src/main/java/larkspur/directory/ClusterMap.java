@@ -110,7 +110,6 @@ public final class ClusterMap {
                     .setService(group.name())
                     .setShard(group.shard())
                     .addAllTarget(parent.getTargetList())
-                    .addAllAbsent(parent.getAbsentList())
                     .setRecorded(parent.getRecorded())
                     .build();
         }

@@ -41,8 +41,6 @@ final class DirectoryLeader implements Store.Leader {
     /** Nodes join and drain in batches, and one plan for the whole batch moves less. */
     private static final int QUIET_REVIEWS = 3 * REVIEWS_PER_HEARTBEAT;
 
-    private static final int FEWEST_VOTERS = 2;
-
     /** How it reaches the nodes. */
     interface Audience {
         /** Takes the directory's whole map, once it has committed in this term. */
@@ -347,7 +345,6 @@ final class DirectoryLeader implements Store.Leader {
 
     private void aim(GroupPlacement groupPlacement, List<Integer> target) {
         GroupPlacement.Builder next = groupPlacement.toBuilder();
-        List<Integer> absent = absentFrom(target);
         boolean moves = !target.equals(groupPlacement.getTargetList());
         if (moves) {
             LOG.info(
@@ -356,21 +353,13 @@ final class DirectoryLeader implements Store.Leader {
                     groupPlacement.getTargetList(),
                     target);
         }
-        if (moves || !absent.equals(groupPlacement.getAbsentList())) {
-            next = GroupPlacements.retarget(groupPlacement, target, absent, ledger.nextVersion());
+        if (moves || groupPlacement.getAbsentCount() > 0) {
+            next = GroupPlacements.retarget(groupPlacement, target, ledger.nextVersion());
         }
         next.setUnfinished(!target.equals(goals.get(GroupPlacements.idOf(groupPlacement))));
         if (!next.build().equals(groupPlacement)) {
             ledger.put(next);
         }
-    }
-
-    /** At most one, since a sole voter that had lost its disk would have nobody to ask. */
-    private List<Integer> absentFrom(List<Integer> target) {
-        List<Integer> lost = target.stream()
-                .filter(node -> clusterMap.stateOf(node) == NodeRecord.State.LOST)
-                .toList();
-        return target.size() - lost.size() >= FEWEST_VOTERS ? lost : List.of();
     }
 
     private void callTheRoll() {

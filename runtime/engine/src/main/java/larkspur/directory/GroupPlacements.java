@@ -50,8 +50,7 @@ public final class GroupPlacements {
                         && groupPlacement.getLeftOutList().contains(node));
     }
 
-    static GroupPlacement.Builder retarget(
-            GroupPlacement groupPlacement, List<Integer> target, List<Integer> absent, long plan) {
+    static GroupPlacement.Builder retarget(GroupPlacement groupPlacement, List<Integer> target, long plan) {
         List<Integer> dropped = Stream.concat(
                         stillDropped(groupPlacement).stream(), groupPlacement.getTargetList().stream())
                 .filter(node -> !target.contains(node) && !Memberships.includes(groupPlacement.getRecorded(), node))
@@ -66,7 +65,6 @@ public final class GroupPlacements {
                 .clearTarget()
                 .addAllTarget(target)
                 .clearAbsent()
-                .addAllAbsent(absent)
                 .setPlan(plan)
                 .clearDropped()
                 .addAllDropped(dropped);
@@ -89,7 +87,6 @@ public final class GroupPlacements {
     static Assignment assignmentOf(GroupPlacement groupPlacement) {
         return new Assignment(
                 groupPlacement.getTargetList(),
-                groupPlacement.getAbsentList(),
                 groupPlacement.getPlan(),
                 groupPlacement.getRecorded(),
                 !stillDropped(groupPlacement).isEmpty(),

@@ -2,7 +2,6 @@ package larkspur.directory;
 
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -13,17 +12,17 @@ import larkspur.directory.v1.GroupPlacement;
 import larkspur.directory.v1.NodeRecord;
 import larkspur.replication.GroupId;
 
-/** One round of steps toward the goals: repairs first, one replica of a group at a time, and only a few for each node. */
+/**
+ * One round of steps toward the goals, each of which changes one replica of a group. Planned moves go singly for each node. Repairs all
+ * begin at once, since a start waits for a dead member until another has its place. A node still fetches only one snapshot at a time.
+ */
 final class Mover {
-    /** The second keeps a node's link busy while the first changes members. Other moves can take their time, and go singly. */
-    private static final int MOST_REPAIRS_AT_ONCE = 2;
-
     private final ClusterMap clusterMap;
     private final Predicate<Integer> present;
     private final Predicate<Integer> overdue;
     private final Set<Integer> shortOfDisk;
-    private final Map<Integer, Integer> sending = new HashMap<>();
-    private final Map<Integer, Integer> receiving = new HashMap<>();
+    private final Set<Integer> sending = new HashSet<>();
+    private final Set<Integer> receiving = new HashSet<>();
     private final Set<Integer> newLeaders = new HashSet<>();
 
     /**
@@ -92,13 +91,14 @@ final class Mover {
                 || (state == NodeRecord.State.DRAINING && overdue.test(node));
     }
 
-    /** Replaces one node: a dead or silent one first and the leader last, and by one of its own zone if it can. */
+    /** Replaces one node: a dead one first, then a silent one and the leader last, and by one of its own zone if it can. */
     private List<Integer> step(GroupPlacement groupPlacement, List<Integer> goal) {
         List<Integer> now = groupPlacement.getTargetList();
         List<Integer> voters = groupPlacement.getRecorded().getVotersList();
         List<Integer> leaving = now.reversed().stream()
                 .filter(node -> !goal.contains(node))
-                .sorted(Comparator.comparing(node -> !isDead(node) && present.test(node) && voters.contains(node)))
+                .sorted(Comparator.<Integer, Boolean>comparing(node -> !isDead(node))
+                        .thenComparing(node -> present.test(node) && voters.contains(node)))
                 .toList();
         List<Integer> coming = goal.stream().filter(node -> !now.contains(node)).toList();
         if (leaving.isEmpty() || coming.size() < 2) {
@@ -126,12 +126,13 @@ final class Mover {
         if (coming.isEmpty()) {
             return next.getFirst() == groupPlacement.getTarget(0) || newLeaders.add(next.getFirst());
         }
-        if (awaitsAbsentVoter(groupPlacement, next) && !needsRepair(groupPlacement)) {
+        if (!coming.stream().allMatch(present)) {
             return false;
         }
-        int most = needsRepair(groupPlacement) ? MOST_REPAIRS_AT_ONCE : 1;
-        return sending.getOrDefault(source(groupPlacement), 0) < most
-                && coming.stream().allMatch(node -> present.test(node) && receiving.getOrDefault(node, 0) < most);
+        return needsRepair(groupPlacement)
+                || (!awaitsAbsentVoter(groupPlacement, next)
+                        && !sending.contains(source(groupPlacement))
+                        && coming.stream().noneMatch(receiving::contains));
     }
 
     /** A new replica's start gate waits for every member, and a voter that the target keeps is not removed first. */
@@ -147,8 +148,8 @@ final class Mover {
             target.stream()
                     .filter(node -> !voters.contains(node) && present.test(node) && !shortOfDisk.contains(node))
                     .forEach(node -> {
-                        sending.merge(source(groupPlacement), 1, Integer::sum);
-                        receiving.merge(node, 1, Integer::sum);
+                        sending.add(source(groupPlacement));
+                        receiving.add(node);
                     });
         }
     }

@@ -94,7 +94,9 @@ class HoldTest {
     @Test
     void aSurvivorThatLosesPowerStillKnowsThatTheDeadVoterWasRemoved() {
         town.idle = true;
+        town.neverCaughtUp.add(LEARNER);
         town.destroy(DEAD);
+        town.join(LEADER, LEARNER);
         awaitMembers(AWAY, members -> !members.getVotersList().contains(DEAD));
         town.destroy(LEADER);
         town.run(1);
@@ -102,12 +104,14 @@ class HoldTest {
                 .anyMatch(group -> group.getRecorded().getVotersList().contains(DEAD));
 
         town.cluster.losePower(AWAY);
+        town.cluster.losePower(LEARNER);
         town.idle = false;
-        List.of(AWAY, LEADER, DEAD).forEach(town.cluster::start);
+        town.neverCaughtUp.clear();
+        List.of(AWAY, LEARNER, LEADER, DEAD).forEach(town.cluster::start);
         town.run(60);
 
         assertThat(town.directory(LEADER).doubt()).isEmpty();
-        town.awaitSettledOn(LEADER, AWAY, DEAD);
+        town.awaitSettledOn(LEADER, AWAY, DEAD, LEARNER);
     }
 
     @Test

@@ -82,9 +82,9 @@ class MishapsTest {
     @Test
     void aNodeThatAnOldPlanMayStillAddIsNeededUntilTheGroupFollowsANewOne() {
         GroupPlacement groupPlacement = clusterMapOf(5).groupPlacement(Directory.GROUP);
-        groupPlacement = GroupPlacements.retarget(groupPlacement, List.of(0, 1, 3), List.of(), 1)
-                .build();
-        GroupPlacement.Builder moved = GroupPlacements.retarget(groupPlacement, List.of(0, 1, 4), List.of(), 2);
+        groupPlacement =
+                GroupPlacements.retarget(groupPlacement, List.of(0, 1, 3), 1).build();
+        GroupPlacement.Builder moved = GroupPlacements.retarget(groupPlacement, List.of(0, 1, 4), 2);
         assertThat(GroupPlacements.nodesNeededBy(moved.build())).contains(3);
 
         moved.getRecordedBuilder().addLearners(4).setPlan(2);
@@ -94,11 +94,10 @@ class MishapsTest {
     @Test
     void aNodeThatAMoveWasCalledOffToIsNeededUntilTheGroupHasSaidSo() {
         GroupPlacement groupPlacement = GroupPlacements.retarget(
-                        clusterMapOf(4).groupPlacement(Directory.GROUP), List.of(0, 1, 3), List.of(), 1)
+                        clusterMapOf(4).groupPlacement(Directory.GROUP), List.of(0, 1, 3), 1)
                 .build();
-        assertThat(GroupPlacements.nodesNeededBy(
-                        GroupPlacements.retarget(groupPlacement, List.of(0, 1, 2), List.of(), 2)
-                                .build()))
+        assertThat(GroupPlacements.nodesNeededBy(GroupPlacements.retarget(groupPlacement, List.of(0, 1, 2), 2)
+                        .build()))
                 .contains(3);
 
         Town town = new Town(1, 3);

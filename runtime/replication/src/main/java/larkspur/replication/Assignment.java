@@ -7,26 +7,18 @@ import larkspur.replication.v1.Membership;
  * What the cluster's map says about one group.
  *
  * @param target where its replicas should be. The first that is up and has caught up is made the leader
- * @param absent nodes of the target that are not to be members for now, so that no start gate waits for them. They keep their replicas
- * @param plan rises whenever either of those changes
+ * @param plan rises whenever the target changes
  * @param recorded a membership that the group has committed, which may since have changed
  * @param recordPlan the group is to commit a membership under this plan even if it is on target, which bars every earlier plan
  * @param started it has committed something, so a replica with an empty log must not lead it even if all the others are empty too
  */
-public record Assignment(
-        List<Integer> target,
-        List<Integer> absent,
-        long plan,
-        Membership recorded,
-        boolean recordPlan,
-        boolean started) {
+public record Assignment(List<Integer> target, long plan, Membership recorded, boolean recordPlan, boolean started) {
     public Assignment {
         target = List.copyOf(target);
-        absent = List.copyOf(absent);
     }
 
     public Assignment(List<Integer> target, long plan, Membership recorded) {
-        this(target, List.of(), plan, recorded, false, false);
+        this(target, plan, recorded, false, false);
     }
 
     /** A group as it is before its first entry. */
@@ -37,13 +29,6 @@ public record Assignment(
 
     public boolean names(int node) {
         return target.contains(node) || Memberships.includes(recorded, node);
-    }
-
-    /** Those that should vote, in the target's order. */
-    List<Integer> wantedVoters() {
-        return absent.isEmpty()
-                ? target
-                : target.stream().filter(node -> !absent.contains(node)).toList();
     }
 
     /** The lower, the better a leader. All nodes outside the target come last. */

@@ -119,6 +119,6 @@ final class Forker {
         List<Integer> target = members.getVotersList().stream()
                 .sorted(Comparator.comparingInt(parent.assignment()::rank))
                 .toList();
-        return new Assignment(target, List.of(), members.getPlan(), members, false, true);
+        return new Assignment(target, members.getPlan(), members, false, true);
     }
 }

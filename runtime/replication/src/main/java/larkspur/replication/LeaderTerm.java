@@ -175,7 +175,7 @@ final class LeaderTerm {
         List<Integer> target = group.assignment().target();
         List<Integer> voters = group.members().getVotersList();
         // Each hand-over puts the calls in flight in doubt, so in mid-move it waits until it is the one to go.
-        if (!voters.containsAll(group.assignment().wantedVoters()) && voters.size() <= target.size()) {
+        if (!voters.containsAll(target) && voters.size() <= target.size()) {
             return null;
         }
         // A node that is to leave the group must hand on, even if all that stay are slower.
@@ -237,7 +237,7 @@ final class LeaderTerm {
 
     private Optional<Membership> nextMembership() {
         Membership now = group.members();
-        List<Integer> wanted = group.assignment().wantedVoters();
+        List<Integer> wanted = group.assignment().target();
         if (now.getLearnersCount() == 0
                 && now.getVotersCount() == wanted.size()
                 && now.getVotersList().containsAll(wanted)

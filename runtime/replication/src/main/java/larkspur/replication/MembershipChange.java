@@ -7,9 +7,12 @@ import java.util.stream.Stream;
 import larkspur.replication.v1.Membership;
 
 /**
- * Chooses a leader's next step from its group's membership to the target. Each step adds, promotes or removes one node, so any
+ * Chooses a leader's next step from its group's membership to the target. Each step adds or removes at most one voter, so any
  * two majorities before and after it overlap. A planned move goes through four voters, and never has fewer than three copies.
- * A dead voter goes first instead, even if nobody replaces it: it adds nothing, and the start gate of every other member would wait for it.
+ * A dead voter instead leaves in the step that adds its replacement as a learner, whose start gate would otherwise wait for it.
+ *
+ * <p>It leaves no sooner, so that two peers know of every process that passes its gate. If only one did, and lost its disk, a process
+ * that had been replaced could pass for the latest. tests/models/membership.pml shows that loss.
  *
  * @param silent it has not taken part for a while
  * @param reachable it has opened its replica and spoken to the leader
@@ -28,32 +31,41 @@ record MembershipChange(
         if (assignment.plan() < now.getPlan()) {
             return Optional.empty();
         }
-        List<Integer> wanted = assignment.wantedVoters();
+        List<Integer> wanted = assignment.target();
         List<Integer> voters = now.getVotersList();
         List<Integer> learners = now.getLearnersList();
         if (!wanted.containsAll(learners)) {
-            return Optional.of(of(voters, List.of()));
+            return withEnoughMembers(voters, List.of()).findFirst();
         }
-        // An absent node is no spare, so it stays a voter for as long as this leader hears it.
-        boolean spare = voters.size() > assignment.target().size();
+        boolean spare = voters.size() > wanted.size();
         Stream<Membership> removals = voters.stream()
                 .filter(node -> node != leader && !wanted.contains(node))
                 .sorted((one, other) -> Boolean.compare(silent.test(other), silent.test(one)))
                 .filter(node -> spare || (silent.test(node) && voters.size() > 2))
-                .map(node ->
-                        of(voters.stream().filter(voter -> !voter.equals(node)).toList(), learners));
+                .flatMap(node -> withEnoughMembers(
+                        voters.stream().filter(voter -> !voter.equals(node)).toList(), learners));
         Stream<Membership> promotions = learners.stream()
                 .filter(node -> !spare && caughtUp.test(node))
                 .map(node -> of(Stream.concat(voters.stream(), Stream.of(node)).toList(), List.of()));
-        Stream<Membership> additions = wanted.stream()
-                .filter(node -> learners.isEmpty() && !spare && !voters.contains(node) && reachable.test(node))
-                .map(node -> of(voters, List.of(node)));
+        Stream<Membership> additions = withNewLearner(voters).filter(_ -> learners.isEmpty() && !spare);
         Stream<Membership> repetition = Stream.of(of(voters, learners))
                 .filter(_ -> assignment.recordPlan() && assignment.plan() > now.getPlan());
         return Stream.of(removals, promotions, additions, repetition)
                 .flatMap(steps -> steps)
                 .filter(this::couldCommit)
                 .findFirst();
+    }
+
+    private Stream<Membership> withEnoughMembers(List<Integer> voters, List<Integer> learners) {
+        return voters.size() + learners.size() >= assignment.target().size()
+                ? Stream.of(of(voters, learners))
+                : withNewLearner(voters);
+    }
+
+    private Stream<Membership> withNewLearner(List<Integer> voters) {
+        return assignment.target().stream()
+                .filter(node -> !voters.contains(node) && reachable.test(node))
+                .map(node -> of(voters, List.of(node)));
     }
 
     private boolean couldCommit(Membership next) {

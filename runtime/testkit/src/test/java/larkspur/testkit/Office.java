@@ -48,8 +48,8 @@ final class Office {
             int number = shard;
             // The second store is quiet, so that its few entries lie in old segments.
             Duration pace = Duration.ofMillis(number == 0 ? 4 : 150);
-            Assignment assignment = new Assignment(
-                    nodes, List.of(), 0, Assignment.founding(nodes).recorded(), false, started);
+            Assignment assignment =
+                    new Assignment(nodes, 0, Assignment.founding(nodes).recorded(), false, started);
             stores.place(new GroupId("test", number), assignment, store -> {
                 Clerk clerk = new Clerk(store, process.loop(), simulation.newRandom(), histories.get(number), pace);
                 shifts.add(new Shift(process.node(), number, process, clerk));
