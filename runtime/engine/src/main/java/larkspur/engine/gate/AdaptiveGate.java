@@ -12,8 +12,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A gate that learns from how its own calls end. A call needs an operation that is not {@linkplain OutageDetector silent} (or else one of
- * the {@link Probes}), a place in the {@link RetryShare} if it keeps failing, and its {@link Turns turn} at the provider's {@link
- * Rate}. Some orders' trouble must not pass for the provider's: the {@link HealthCheck} tells the two apart for failures, and {@link
+ * the {@link Probes}), a place in the {@link RetryShare} if it keeps failing, and its {@link Turns turn} at its operation's {@link
+ * Pace}. Some orders' trouble must not pass for the provider's: the {@link HealthCheck} tells the two apart for failures, and {@link
  * Throttling} for 429s. Where the calls in trouble have a {@link Likeness}, limits fall on that kind of call and spare the others.
  */
 public final class AdaptiveGate implements Gate {
@@ -37,10 +37,17 @@ public final class AdaptiveGate implements Gate {
     /** After a shorter silence the old rate is still the best guess, and a slow start would waste a flapping provider. */
     private static final long RESTART_AFTER_NANOS = 10_000_000_000L;
 
+    /** An order has about one urgent call for each other one, so only a batch of them has to wait for the others. */
+    private static final int URGENT_CALLS_PER_OTHER = 3;
+
     private final LongSupplier clock;
     private final Probes probes;
-    private final Rate rate;
+    private final Rate shared;
     private final Turns turns = new Turns();
+    private final Turns urgentTurns = new Turns();
+    private final Turns priorities = new Turns();
+    private final Turns.Taker allUrgent = priorities.newTaker();
+    private final Turns.Taker allOthers = priorities.newTaker(URGENT_CALLS_PER_OTHER);
     private final Map<String, Operation> operations = new LinkedHashMap<>();
     private final RecentCalls recent = new RecentCalls();
     private final Endpoint endpoint;
@@ -59,7 +66,7 @@ public final class AdaptiveGate implements Gate {
         // Counting from zero lets the parts compare times directly, wherever the clock starts.
         long origin = nanoTime.getAsLong();
         this.clock = () -> nanoTime.getAsLong() - origin;
-        this.rate = new Rate(nodes);
+        this.shared = new Rate(nodes);
         this.probes = new Probes(random);
     }
 
@@ -75,7 +82,7 @@ public final class AdaptiveGate implements Gate {
                 .map(Map.Entry::getKey)
                 .toList();
         long now = clock.getAsLong();
-        return new Status(down, rate.limit(now), room.inFlight(), recent.calls(now), recent.failures(now));
+        return new Status(down, shared.limit(now), room.inFlight(), recent.calls(now), recent.failures(now));
     }
 
     private final class Operation implements Circuit {
@@ -83,7 +90,9 @@ public final class AdaptiveGate implements Gate {
         private final OutageDetector silence;
         private final Throttling throttling = new Throttling();
         private final FailingKind failingKind = new FailingKind();
-        private final ThrottledKind throttledKind = new ThrottledKind(rate);
+        private final ThrottledKind throttledKind = new ThrottledKind();
+        private final Pace pace = new Pace(shared);
+        private final Room.Holder holder = new Room.Holder();
         private final RetryShare otherRetries = new RetryShare();
         private final RetryShare failingKindsRetries = new RetryShare();
         private final Probes.Prober prober = probes.newProber();
@@ -93,6 +102,7 @@ public final class AdaptiveGate implements Gate {
         private final Turns.Taker secondTaker = turns.newTaker();
 
         private final Turns.Taker readTaker = turns.newTaker();
+        private final Turns.Taker urgentTaker = urgentTurns.newTaker();
 
         /** Retries and probes that have failed since one was answered. */
         private int failedInARow;
@@ -109,7 +119,7 @@ public final class AdaptiveGate implements Gate {
         @Override
         public @Nullable Permit tryAcquire(Lane lane, int throttles, Traits traits) {
             long now = clock.getAsLong();
-            if (!room.admits(lane, traits, now)) {
+            if (!room.admits(holder, lane, traits, now)) {
                 return null;
             }
             boolean probe = silence.holds(lane, now);
@@ -147,9 +157,15 @@ public final class AdaptiveGate implements Gate {
         }
 
         private void reopen(long silentNanos, long now) {
-            if (silentNanos >= RESTART_AFTER_NANOS) {
-                rate.restart(now);
+            if (silentNanos < RESTART_AFTER_NANOS) {
+                return;
             }
+            if (shared.restartsSparse()) {
+                // With a call or two a second, operations that each had to meet a 429 would overrun the provider
+                // meanwhile.
+                operations.values().forEach(operation -> operation.pace.join(now));
+            }
+            pace.rate(now).restart(now);
         }
 
         private boolean admits(Lane lane, Traits traits, long now) {
@@ -158,7 +174,7 @@ public final class AdaptiveGate implements Gate {
                 return false;
             }
             return switch (lane) {
-                case URGENT -> rate.allowsUrgent(now);
+                case URGENT -> takesTurn(urgentTaker, now);
                 case FIRST, REPLAY -> takesTurn(taker, now);
                 case READ -> takesTurn(readTaker, now);
                 case SECOND -> takesTurn(secondTaker, now);
@@ -171,7 +187,23 @@ public final class AdaptiveGate implements Gate {
         }
 
         private boolean takesTurn(Turns.Taker whose, long now) {
-            return whose.tryTake(rate.allows(now), rate.burst(), now);
+            Rate rate = pace.rate(now);
+            boolean urgent = whose == urgentTaker;
+            if (!pace.isShared()) {
+                return urgent ? rate.allowsUrgent(now) : rate.allows(now);
+            }
+            Turns.Taker priority = urgent ? allUrgent : allOthers;
+            boolean granted = priority.hasTurn(URGENT_CALLS_PER_OTHER * rate.burst(), now)
+                    && whose.hasTurn(rate.burst(), now)
+                    && (urgent ? rate.allowsUrgent(now) : rate.allows(now));
+            if (granted) {
+                priority.take();
+                whose.take();
+            } else {
+                priority.await(now);
+                whose.await(now);
+            }
+            return granted;
         }
 
         /** Under 429s the oldest keep every other turn, since the provider may only be full. */
@@ -230,8 +262,8 @@ public final class AdaptiveGate implements Gate {
                 this.traits = traits;
                 this.probe = probe;
                 this.scout = scout;
-                this.listed = room.take(lane, this);
-                this.slot = rate.spend(now);
+                this.listed = room.take(holder, lane, this);
+                this.slot = pace.rate(now).spend(now);
                 this.retries = retriesOf(traits, now);
                 this.kindsRate = throttledKind.rateOf(traits, now);
                 firstAttempts += lane.isFirstAttempt() ? 1 : 0;
@@ -267,7 +299,7 @@ public final class AdaptiveGate implements Gate {
             @Override
             public void countLookup() {
                 requests++;
-                rate.spendAgain(slot);
+                pace.rate(clock.getAsLong()).spendAgain(slot);
                 if (kindsRate != null) {
                     kindsRate.spendAgain(slot);
                 }
@@ -279,7 +311,7 @@ public final class AdaptiveGate implements Gate {
                     throw new IllegalStateException("A permit was finished twice");
                 }
                 finished = true;
-                room.free(lane, this, listed);
+                room.free(holder, lane, this, listed);
                 scouts -= scout ? 1 : 0;
                 long now = clock.getAsLong();
                 if (reported == Result.THROTTLED) {
@@ -299,6 +331,7 @@ public final class AdaptiveGate implements Gate {
                 switch (result) {
                     case ANSWERED -> {
                         answeredAt = now;
+                        pace.answered();
                         throttling.answered(throttles, sentAt, now);
                         failingKind.answered(traits, now);
                         throttledKind.answered(traits, now);
@@ -316,7 +349,7 @@ public final class AdaptiveGate implements Gate {
                     }
                     case LOOKED_UP -> silence.unsent(watch());
                     case UNUSED -> {
-                        rate.refund(slot, requests);
+                        pace.rate(now).refund(slot, requests);
                         if (kindsRate != null) {
                             kindsRate.refund(slot, requests);
                         }
@@ -332,11 +365,12 @@ public final class AdaptiveGate implements Gate {
             }
 
             private void slowDown(long now) {
-                Rate exceeded = throttledKind.throttled(traits, now);
+                Rate kinds = throttledKind.throttled(traits, pace.rate(now), now);
                 if (!isThrottledByItself(now)) {
+                    Rate exceeded = kinds == null ? pace.join(now) : kinds;
                     exceeded.throttled(slot, requests, throttling.isUndecided(now), now);
-                    if (exceeded != rate) {
-                        rate.refund(slot, requests);
+                    if (kinds != null) {
+                        pace.rate(now).refund(slot, requests);
                     }
                 }
             }

@@ -1,5 +1,6 @@
 package larkspur.engine.gate;
 
+import java.util.Arrays;
 import java.util.function.IntSupplier;
 
 /**
@@ -71,6 +72,9 @@ final class Rate {
 
     private static final int MAX_BURST = 600;
 
+    /** The part of the requests that is throttled is that of about so many. */
+    private static final double RECENT_REQUESTS = 30;
+
     /** Requests that were not throttled, by the slot of their permit. */
     private final int[] accepted = new int[SLOTS];
 
@@ -82,8 +86,10 @@ final class Rate {
     private double perSecond = CEILING;
     private double usualPerSecond;
     private double floor;
+    private double throttledPart;
     private double tokens = MAX_BURST;
     private long filledAt;
+    private long openAt;
     private long urgentWaitsUntil;
 
     Rate(IntSupplier nodes) {
@@ -104,6 +110,27 @@ final class Rate {
         return copy;
     }
 
+    /** One that has counted nothing, and climbs from so many requests a second. */
+    Rate branch(double from, long now) {
+        advance(now);
+        Rate branch = new Rate(nodes);
+        branch.slot = slot;
+        branch.throttledSlot = Math.min(throttledSlot, slot - SLOTS - 1);
+        branch.perSecond = Math.min(CEILING, from);
+        branch.filledAt = filledAt;
+        return branch;
+    }
+
+    /** Takes over another's traffic, and makes room for it. */
+    void absorb(Rate other, long now) {
+        advance(now);
+        other.advance(now);
+        Arrays.setAll(accepted, index -> accepted[index] + other.accepted[index]);
+        restartedSlot = Math.max(restartedSlot, other.restartedSlot);
+        usualPerSecond += other.usualPerSecond;
+        perSecond = perSecond < CEILING ? Math.min(CEILING, perSecond + other.acceptedPerSecond()) : other.perSecond;
+    }
+
     boolean allows(long now) {
         advance(now);
         return tokens >= 1 && now >= urgentWaitsUntil;
@@ -118,6 +145,23 @@ final class Rate {
         boolean allowed = tokens >= (isSpaced() ? 1 : 1 - burst());
         urgentWaitsUntil = isSpaced() && !allowed ? now + URGENT_WAITS_NANOS : 0;
         return allowed;
+    }
+
+    boolean isOpen(long now) {
+        return Double.isInfinite(limit(now));
+    }
+
+    boolean wasOpenAfter(long time, long now) {
+        advance(now);
+        return openAt > time;
+    }
+
+    double throttledPart() {
+        return throttledPart;
+    }
+
+    boolean wasThrottledAfter(long time) {
+        return throttledSlot * SLOT_NANOS > time;
     }
 
     long burst() {
@@ -137,6 +181,7 @@ final class Rate {
             perSecond += SPARSE_STEP;
         }
         requestsSinceThrottled++;
+        throttledPart *= 1 - 1 / RECENT_REQUESTS;
         count(permitSlot, 1);
     }
 
@@ -157,6 +202,7 @@ final class Rate {
         }
         throttledSlot = slot;
         requestsSinceThrottled = 0;
+        throttledPart = Math.min(1, throttledPart + 1 / RECENT_REQUESTS);
     }
 
     /** Starts low for an operation that returns with a backlog, but leaves room for those that kept working. */
@@ -179,6 +225,10 @@ final class Rate {
         return perSecond < CEILING ? perSecond : Double.POSITIVE_INFINITY;
     }
 
+    boolean restartsSparse() {
+        return restartRate() < SPARSE_BELOW;
+    }
+
     private double restartRate() {
         return Math.clamp(FLEET_RESTART / nodes.getAsInt(), LEAST_RESTART, MOST_RESTART);
     }
@@ -193,6 +243,7 @@ final class Rate {
         double most = isSpaced() ? 1 + perSecond * ROUND_SECONDS : burst();
         tokens = Math.min(most, tokens + (now - filledAt) * 1e-9 * perSecond);
         filledAt = now;
+        openAt = perSecond < CEILING ? openAt : now;
     }
 
     /** Among many nodes, requests arrive at random however each spaces its own. */

@@ -16,6 +16,12 @@ final class Room {
     /** Leaves room for healthy orders when the calls of those that have had trouble hang. */
     private static final double PART_FOR_TROUBLED = 0.4;
 
+    /** Once calls other than those of new orders hold this, they leave the rest to new orders and to operations that hold little. */
+    private static final double PART_UNLESS_NEW = 0.6;
+
+    /** Two more operations whose calls hang still leave some room. */
+    private static final double LITTLE_PART = 0.1;
+
     /** Beyond either part, for calls that are unlike those that have been in flight longest. */
     private static final double PART_FOR_OTHER_KINDS = 0.05;
 
@@ -24,6 +30,11 @@ final class Room {
 
     private static final double MOST = 0.75;
     private static final long LOOK_AGAIN_NANOS = 100_000_000;
+
+    /** One operation's calls in flight, other than the first attempts of new orders. */
+    static final class Holder {
+        private int calls;
+    }
 
     private final IntSupplier concurrency;
     private final Likeness oldest = new Likeness(10 * LOOK_AGAIN_NANOS);
@@ -35,6 +46,7 @@ final class Room {
     private int most;
     private int inFlight;
     private int troubled;
+    private int notNew;
     private long lookAt;
 
     Room(IntSupplier concurrency) {
@@ -45,10 +57,13 @@ final class Room {
         return inFlight;
     }
 
-    boolean admits(Lane lane, Traits traits, long now) {
+    boolean admits(Holder holder, Lane lane, Traits traits, long now) {
         if (now != askedAt) {
             askedAt = now;
             most = concurrency.getAsInt();
+        }
+        if (lane != Lane.FIRST && notNew >= most * PART_UNLESS_NEW && holder.calls >= most * LITTLE_PART) {
+            return false;
         }
         if (fits(lane, 0)) {
             return true;
@@ -67,16 +82,24 @@ final class Room {
     }
 
     /** Each call must be an object of its own. Returns whether it was listed. */
-    boolean take(Lane lane, Traits call) {
-        troubled += lane.hasHadTrouble() ? 1 : 0;
-        return ++inFlight > most * PART_UNLISTED && listed.add(call);
+    boolean take(Holder holder, Lane lane, Traits call) {
+        count(holder, lane, 1);
+        return inFlight > most * PART_UNLISTED && listed.add(call);
     }
 
-    void free(Lane lane, Traits call, boolean wasListed) {
-        inFlight--;
-        troubled -= lane.hasHadTrouble() ? 1 : 0;
+    void free(Holder holder, Lane lane, Traits call, boolean wasListed) {
+        count(holder, lane, -1);
         if (wasListed) {
             listed.remove(call);
+        }
+    }
+
+    private void count(Holder holder, Lane lane, int change) {
+        inFlight += change;
+        troubled += lane.hasHadTrouble() ? change : 0;
+        if (lane != Lane.FIRST) {
+            notNew += change;
+            holder.calls += change;
         }
     }
 

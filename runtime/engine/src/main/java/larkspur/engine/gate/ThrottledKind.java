@@ -13,7 +13,6 @@ final class ThrottledKind {
     private static final long BENEFIT_NANOS = 2_000_000_000L;
 
     private final Likeness throttled = new Likeness(LASTS_NANOS);
-    private final Rate whole;
     private @Nullable Rate own;
 
     /** The 429s began at an open gate, and have all been of one kind. Otherwise it takes a long run to show that. */
@@ -23,10 +22,6 @@ final class ThrottledKind {
     private int run;
     private long beganAt;
     private long othersServedAt = -LASTS_NANOS;
-
-    ThrottledKind(Rate whole) {
-        this.whole = whole;
-    }
 
     /** The rate that the call must keep to besides the provider's, if any. */
     @Nullable
@@ -53,10 +48,11 @@ final class ThrottledKind {
         }
     }
 
-    /** Returns the rate that this 429 speaks of. */
-    Rate throttled(Traits traits, long now) {
+    /** Returns the kind's rate if this 429 speaks of that, and null if it speaks of the whole. */
+    @Nullable
+    Rate throttled(Traits traits, Rate whole, long now) {
         if (throttled.size(now) == 0) {
-            alikeFromTheStart = Double.isInfinite(whole.limit(now));
+            alikeFromTheStart = whole.isOpen(now);
             alikeAndUnserved = true;
             run = 0;
             beganAt = now;
@@ -76,7 +72,7 @@ final class ThrottledKind {
                 ? servesOthers || now - beganAt < BENEFIT_NANOS
                 : servesOthers && run == Likeness.MOST_CALLS)) {
             own = null;
-            return whole;
+            return null;
         }
         if (own == null) {
             own = whole.copy();

@@ -1,6 +1,8 @@
 package larkspur.engine.gate;
 
 import java.util.Arrays;
+import java.util.EnumMap;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import larkspur.engine.gate.Gate.Result;
@@ -52,6 +54,13 @@ final class ModelProvider implements Gate.Endpoint {
     int collapses;
     long requests;
 
+    /** Calls a second, for operations that are limited apart from the others. */
+    final Map<Op, Double> ownLimits = new EnumMap<>(Op.class);
+
+    final long[] offeredOf = new long[Op.values().length];
+    final long[] servedOf = new long[Op.values().length];
+    private final double[] ownTokens = new double[Op.values().length];
+
     private final Timeline time;
     private final RandomGenerator random;
     private final int[] offered = new int[1000];
@@ -66,6 +75,8 @@ final class ModelProvider implements Gate.Endpoint {
     }
 
     void step() {
+        ownLimits.forEach(
+                (op, limit) -> ownTokens[op.ordinal()] = Math.min(limit, ownTokens[op.ordinal()] + limit / 1000));
         boolean newSecond = time.millis() % 1000 == 0;
         tokens = switch (limiter) {
             case QUARTER_SECOND_BUCKET -> Math.min(capacity / 4 + 1, tokens + capacity / 1000);
@@ -99,16 +110,19 @@ final class ModelProvider implements Gate.Endpoint {
         requests++;
         offered[time.second()]++;
         Fault fault = time.second() < collapsedUntil ? Fault.REFUSE : faults.of(op, luck);
-        if (tokens < 1) {
+        offeredOf[op.ordinal()]++;
+        if (tokens < 1 || (ownLimits.containsKey(op) && ownTokens[op.ordinal()] < 1)) {
             time.after(refusalMillis, () -> reply.accept(Result.THROTTLED));
             return;
         }
         tokens--;
+        ownTokens[op.ordinal()]--;
         switch (fault) {
             case REFUSE -> time.after(refusalMillis, () -> reply.accept(Result.FAILED));
             case HANG -> time.after(10_000, () -> reply.accept(Result.FAILED));
             case NONE -> {
                 served[time.second()]++;
+                servedOf[op.ordinal()]++;
                 double latency = delayMillis + slowness * op.medianMillis * Math.exp(op.sigma * random.nextGaussian());
                 time.after(
                         Math.min(latency, 10_000),

@@ -1,0 +1,30 @@
+# Whose limit a 429 is
+
+A provider may limit all its calls together, or one operation apart. A 429 does not say which. [The gate](gate.md) took it for the first, so [throttled refunds stopped every order](bugs/bug-throttled-refunds-stop-orders.md).
+
+## The rule
+
+The gate does not try to tell. The operations that meet 429s share one rate, and each other operation has its own. Under a shared limit every busy operation soon meets a 429, and the gate works as before.
+Under a limit of one operation, the others never join it. An operation leaves again once its run of answers would have had a chance of under 2% at the shared rate's part of 429s.
+
+One rate for each operation would have been simpler. We did not build it, since captures would lose their priority under a shared limit, and a large fleet's smallest rates would add up.
+
+## What failed
+
+All figures are from the gate's test model.
+
+| Try | Result |
+|---|---|
+| An operation that returns from an outage joins the shared rate, and leaves after 16 answers | With voids limited to 5 a second, authorizations waited 55 s for those answers. With all voids throttled they had not left after 60 s |
+| The same, but it leaves by the chance of its run | Orders still waited after 30 s in one case, and 12 nodes collapsed a provider that takes 100 calls a second |
+| Each operation starts slowly by itself | The backlog of orders was gone within 5 s. But 500 nodes offered a provider of 1,000 a second 1.8 times that, where the test allows 1.6, since each operation on each node had to meet a 429 of its own |
+| The same, with half the starting rate for each | 1.67 times. A lower start only moves the peak |
+| **Each starts by itself, unless a node's share is under 6 calls a second** | Built. The large fleet offers what it did before, second by second |
+| Turns counted as fractions | Replaced by whole numbers, on the guess that rounding gave authorizations only an eighth of a shared limit. The guess was wrong: they share their quarter with the second tries of throttled follow-ups |
+
+Starting apart raised the peak that 3 to 24 nodes offer a returning provider by about 5%. Of 80 such runs, 4 collapsed the provider, against 8 with the old gate.
+Nearly all of those had 6 nodes and a provider that takes 30 calls a second, which is less than the gates' first rate. That is open.
+
+## What is left
+
+Two operations that each have a limit of their own share one rate, so the tighter limit slows the other operation too. In a fleet of over 50 nodes all operations share the rate after an outage, until each has shown that it is spared.
