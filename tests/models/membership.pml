@@ -150,6 +150,22 @@ inline learnEpochIf(condition, x) {
 #define passEpochs(from, to)
 #endif
 
+/* A new member must already know of each voter's latest process, since it may be the only one left to tell of it. */
+#if defined(TWIN) && !defined(NO_EPOCHS_BEFORE_ADDING)
+#define knowsEpochs(leader, x, staying) \
+  (!has(staying, twin) || has(knowSecond, x) || !(has(knowSecond, leader) || (leader) == twin && !isFirstsTurn))
+#else
+#define knowsEpochs(leader, x, staying) true
+#endif
+
+/* These sets narrow a search: who may lose a disk, and who may be removed. */
+#ifndef LOSERS
+#define LOSERS 31
+#endif
+#ifndef LEAVERS
+#define LEAVERS 31
+#endif
+
 #ifdef NO_EPOCHS_TO_LEARNERS
 #define getsEpochs(leader, x) false
 #else
@@ -305,7 +321,7 @@ inline checkElectable() {
 #define isSettled(x) (commitOf[x] == logs[x])
 #endif
 #define mayChange(x) (role[x] == LEADER && changes < CHANGES && isSettled(x) && b != x)
-#define mayRemove(leader, x) (mayChange(leader) && has(membersOf(leader), x) && count(votersOf(leader) & ~only(x)) >= 2)
+#define mayRemove(leader, x) (mayChange(leader) && has(membersOf(leader) & LEAVERS, x) && count(votersOf(leader) & ~only(x)) >= 2)
 #define isLearner(leader, x) has(membersOf(leader) & ~votersOf(leader), x)
 #ifdef NO_CATCHING_UP
 #define isCaughtUp(leader, x) true
@@ -373,14 +389,14 @@ active proctype group() {
                 logs[b] = (holds(logs[b], p) -> logs[b] : p); latchFloor(b);
                 match(a, b) = max(match(a, b), (termOf(p) == term[a] -> p : 0)); commit(a, p)
               }
-         :: mayChange(a) && !has(membersOf(a), b) -> d_step { change(a, votersOf(a), membersOf(a) | only(b)) }
+         :: mayChange(a) && !has(membersOf(a), b) && knowsEpochs(a, b, votersOf(a)) -> d_step { change(a, votersOf(a), membersOf(a) | only(b)) }
          :: mayChange(a) && isLearner(a, b) && isCaughtUp(a, b) ->
               d_step { change(a, votersOf(a) | only(b), membersOf(a)) }
          :: mayRemove(a, b) && count(membersOf(a)) > FEWEST_MEMBERS ->
               d_step { change(a, votersOf(a) & ~only(b), membersOf(a) & ~only(b)) }
          /* A learner takes a member's place in one step. */
          :: mayRemove(a, b) && count(membersOf(a)) <= FEWEST_MEMBERS && count(membersOf(a)) < N -> anyOf(only(N) - 1 - membersOf(a), p);
-              d_step { change(a, votersOf(a) & ~only(b), membersOf(a) & ~only(b) | only(p)) }
+              d_step { if :: knowsEpochs(a, p, votersOf(a) & ~only(b)) -> change(a, votersOf(a) & ~only(b), membersOf(a) & ~only(b) | only(p)) :: else fi }
          :: true
          fi
 
@@ -430,7 +446,7 @@ active proctype group() {
          }
 
     /* Any log that a node ever had is a prefix of some leader's. */
-    :: losses < LOSSES && (lostDisk == NOBODY || lostDisk == a) && !isFirstOfTwo(a) ->
+    :: losses < LOSSES && has(LOSERS, a) && (lostDisk == NOBODY || lostDisk == a) && !isFirstOfTwo(a) ->
          select (b : 1 .. TERMS);
          p = (end(b, b) > 0 -> b * SPAN + end(b, b) : 0); anyPrefix();
          d_step {

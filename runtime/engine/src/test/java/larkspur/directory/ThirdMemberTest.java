@@ -104,6 +104,21 @@ class ThirdMemberTest {
     }
 
     @Test
+    void aSpareTakesNoMembersPlaceBeforeItKnowsOfTheOthersProcesses() {
+        town.run(3);
+        killUntilLost(AWAY);
+        town.knowNoEpochs.add(SPARE);
+        town.join(0, SPARE);
+        town.run(10);
+        assertThat(replicas(0))
+                .allMatch(replica -> replica.members().getVotersList().contains(AWAY));
+
+        town.knowNoEpochs.clear();
+
+        town.awaitSettledOn(0, 1, SPARE);
+    }
+
+    @Test
     void aLearnerThatDiesInARepairIsReplacedByAnother() {
         town.run(3);
         killUntilLost(AWAY);

@@ -46,6 +46,8 @@ final class Town {
     final SimulatedCluster cluster;
     /** The start gates' questions to these nodes don't arrive. */
     final Set<Integer> loseAsksTo = new HashSet<>();
+    /** These nodes' answers at a start gate show that they know of no process of their peers. */
+    final Set<Integer> knowNoEpochs = new HashSet<>();
     /** These nodes stay learners, as if their snapshots were huge. */
     final Set<Integer> neverCaughtUp = new HashSet<>();
 
@@ -167,6 +169,11 @@ final class Town {
         if (envelope.hasRaft() && neverCaughtUp.contains(from)) {
             return envelope.toBuilder()
                     .setRaft(envelope.getRaft().toBuilder().setCanLead(false))
+                    .build();
+        }
+        if (envelope.hasAnswer() && knowNoEpochs.contains(from)) {
+            return envelope.toBuilder()
+                    .setAnswer(envelope.getAnswer().toBuilder().clearEpochs())
                     .build();
         }
         return envelope.hasAsk() && loseAsksTo.contains(to) ? null : envelope;

@@ -245,11 +245,7 @@ final class LeaderTerm {
             return Optional.empty();
         }
         return new MembershipChange(
-                        group.self(),
-                        group.assignment(),
-                        followers::isSilent,
-                        gate::canBeHeardBy,
-                        followers::isCaughtUp)
+                        group.self(), group.assignment(), followers::isSilent, gate::mayJoin, followers::isCaughtUp)
                 .next(now);
     }
 

@@ -2,6 +2,7 @@ package larkspur.replication;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import larkspur.replication.v1.Membership;
@@ -15,14 +16,14 @@ import larkspur.replication.v1.Membership;
  * that had been replaced could pass for the latest. tests/models/membership.pml shows that loss.
  *
  * @param silent it has not taken part for a while
- * @param reachable it has opened its replica and spoken to the leader
+ * @param mayJoin it has opened its replica, and may be added beside these voters
  * @param caughtUp it is close behind the leader and past its gate
  */
 record MembershipChange(
         int leader,
         Assignment assignment,
         Predicate<Integer> silent,
-        Predicate<Integer> reachable,
+        BiPredicate<Integer, List<Integer>> mayJoin,
         Predicate<Integer> caughtUp) {
 
     /** Empty if there is nothing to do, or nothing yet. The result has no position. */
@@ -64,7 +65,7 @@ record MembershipChange(
 
     private Stream<Membership> withNewLearner(List<Integer> voters) {
         return assignment.target().stream()
-                .filter(node -> !voters.contains(node) && reachable.test(node))
+                .filter(node -> !voters.contains(node) && mayJoin.test(node, voters))
                 .map(node -> of(voters, List.of(node)));
     }
 

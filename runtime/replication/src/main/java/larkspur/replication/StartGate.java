@@ -65,6 +65,7 @@ final class StartGate {
 
         Position reported = Position.START;
         long committedIndex;
+        List<NodeEpoch> epochs = List.of();
         Membership members = Membership.getDefaultInstance();
     }
 
@@ -130,6 +131,11 @@ final class StartGate {
         // A leader adds only a node that can hear it, and that node's own asking may have ended.
         Stream.concat(Memberships.members(group.members()).stream(), group.assignment().target().stream())
                 .filter(node -> node != group.self() && !gone.contains(node) && !canBeHeardBy(node))
+                .forEach(asked::add);
+        group.assignment().target().stream()
+                .filter(node ->
+                        node != group.self() && !gone.contains(node) && !Memberships.includes(group.members(), node))
+                .filter(node -> !mayJoin(node, group.members().getVotersList()))
                 .forEach(asked::add);
         peers.forEach((node, peer) -> {
             if (peer.missed) {
@@ -239,6 +245,7 @@ final class StartGate {
         peer.reported = peer.answered && last.reaches(peer.reported) ? peer.reported : last;
         peer.stayedUp = votes && answer.getStayedUp() && (peer.stayedUp || !peer.answered);
         peer.answered = true;
+        peer.epochs = answer.getEpochsList();
         peer.members = answer.getEffective();
         peer.committedIndex = answer.getCommittedIndex();
         group.roster().learn(answer.getCommitted());
@@ -428,6 +435,16 @@ final class StartGate {
 
     boolean isNewborn() {
         return newborn;
+    }
+
+    /** Whether the node has said that it knows of these voters' latest processes. As a member it may be the only one left to tell of them. */
+    boolean mayJoin(int node, List<Integer> voters) {
+        return canBeHeardBy(node)
+                && voters.stream()
+                        .filter(voter -> voter != group.self() && !gone.contains(voter))
+                        .allMatch(voter -> peer(node).epochs.stream()
+                                .anyMatch(
+                                        known -> known.getNode() == voter && known.getEpoch() >= epochs.latest(voter)));
     }
 
     boolean canBeHeardBy(int node) {

@@ -4,7 +4,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Which {@link Rate} one operation keeps to. A 429 does not say whether the limit is the provider's or the operation's. So the
- * operations that meet 429s share one rate, and each of the others has its own, which no other's 429s lower.
+ * operations that meet 429s share one rate, and each of the others has its own, which grows with its traffic.
  */
 final class Pace {
     /** An operation leaves the shared rate once so long a run without a 429 is this unlikely. A wrong guess lasts until its next 429. */
@@ -29,6 +29,10 @@ final class Pace {
             own = shared.branch(Double.POSITIVE_INFINITY, now);
         } else if (own == null && isSpared()) {
             own = shared.branch(shared.limit(now), now);
+        }
+        if (own != null && shared.wasThrottledAfter(now - NANOS_TO_LEAVE)) {
+            // The limit may be the whole provider's, so a backlog must not hit it all at once.
+            own.limitGrowth(now);
         }
         return own == null ? shared : own;
     }

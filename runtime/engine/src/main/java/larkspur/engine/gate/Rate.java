@@ -47,6 +47,9 @@ final class Rate {
     private static final double CLIMB_PER_SLOT = 1.12;
     private static final double CREEP_PER_SLOT = 1.01;
 
+    /** A little more than a second's climb. */
+    private static final double MOST_GROWTH = 4;
+
     /** At a few calls a second, a second without a 429 is luck. It takes this many calls, or slots, to mean more. */
     private static final int CALM_REQUESTS = 30;
 
@@ -217,6 +220,11 @@ final class Rate {
             restartedSlot = slot;
             tokens = Math.min(tokens, 0);
         }
+    }
+
+    void limitGrowth(long now) {
+        advance(now);
+        perSecond = Math.min(perSecond, MOST_GROWTH * Math.max(restartRate(), acceptedPerSecond()));
     }
 
     /** Requests a second, or infinity while the gate is open. */

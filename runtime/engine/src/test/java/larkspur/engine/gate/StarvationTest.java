@@ -35,6 +35,7 @@ class StarvationTest {
         model.run(15);
 
         model.ordersPerSecond = ordersPerSecond;
+        model.run(5);
         long offeredBefore = model.provider.offeredOf[Op.VOID.ordinal()];
         long servedBefore = model.provider.servedOf[Op.VOID.ordinal()];
         assertOrdersDoNotWait(model);
