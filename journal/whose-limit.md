@@ -20,6 +20,7 @@ All figures are from the gate's test model.
 | Each operation starts slowly by itself | The backlog of orders was gone within 5 s. But 500 nodes offered a provider of 1,000 a second 1.8 times that, where the test allows 1.6, since each operation on each node had to meet a 429 of its own |
 | The same, with half the starting rate for each | 1.67 times. A lower start only moves the peak |
 | **Each starts by itself, unless a node's share is under 6 calls a second** | Built. The large fleet offers what it did before, second by second |
+| An operation that has met no 429 is not paced at all | Its backlog hit a provider that was known to be full. In `RestartTest` 20.1% of all calls were throttled, where the test allows 20%. While another operation is throttled, a rate is now at most four times its last second's traffic |
 | Turns counted as fractions | Replaced by whole numbers, on the guess that rounding gave authorizations only an eighth of a shared limit. The guess was wrong: they share their quarter with the second tries of throttled follow-ups |
 
 Starting apart raised the peak that 3 to 24 nodes offer a returning provider by about 5%. Of 80 such runs, 4 collapsed the provider, against 8 with the old gate.
