@@ -20,6 +20,7 @@ import larkspur.platform.Loop;
 import larkspur.platform.Ticker;
 import larkspur.replication.GroupId;
 import larkspur.replication.Store;
+import larkspur.replication.v1.LogPosition;
 import larkspur.spi.Caller;
 import larkspur.testkit.Simulation;
 import org.junit.jupiter.api.Test;
@@ -47,7 +48,15 @@ class OutageTimerTest {
     private OutageTimer newTimer() {
         NodeContext world = new NodeContext(
                 0, loop, new Ticker(loop, () -> Duration.ZERO), null, () -> Instant.EPOCH, simulation.newRandom());
-        Store empty = answering(Store.class, Map.of("isColdStart", () -> false, "lastFork", Optional::empty));
+        Store empty = answering(
+                Store.class,
+                Map.of(
+                        "isColdStart",
+                        () -> false,
+                        "lastFork",
+                        Optional::empty,
+                        "lastWrite",
+                        LogPosition::getDefaultInstance));
         GroupFence fence = new GroupFence(
                 empty, new GroupId("payment", 0), 1, loop, world.random(), world.lineage(), List.of(), false);
         Caller caller = answering(Caller.class, Map.of("number", () -> 0, "layout", Optional::empty));
