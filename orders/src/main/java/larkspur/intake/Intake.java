@@ -249,8 +249,10 @@ public final class Intake implements RequestHandler<Request, Reply> {
             case REPLAY -> OrderActions.answer(tx, Verb.REPLAY, request.getReplay(), request);
             case CANCEL -> OrderActions.answer(tx, Verb.CANCEL, request.getCancel(), request);
             case DISMISS -> OrderActions.answer(tx, Verb.DISMISS, request.getDismiss(), request);
-            case REFUND -> Refunds.answer(tx, request.getRefund(), request.getWished());
-            case ADD_SHIPMENT -> Shipments.answer(tx, request.getAddShipment(), request.getWished());
+            case REFUND ->
+                ActionLog.recording(tx, request, Refunds.answer(tx, request.getRefund(), request.getWished()));
+            case ADD_SHIPMENT ->
+                ActionLog.recording(tx, request, Shipments.answer(tx, request.getAddShipment(), request.getWished()));
             case ERASE -> Erasures.answer(tx, request, hasArchive);
             case READ_DEAD_LETTERS ->
                 Reply.newBuilder().setDeadLetters(DeadLetters.page(tx, request.getReadDeadLetters()));

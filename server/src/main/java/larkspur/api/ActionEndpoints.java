@@ -94,8 +94,12 @@ final class ActionEndpoints {
     }
 
     private static void writeChange(JsonGenerator json, SettingsAccess.Change change) {
-        write(json, Action.newBuilder().setAt(change.atMillis()).build(), "set");
-        json.writeStringProperty("settings", String.join(",", change.names()));
+        write(json, Action.newBuilder().setAt(change.atMillis()).build(), change.verb());
+        switch (change.verb()) {
+            case "set" -> json.writeStringProperty("settings", String.join(",", change.names()));
+            case "split" -> json.writeNumberProperty("shards", change.number());
+            default -> json.writeNumberProperty("node", change.number());
+        }
     }
 
     /** Every shard records the start and the stop of a job, each at its own time. They are shown once. */

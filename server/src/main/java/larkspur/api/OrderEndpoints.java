@@ -113,7 +113,12 @@ final class OrderEndpoints {
         in.document(
                 call.hasFields() ? PARTIAL_REFUND : WHOLE_REFUND,
                 _ -> refund.setAmount(in.integer(1, JsonInput.MAX_SAFE_INTEGER)));
-        return new Question(call, call.customer(), Request.newBuilder().setRefund(refund), Duration.ZERO, ACCEPTED);
+        return new Question(
+                call,
+                call.customer(),
+                Request.newBuilder().setRefund(refund).setByOperator(call.isOperators()),
+                Duration.ZERO,
+                ACCEPTED);
     }
 
     Runnable addShipment(Call call) {
@@ -128,7 +133,12 @@ final class OrderEndpoints {
             }
         });
         AddShipment.Builder add = AddShipment.newBuilder().setOrder(name(call)).setShipment(shipment);
-        return new Question(call, call.customer(), Request.newBuilder().setAddShipment(add), Duration.ZERO, ACCEPTED);
+        return new Question(
+                call,
+                call.customer(),
+                Request.newBuilder().setAddShipment(add).setByOperator(call.isOperators()),
+                Duration.ZERO,
+                ACCEPTED);
     }
 
     Runnable dismiss(Call call) {

@@ -21,7 +21,8 @@ public interface SettingsAccess {
     /** The contents of a file, which are never shown either. */
     record SecretFile() implements Value {}
 
-    record Change(long atMillis, List<String> names) {}
+    /** With the verb {@code set} it has the settings' names. With {@code split} its number is that of the shards, and otherwise that of a node. */
+    record Change(long atMillis, String verb, int number, List<String> names) {}
 
     /** It rises with each change. */
     long number();

@@ -1,6 +1,7 @@
 package larkspur.node;
 
 import java.time.Duration;
+import java.time.InstantSource;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -27,6 +28,7 @@ import larkspur.platform.ShardMap;
 record ClusterView(
         int self,
         Loop loop,
+        InstantSource clock,
         Directory directory,
         LiveSettings settings,
         SettingsAccess settingsAccess,
@@ -132,7 +134,7 @@ record ClusterView(
 
     private void submit(Command.Builder command, Consumer<Topology.Result> callback) {
         directory.submit(
-                command,
+                command.setAskedAtMillis(clock.millis()),
                 outcome -> callback.accept(
                         switch (outcome) {
                             case Directory.Done _ -> new Topology.Done();

@@ -5,6 +5,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import larkspur.directory.v1.NodeRecord;
 import larkspur.node.v1.ListStanding;
@@ -50,11 +51,12 @@ final class ListConfirmation {
         network.listen(Topic.PROVIDER_LIST, (from, message) -> hear(from, ListStanding.parseFrom(message)));
     }
 
-    void start(Supplier<List<NodeRecord>> seats) {
+    /** @param isNeeded whether a node holds a replica, or may hold one since this node's map is not known to be current */
+    void start(Supplier<List<NodeRecord>> seats, IntPredicate isNeeded) {
         if (!confirmed) {
             LOG.warn("Calling no provider until a founder has confirmed their addresses. Start one. If none is left,"
                     + " drain them or declare them gone");
-            ask(seats);
+            ask(seats, isNeeded);
         }
     }
 
@@ -81,9 +83,9 @@ final class ListConfirmation {
         };
     }
 
-    private void ask(Supplier<List<NodeRecord>> seats) {
+    private void ask(Supplier<List<NodeRecord>> seats, IntPredicate isNeeded) {
         List<NodeRecord> all = seats.get();
-        if (all.stream().limit(founders).noneMatch(this::mayHaveAnotherList)) {
+        if (all.stream().limit(founders).noneMatch(founder -> mayHaveAnotherList(founder, isNeeded))) {
             confirm();
         }
         if (confirmed) {
@@ -96,12 +98,13 @@ final class ListConfirmation {
                 tell(seat.getNode(), true);
             }
         }
-        loop.schedule(PAUSE, () -> ask(seats));
+        loop.schedule(PAUSE, () -> ask(seats, isNeeded));
     }
 
-    /** A founder that has left may never run again, so it is not waited for. */
-    private boolean mayHaveAnotherList(NodeRecord founder) {
+    /** A founder that has left may never run again, so it is not waited for. Nor is a lost one whose replicas have been rebuilt elsewhere. */
+    private boolean mayHaveAnotherList(NodeRecord founder, IntPredicate isNeeded) {
         return !joined.contains(founder.getNode())
+                && (founder.getState() != NodeRecord.State.LOST || isNeeded.test(founder.getNode()))
                 && founder.getState() != NodeRecord.State.DRAINING
                 && founder.getState() != NodeRecord.State.GONE;
     }

@@ -225,6 +225,7 @@ public record Node(
         Cluster cluster = new ClusterView(
                 own.id(),
                 world.loop(),
+                world.wallClock(),
                 directory,
                 live,
                 new SettingsEditor(own, live, directory, backup, archive, feed, world.wallClock()),

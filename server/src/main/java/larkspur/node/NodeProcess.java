@@ -225,7 +225,10 @@ final class NodeProcess {
         network.locateMoved(id -> peerOrNull(node.directory().movedFounder(id)));
         network.knowSeats(node.directory().clusterMap()::eraOfSeat);
         network.knowLeavers(node.directory().clusterMap()::hasLeft);
-        list.start(() -> node.directory().clusterMap().seats());
+        list.start(
+                () -> node.directory().clusterMap().seats(),
+                other -> !node.directory().isConfirmed()
+                        || !node.directory().clusterMap().groupsNeeding(other).isEmpty());
         PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
         new NodeMetrics(loop, node.cluster(), registry).start(settings.dataDir());
         NodeMetrics.show(node, registry);

@@ -106,6 +106,8 @@ record SettingsEditor(
         return directory.clusterMap().settings().getChangesList().stream()
                 .map(change -> new SettingsAccess.Change(
                         change.getAtMillis(),
+                        change.getVerb().isEmpty() ? "set" : change.getVerb(),
+                        change.getNumber(),
                         change.getNamesList().stream()
                                 .map(SettingsEditor::named)
                                 .toList()))

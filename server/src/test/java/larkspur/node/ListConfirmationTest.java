@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import larkspur.directory.v1.NodeRecord;
 import larkspur.testkit.SimulatedProcess;
@@ -18,6 +20,7 @@ import org.junit.jupiter.api.Test;
 /** Nodes 0 to 2 are founders, and 3 to 7 have joined. */
 class ListConfirmationTest {
     private final Simulation simulation = new Simulation(1);
+    private final Set<Integer> needed = new HashSet<>();
     private final List<NodeRecord> seats = new ArrayList<>(IntStream.range(0, 8)
             .mapToObj(node -> NodeRecord.newBuilder().setNode(node).build())
             .toList());
@@ -46,10 +49,27 @@ class ListConfirmationTest {
         assertThat(List.of(start(2, false), joined)).allMatch(this::calls);
     }
 
+    @Test
+    void aLostFounderIsWaitedForOnlyWhileItHoldsAReplica() {
+        for (int founder = 0; founder < 3; founder++) {
+            seats.set(
+                    founder,
+                    seats.get(founder).toBuilder()
+                            .setState(NodeRecord.State.LOST)
+                            .build());
+        }
+        needed.add(2);
+        ListConfirmation joined = start(3, false);
+        assertThat(calls(joined)).isFalse();
+
+        needed.clear();
+        assertThat(calls(joined)).isTrue();
+    }
+
     private ListConfirmation start(int node, boolean firstHand) {
         SimulatedProcess process = simulation.start(node);
         ListConfirmation list = new ListConfirmation(process.loop(), process.network(), node, 3, firstHand);
-        list.start(() -> seats);
+        list.start(() -> seats, needed::contains);
         return list;
     }
 

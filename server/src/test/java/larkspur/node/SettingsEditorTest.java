@@ -98,6 +98,20 @@ class SettingsEditorTest {
     }
 
     @Test
+    void aKeysReplacementStaysOnRecordThroughManyChangesOfALimit() {
+        cluster.setKeys(0, NEW_KEY);
+        for (int change = 0; change < 110; change++) {
+            assertThat(cluster.changeSettings(0, "{'backlog_limit': " + (9000 + change) + "}")
+                            .status())
+                    .isEqualTo(200);
+        }
+
+        assertThat(read(0, "/v1/actions?limit=100").findValuesAsString("settings"))
+                .hasSize(100)
+                .endsWith("storefront_key");
+    }
+
+    @Test
     void nullIsRefusedByNameForEverySetting() {
         for (ClusterOption option : ClusterOption.values()) {
             String name = option.flag.substring("--".length()).replace('-', '_');

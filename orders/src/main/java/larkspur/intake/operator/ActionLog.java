@@ -7,6 +7,11 @@ import larkspur.intake.tables.Tables;
 import larkspur.intake.v1.Action;
 import larkspur.intake.v1.Actions;
 import larkspur.intake.v1.Job;
+import larkspur.intake.v1.Refusal;
+import larkspur.intake.v1.Reply;
+import larkspur.intake.v1.Request;
+import larkspur.intake.v1.Verb;
+import larkspur.platform.Releases;
 import larkspur.spi.Bytes;
 import larkspur.spi.Transaction;
 
@@ -38,6 +43,24 @@ public final class ActionLog {
             Tables.ACTIONS.delete(tx, oldest);
         }
         return action.getSequence();
+    }
+
+    /** Records a refund or shipment that an operator has just added, and returns the reply to it. */
+    public static Reply.Builder recording(Transaction tx, Request request, Reply.Builder reply) {
+        // One that is accepted always begins by waiting for its note.
+        boolean isNew = !request.getWished() && !reply.getRepeated() && reply.getRefusal() == Refusal.NOT_NOTED;
+        if (isNew && request.getByOperator() && tx.clusterVersion() >= Releases.VERSION_5) {
+            record(
+                    tx,
+                    request.hasRefund()
+                            ? Action.newBuilder()
+                                    .setVerb(Verb.REFUND)
+                                    .setOrder(request.getRefund().getOrder())
+                            : Action.newBuilder()
+                                    .setVerb(Verb.SHIP)
+                                    .setOrder(request.getAddShipment().getOrder()));
+        }
+        return reply;
     }
 
     /** Keeps a job for as long as the action that displaces it. */

@@ -30,7 +30,7 @@ public final class OperatorCommands {
                 state.wishes(Decision.DISMISSED) || isDismissible(state)
                         ? wish(order, Decision.DISMISSED)
                         : Optional.of(Refusal.NOT_DISMISSIBLE);
-            case STOP, ERASE, UNRECOGNIZED ->
+            case STOP, ERASE, REFUND, SHIP, UNRECOGNIZED ->
                 throw new IllegalArgumentException(verb + " is nothing to do to an order");
         };
     }

@@ -47,7 +47,7 @@ public final class Wishes {
             case CANCEL -> order.getStatus() == Status.CANCELLED;
             case DISMISS ->
                 order.getHistoryList().stream().anyMatch(entry -> HistoryEntries.outcomeOf(entry) == Outcome.DISMISSED);
-            case REPLAY, STOP, ERASE, UNRECOGNIZED -> true;
+            case REPLAY, STOP, ERASE, REFUND, SHIP, UNRECOGNIZED -> true;
         };
     }
 

@@ -195,13 +195,26 @@ final class DirectoryLeader implements Store.Leader {
                         .computeIfAbsent(seat.getNode(), _ -> new ArrayList<>())
                         .add(answer);
             case Commands.Granted(NodeRecord seat) -> {
-                if (change(seat) && seat.getState() == NodeRecord.State.ACTIVE) {
+                boolean changed = change(seat);
+                if (changed) {
+                    ledger.record(
+                            command,
+                            command.hasDrain() ? "drain" : command.hasResume() ? "resume" : "gone",
+                            seat.getNode());
+                }
+                if (changed && seat.getState() == NodeRecord.State.ACTIVE) {
                     // It has until the usual time to make itself heard.
                     heard.put(seat.getNode(), new Heard(review - ABSENT_REVIEWS, 0));
                 }
                 verdicts.add(() -> answer.accept(""));
             }
             case Commands.SplitTo(int shards) -> {
+                if (shards
+                        != Math.max(
+                                clusterMap.splitting().getWanted(),
+                                clusterMap.shardMap().count())) {
+                    ledger.record(command, "split", shards);
+                }
                 ledger.put(
                         shards == clusterMap.shardMap().count()
                                 ? Splitting.getDefaultInstance()

@@ -4,6 +4,8 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
@@ -13,13 +15,16 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
+import larkspur.directory.v1.Command;
 import larkspur.directory.v1.Era;
 import larkspur.directory.v1.GroupPlacement;
 import larkspur.directory.v1.News;
 import larkspur.directory.v1.NodeRecord;
 import larkspur.directory.v1.Setting;
 import larkspur.directory.v1.Settings;
+import larkspur.directory.v1.SettingsChange;
 import larkspur.directory.v1.Splitting;
+import larkspur.platform.Releases;
 import larkspur.platform.StorageFailure;
 import larkspur.replication.Store;
 import larkspur.replication.v1.LogPosition;
@@ -131,12 +136,36 @@ final class MapRows {
 
     /** The same for an operator, whose change is recorded. */
     void changeAndRecord(Map<String, Setting> changed, long atMillis) {
+        change(changed, with(SettingsChange.newBuilder().addAllNames(changed.keySet()), atMillis));
+    }
+
+    /** Records an operator's command that changes no setting. Release 0.4.0 would list it as a change of settings. */
+    void record(Command command, String verb, int number) {
+        if (command.getAskedAtMillis() > 0 && ClusterVersion.in(clusterMap.settings()) >= Releases.VERSION_5) {
+            put(
+                    Map.of(),
+                    with(SettingsChange.newBuilder().setVerb(verb).setNumber(number), command.getAskedAtMillis()));
+        }
+    }
+
+    private Settings.Builder with(SettingsChange.Builder change, long atMillis) {
         Settings.Builder next = clusterMap.settings().toBuilder();
         long earliest = next.getChangesCount() == 0
                 ? 0
                 : next.getChangesList().getLast().getAtMillis() + 1;
-        next.addChangesBuilder().setAtMillis(Math.max(earliest, atMillis)).addAllNames(changed.keySet());
-        change(changed, next.getChangesCount() > MOST_RECORDED_CHANGES ? next.removeChanges(0) : next);
+        next.addChanges(change.setAtMillis(Math.max(earliest, atMillis)));
+        return next.getChangesCount() > MOST_RECORDED_CHANGES
+                ? next.removeChanges(oldestOfCommonestKind(next.getChangesList()))
+                : next;
+    }
+
+    /** So that a script which keeps tuning one limit can't push a key's replacement out of the record. */
+    private static int oldestOfCommonestKind(List<SettingsChange> changes) {
+        List<String> kinds = changes.stream()
+                .map(change -> change.getVerb() + String.join(",", change.getNamesList()))
+                .toList();
+        return kinds.indexOf(
+                Collections.max(kinds, Comparator.comparingInt(kind -> Collections.frequency(kinds, kind))));
     }
 
     private void change(Map<String, Setting> changed, Settings.Builder next) {

@@ -272,6 +272,30 @@ class OperatorActionsTest {
     }
 
     @Test
+    void refundsShipmentsSplitsAndDrainsAreListedOnceThoughTheyAreRepeated() {
+        String order = stickOneInEachShard().getFirst();
+        world.providers.put(PAYMENT, "faults", "[]");
+        assertThat(post(order + "/refunds", "{}", "too-early").status()).isEqualTo(409);
+        assertThat(post(order + "/replay", "", "replay").status()).isEqualTo(202);
+        idle(60);
+
+        for (List<String> deed : List.of(
+                List.of(order + "/refunds", "{\"amount\": 1}"),
+                List.of(order + "/shipments", "{\"carrier\": \"DHL\", \"tracking_number\": \"JD01\"}"),
+                List.of("/v1/shards/split", "{\"to\": 6}"),
+                List.of("/v1/nodes/4/drain", ""))) {
+            for (int repeat = 0; repeat < 2; repeat++) {
+                HttpResponse answer = post(deed.getFirst(), deed.getLast(), "key");
+                assertThat(answer.status()).as(answer.text()).isBetween(200, 202);
+                idle(10);
+            }
+        }
+
+        assertThat(get("/v1/actions").findValuesAsString("verb"))
+                .containsExactly("drain", "split", "ship", "refund", "replay");
+    }
+
+    @Test
     void pagesOfActionsHaveEachOnceAndReachAChangeOfSettingsBehindManyErasures() {
         world.<JsonNode>insist(
                 "a setting",

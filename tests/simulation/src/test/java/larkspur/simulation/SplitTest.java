@@ -110,7 +110,10 @@ class SplitTest {
             shop.splitTo(6);
 
             assertThat(shop.get(job)).isEqualTo(finished);
-            assertThat(shop.get("/v1/actions")).isEqualTo(actions);
+            JsonNode after = shop.get("/v1/actions");
+            assertThat(after.withArrayProperty("actions").remove(0).path("verb").asString())
+                    .isEqualTo("split");
+            assertThat(after).isEqualTo(actions);
         });
     }
 
