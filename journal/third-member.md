@@ -27,7 +27,7 @@ All repairs now begin at once, which also ended [the repair that stalled for goo
 
 ## The model
 
-`-DFEWEST_MEMBERS=3` in `membership.pml` is the new rule. It needs a fourth node to change anything, and that makes the search some thirty times larger.
+`-DFEWEST_MEMBERS=3` in `membership.pml` is the new rule. It needs a fourth node to change anything, and that makes the search hundreds of times larger.
 Each row has 2 terms and no deletions, and stores a hash of each state.
 
 | Rule | Faults | Changes, writes | States | Result |
@@ -35,8 +35,9 @@ Each row has 2 terms and no deletions, and stores a hash of each state.
 | Two members | A twin, and a second lost disk | 1, 0 | 0.1 million | Two leaders in a term |
 | Three members | A lost disk, and one deletion | 2, 0 | 96 million | Holds |
 | Three members | A twin, and a second lost disk | 1, 0 | 71 million | **Two leaders in a term** |
+| Three members, and a new one knows the epochs | The same, of nodes 0 and 1, and only node 2 is removed | 1, 0 | 66 million | Holds |
 
-We had expected the last row to hold, and had already written the code. B is replaced while A and C are the other members, so both know. A then swaps C for a learner that has heard of neither process, and loses its disk.
+We had expected the third row to hold, and had already written the code. B is replaced while A and C are the other members, so both know. A then swaps C for a learner that has heard of neither process, and loses its disk.
 So a node is now added only once its answer shows that it knows the latest epoch of each voter that stays. Answers already carried those epochs.
 
 ## The price

@@ -10,4 +10,6 @@
 
 **Tests.** `ThirdMemberTest.nothingIsLostIfAReplacedProcessAnswersAPeerThatLostItsDisk` lost a count without the fix, on an empty disk and on an old one. `aRepairNeverLeavesAGroupWithTwoMembers` failed too.
 
+**On real processes.** In one run on 0.4.0, ten of fifteen accepted orders read 404. In one run with the fix, the stand-in waited and accepted nothing, and the five earlier orders were all there.
+
 **What is left.** A cluster of only two nodes can still lose an order in this way. `TwinsTest.twoVotersLoseNothingIfAReplacedProcessAnswersAPeerThatLostItsDisk` founds one, and is still expected to fail.

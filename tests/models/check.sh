@@ -12,7 +12,7 @@ check() {
   expected=$1
   shift
   spin "$@" -a "$model.pml" >/dev/null
-  cc -O2 -w -DSAFETY -DNOREDUCE -DMEMLIM=16000 -o pan pan.c
+  cc -O2 -w -DSAFETY -DNOREDUCE -DMEMLIM=16000 ${storage:-} -o pan pan.c
   ./pan -E -m1000000 -w27 >out
   printf '%s %s: %s states, %s\n' "$model" "${*:-as it is}" "$(awk '/states, stored/ { print $1 }' out)" \
     "$(grep -m1 -o 'assertion violated.\{0,60\}' out || echo 'no violation')"
@@ -60,7 +60,9 @@ membership() {
   check 1 "$@" -DTWIN -DDELETIONS=0 -DNO_EPOCHS_TO_LEARNERS -DNO_EPOCHS_BEFORE_ADDING -DONLY_KEPT
   check 1 "$@" -DTWIN -DDELETIONS=0 -DLOSSES=2 -DCHANGES=0 -DNO_DROPPING_ANSWERS -DONLY_KEPT
   check 1 "$@" -DTWIN -DDELETIONS=0 -DLOSSES=2 -DCHANGES=1 -DONLY_KEPT
-  check 0 "$@" -DTWIN -DDELETIONS=0 -DLOSSES=2 -DCHANGES=1 -DFEWEST_MEMBERS=3 -DN=4
+  # These two fit in memory only as a hash of each state.
+  storage=-DHC4 check 1 "$@" -DTWIN -DDELETIONS=0 -DLOSSES=2 -DCHANGES=1 -DWRITES=0 -DFEWEST_MEMBERS=3 -DN=4 -DLOSERS=3 -DLEAVERS=4 -DNO_EPOCHS_BEFORE_ADDING
+  storage=-DHC4 check 0 "$@" -DTWIN -DDELETIONS=0 -DLOSSES=2 -DCHANGES=1 -DWRITES=0 -DFEWEST_MEMBERS=3 -DN=4 -DLOSERS=3 -DLEAVERS=4
   check 0 "$@" -DTWIN -DDELETIONS=0
   check 0 "$@" -DFOUNDERS=2
   check 0 "$@"

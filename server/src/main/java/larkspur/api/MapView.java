@@ -96,14 +96,7 @@ final class MapView {
         if (!shortened && copiesAmong(group.voters()) >= group.target().size()) {
             return group.moving() ? Condition.MOVING : Condition.SETTLED;
         }
-        // A group also moves when only its preferred leader changes.
-        return group.moving() && hasSpareNodeFor(group) ? Condition.REPAIRING : Condition.DEGRADED;
-    }
-
-    private boolean hasSpareNodeFor(Topology.Group group) {
-        return map.nodes().stream()
-                .filter(node -> node.state() == Topology.State.ACTIVE || node.state() == Topology.State.DRAINING)
-                .anyMatch(node -> !group.voters().contains(node.id()));
+        return copiesAmong(group.target()) > copiesAmong(group.voters()) ? Condition.REPAIRING : Condition.DEGRADED;
     }
 
     private long copiesAmong(List<Integer> nodes) {

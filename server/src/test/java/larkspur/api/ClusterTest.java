@@ -167,6 +167,15 @@ class ClusterTest {
     }
 
     @Test
+    void aGroupIsDegradedIfNoneOfTheOtherNodesMayHoldIt() {
+        rig.cluster.states.set(2, Topology.State.LOST);
+        rig.cluster.states.add(Topology.State.ACTIVE);
+        rig.cluster.groups.add(new Topology.Group("stock", 0, List.of(2, 0, 1), List.of(0, 1, 2), List.of(), true));
+
+        assertThat(new MapView(rig.cluster.topology()).repairs()).isEmpty();
+    }
+
+    @Test
     void aStoppingNodeFailsThreeChecksOfItsBalancerWhileItStillServes() {
         rig.simulation
                 .loop()

@@ -382,7 +382,9 @@ final class DirectoryLeader implements Store.Leader {
         List<NodeRecord> absent =
                 expected.stream().filter(seat -> !isPresent(seat.getNode())).toList();
         // If most are silent, the fault is more likely in the network, and the rest could not take their load anyway.
-        boolean believable = 2 * countActive(absent) <= countActive(expected);
+        boolean believable = 2 * countActive(absent)
+                <= countActive(expected)
+                        + stillDraining.stream().filter(this::isPresent).count();
         for (NodeRecord seat : absent) {
             if (believable && isOverdue(seat.getNode())) {
                 change(seat.toBuilder().setState(NodeRecord.State.LOST).build());

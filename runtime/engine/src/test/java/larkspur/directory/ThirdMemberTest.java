@@ -119,6 +119,38 @@ class ThirdMemberTest {
     }
 
     @Test
+    void deadJoinersAreLostThoughAllFoundersAreDraining() {
+        town.join(0, 3);
+        town.awaitSettledOn(0, 1, 2, 3);
+        town.neverCaughtUp.addAll(List.of(4, 5));
+        List.of(4, 5).forEach(node -> town.join(0, node));
+        List.of(0, 1, 2).forEach(node -> DirectoryTest.drain(town, 0, node));
+
+        List.of(3, 4).forEach(town.cluster::kill);
+        town.neverCaughtUp.clear();
+
+        town.simulation.runUntil(() -> town.clusterMap(5).groupsNeeding(3).isEmpty(), Duration.ofMinutes(1));
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "The learner may have been promoted on a disk that is lost",
+            withExceptions = KnownFailure.class)
+    void threeVotersGoOnAfterAPowerCutWithoutTheirLearner() {
+        town.neverCaughtUp.add(SPARE);
+        town.join(0, SPARE);
+        town.run(20);
+        assertThat(replicas(0))
+                .anyMatch(replica -> replica.members().getLearnersList().contains(SPARE));
+
+        List.of(0, 1, 2, SPARE).forEach(town.cluster::losePower);
+        List.of(0, 1, 2).forEach(town.cluster::start);
+        town.run(60);
+
+        KnownFailure.of(() -> assertThat(replicas(0)).allMatch(Stores.ReplicaStatus::ready));
+    }
+
+    @Test
     void aLearnerThatDiesInARepairIsReplacedByAnother() {
         town.run(3);
         killUntilLost(AWAY);
