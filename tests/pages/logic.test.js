@@ -218,3 +218,10 @@ test("calls that have failed raise no alarm once no order waits", () => {
   assert.equal(headlines({ gates }).length, 1);
   assert.deepEqual(headlines({ gates, backlog: { moving: 0, finishing: 0 } }), []);
 });
+
+test("a refund that failed is told, unless a later one was made", () => {
+  const words = (...statuses) =>
+    aboutMoney({ ...ORDER, charge: "charged", refunds: statuses.map((status) => ({ status, amount: 1000 })) });
+  assert.match(words("failed"), /could not be made/);
+  assert.doesNotMatch(words("failed", "refunded"), /could not be made/);
+});

@@ -202,6 +202,22 @@ class RecoveredChangesTest {
         assertThat(bench.read(order).getPendingChangesList()).isEmpty();
     }
 
+    @Test
+    void aCaptureThatWasRefusedOnASecondHoldStillWaitsForAnOperator() {
+        confirm();
+        answer(bench.payment, "no_hold");
+        bench.ask(Request.newBuilder().setReplay(name).setPaymentToken("tok_new"));
+        answer(bench.payment, "nothing");
+        answer(bench.payment, "authorized");
+        bench.payment.refuse("400");
+        bench.deliverAll();
+
+        recover();
+
+        assertThat(bench.payment.calls).isEmpty();
+        assertThat(bench.read(order).getCharge()).isEqualTo(Charge.FAILED);
+    }
+
     private void reserve() {
         answer(bench.payment, "authorized");
         answer(bench.stock, "reserved");

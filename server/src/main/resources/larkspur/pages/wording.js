@@ -147,7 +147,8 @@ function aboutRefunds(order) {
     const sum = refundSum(order, status);
     return sum > 0 ? ` ${money(sum, order.currency)} ${words}.` : "";
   };
-  return told("refunded", "has been refunded") + told("pending", "is being refunded");
+  const failed = order.refunds?.at(-1)?.status === "failed" ? " A refund could not be made. Please ask the shop." : "";
+  return told("refunded", "has been refunded") + told("pending", "is being refunded") + failed;
 }
 
 function aboutHold(order, total) {

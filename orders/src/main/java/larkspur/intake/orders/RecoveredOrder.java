@@ -136,14 +136,16 @@ final class RecoveredOrder {
                 && hasHoldToSpare()
                 && !ledger.isRefused(Effect.HOLD);
         boolean dismissed = stored.trouble.dismissed() || ledger.hasNote(Decision.DISMISSED);
-        // A capture that was turned down as invalid has no verdict.
+        // A capture that was turned down as invalid has no verdict. Only a new authorization shows that it was replayed
+        // since.
+        boolean awaitsOperator = stored.wishes(Decision.DISMISSED) || (stored.charge == Charge.FAILED && !wentOn);
         boolean failed =
                 ledger.hasLapsedCapture() ? ledger.hasLapsedHold() && !mayRenew : stored.charge == Charge.FAILED;
         order.change(state -> {
             state.replays = state.replays.atLeast(ledger.holdsMade() - 1);
             if (ledger.isCaptured() || stored.charge == Charge.CHARGED) {
                 charged(state);
-            } else if (dismissed || failed || stored.wishes(Decision.DISMISSED)) {
+            } else if (dismissed || failed || awaitsOperator) {
                 failCapture(state, dismissed);
             } else {
                 dropLettersAndWish(state);
