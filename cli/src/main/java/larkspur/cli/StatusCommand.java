@@ -75,6 +75,13 @@ final class StatusCommand implements Callable<Integer> {
         }
         nodes.forEach(node -> describeWaits(node, out));
         describeDifferingOptions(nodes, out);
+        nodes.stream()
+                .map(NodeStatus::json)
+                .filter(node -> node.hasNonNull("doubt"))
+                .findFirst()
+                .ifPresent(node -> out.printf(
+                        "Node %s is not ready. %s%n",
+                        node.path("id"), node.path("doubt").asString()));
     }
 
     static void describeDifferingOptions(List<NodeStatus> nodes, PrintWriter out) {

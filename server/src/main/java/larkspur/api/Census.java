@@ -135,6 +135,7 @@ final class Census {
         Json.objects(json, "gates", report.getGatesList(), Census::writeGate);
         FenceTrouble.write(json, report);
         Json.text(json, "feed_trouble", report.getFeedTrouble());
+        Json.text(json, "doubt", report.getDoubt());
         Json.text(json, "archive_trouble", report.getArchiveTrouble());
         Json.object(json, "backup", report.getBackup(), Census::writeBackup);
         Json.object(json, "release", report.getRelease(), Census::writeRelease);

@@ -73,6 +73,7 @@ class LiveSettingsTest {
         cluster.roll(List.of(1, 1), NEW);
 
         assertThat(cluster.get(1, "/readyz", "").text()).contains("--storefront-key", "a restart replaces no key");
+        assertThat(cluster.get(0, "/v1/cluster", OPERATOR_KEY).text()).contains("a restart replaces no key");
         assertThat(cluster.statuses(FOUNDERS, OLD)).containsExactly(200, 503, 200);
         assertThat(cluster.statuses(FOUNDERS, NEW)).containsExactly(401, 503, 401);
 
