@@ -57,9 +57,9 @@ final class ModelProvider implements Gate.Endpoint {
     /** Calls a second, for operations that are limited apart from the others. */
     final Map<Op, Double> ownLimits = new EnumMap<>(Op.class);
 
-    final long[] offeredOf = new long[Op.values().length];
-    final long[] servedOf = new long[Op.values().length];
-    private final double[] ownTokens = new double[Op.values().length];
+    final Map<Op, Integer> offeredOf = new EnumMap<>(Op.class);
+    final Map<Op, Integer> servedOf = new EnumMap<>(Op.class);
+    private final Map<Op, Double> ownTokens = new EnumMap<>(Op.class);
 
     private final Timeline time;
     private final RandomGenerator random;
@@ -75,8 +75,8 @@ final class ModelProvider implements Gate.Endpoint {
     }
 
     void step() {
-        ownLimits.forEach(
-                (op, limit) -> ownTokens[op.ordinal()] = Math.min(limit, ownTokens[op.ordinal()] + limit / 1000));
+        ownLimits.forEach((op, limit) ->
+                ownTokens.put(op, Math.min(limit, ownTokens.getOrDefault(op, 0.0) + limit / 1000)));
         boolean newSecond = time.millis() % 1000 == 0;
         tokens = switch (limiter) {
             case QUARTER_SECOND_BUCKET -> Math.min(capacity / 4 + 1, tokens + capacity / 1000);
@@ -110,19 +110,19 @@ final class ModelProvider implements Gate.Endpoint {
         requests++;
         offered[time.second()]++;
         Fault fault = time.second() < collapsedUntil ? Fault.REFUSE : faults.of(op, luck);
-        offeredOf[op.ordinal()]++;
-        if (tokens < 1 || (ownLimits.containsKey(op) && ownTokens[op.ordinal()] < 1)) {
+        offeredOf.merge(op, 1, Integer::sum);
+        if (tokens < 1 || ownTokens.getOrDefault(op, 1.0) < 1) {
             time.after(refusalMillis, () -> reply.accept(Result.THROTTLED));
             return;
         }
         tokens--;
-        ownTokens[op.ordinal()]--;
+        ownTokens.computeIfPresent(op, (_, left) -> left - 1);
         switch (fault) {
             case REFUSE -> time.after(refusalMillis, () -> reply.accept(Result.FAILED));
             case HANG -> time.after(10_000, () -> reply.accept(Result.FAILED));
             case NONE -> {
                 served[time.second()]++;
-                servedOf[op.ordinal()]++;
+                servedOf.merge(op, 1, Integer::sum);
                 double latency = delayMillis + slowness * op.medianMillis * Math.exp(op.sigma * random.nextGaussian());
                 time.after(
                         Math.min(latency, 10_000),

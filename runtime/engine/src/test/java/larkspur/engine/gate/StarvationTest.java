@@ -36,13 +36,13 @@ class StarvationTest {
 
         model.ordersPerSecond = ordersPerSecond;
         model.run(5);
-        long offeredBefore = model.provider.offeredOf[Op.VOID.ordinal()];
-        long servedBefore = model.provider.servedOf[Op.VOID.ordinal()];
+        long offeredBefore = model.provider.offeredOf.getOrDefault(Op.VOID, 0);
+        long servedBefore = model.provider.servedOf.getOrDefault(Op.VOID, 0);
         assertOrdersDoNotWait(model);
 
-        assertThat((model.provider.offeredOf[Op.VOID.ordinal()] - offeredBefore) / 30.0)
+        assertThat((model.provider.offeredOf.getOrDefault(Op.VOID, 0) - offeredBefore) / 30.0)
                 .isLessThan(2 * limit + nodes);
-        assertThat((model.provider.servedOf[Op.VOID.ordinal()] - servedBefore) / 30.0)
+        assertThat((model.provider.servedOf.getOrDefault(Op.VOID, 0) - servedBefore) / 30.0)
                 .isGreaterThanOrEqualTo(0.7 * limit);
     }
 
@@ -88,7 +88,7 @@ class StarvationTest {
 
         assertThat(model.provider.collapses).isZero();
         for (Op op : List.of(Op.AUTHORIZE, Op.CAPTURE, Op.VOID)) {
-            assertThat(model.provider.servedOf[op.ordinal()] / 60.0)
+            assertThat(model.provider.servedOf.getOrDefault(op, 0) / 60.0)
                     .as("%s", op)
                     .isGreaterThan(0.1 * capacity);
         }
