@@ -127,13 +127,17 @@ final class Caller {
         return new LookUp(adapter.send(AdapterClient.post("lookup", stamp(position), body)));
     }
 
-    List<JsonNode> fences(String prefix) {
-        return adapter.get("/v1/fences?prefix=" + Urls.segment(prefix)).list("fences", "GET /v1/fences");
+    Reply askForFences(String prefix) {
+        return adapter.get("/v1/fences?prefix=" + Urls.segment(prefix));
+    }
+
+    static List<JsonNode> fencesIn(Reply reply) {
+        return reply.list("fences", "GET /v1/fences");
     }
 
     /** This caller's entry in the list of fences. */
     JsonNode listedFence() {
-        List<JsonNode> listed = fences(name);
+        List<JsonNode> listed = fencesIn(askForFences(name));
         require(
                 listed.size() == 1
                         && listed.getFirst().path("caller").asString("").equals(name),

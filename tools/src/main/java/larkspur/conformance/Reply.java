@@ -51,6 +51,10 @@ record Reply(int status, Headers headers, String text) {
         return !result().isEmpty() && !result().equals("blocked");
     }
 
+    boolean wasTooLarge() {
+        return status == 0 && new HttpClient.InDoubt(text).wasTooLarge();
+    }
+
     boolean asksToWait() {
         return status == 409 || status == 429 || status == 503;
     }

@@ -10,6 +10,7 @@ import java.time.format.DateTimeFormatter;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import larkspur.transport.Headers;
 
@@ -67,9 +68,20 @@ final class ServiceChecks {
         }
     }
 
-    static void earlierReleases(Caller caller) {
-        boolean fenced = caller.fences("").stream()
+    /** Each run leaves its fences, so in time they outgrow one answer. A cluster's callers begin with its id, which is hexadecimal. */
+    private static boolean hasClustersFence(Caller caller, String prefix) {
+        Reply reply = caller.askForFences(prefix);
+        if (reply.wasTooLarge()) {
+            return !Caller.PREFIX.startsWith(prefix)
+                    || IntStream.range(0, 16)
+                            .anyMatch(digit -> hasClustersFence(caller, prefix + Integer.toHexString(digit)));
+        }
+        return Caller.fencesIn(reply).stream()
                 .anyMatch(entry -> !entry.path("caller").asString("").startsWith(Caller.PREFIX));
+    }
+
+    static void earlierReleases(Caller caller) {
+        boolean fenced = hasClustersFence(caller, "");
         Call note = caller.calls.note("cancelled");
         Reply reply = caller.adapter.send(AdapterClient.post(
                 note.operation().toString(), Headers.of("idempotency-key", note.key()), note.body()));

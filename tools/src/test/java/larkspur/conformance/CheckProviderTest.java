@@ -18,10 +18,12 @@ import larkspur.transport.ClientLimits;
 import larkspur.transport.Http2Client;
 import larkspur.transport.NettyLoop;
 import larkspur.transport.Trust;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.NullSource;
 import picocli.CommandLine;
 
 class CheckProviderTest {
@@ -71,6 +73,19 @@ class CheckProviderTest {
                     .first()
                     .asString()
                     .contains(flaw.words);
+        }
+    }
+
+    @ParameterizedTest
+    @NullSource
+    @EnumSource(names = "SERVES_OLD_NODES_FOR_EVER")
+    void theFencesOfManyEarlierRunsNeitherFailASoundAdapterNorHideAClusters(@Nullable Flaw flaw) {
+        try (var adapter = new FlawedAdapter(flaw, 10_000)) {
+            Outcome outcome = check("warehouse", "--url=" + adapter.url(), WITH_KEY);
+            assertThat(outcome.exitCode).as(outcome.text).isEqualTo(flaw == null ? 0 : 1);
+            assertThat(outcome.text.contains("a cluster has a fence here"))
+                    .as(outcome.text)
+                    .isEqualTo(flaw != null);
         }
     }
 

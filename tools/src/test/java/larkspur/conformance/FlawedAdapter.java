@@ -44,7 +44,14 @@ final class FlawedAdapter implements AutoCloseable {
     private final Map<String, Long> charged = new HashMap<>();
 
     FlawedAdapter(@Nullable Flaw flaw) {
+        this(flaw, 0);
+    }
+
+    FlawedAdapter(@Nullable Flaw flaw, int fencesOfEarlierChecks) {
         this.flaw = flaw;
+        for (int i = 0; i < fencesOfEarlierChecks; i++) {
+            fences.put(Caller.PREFIX + i, "an-earlier-fence");
+        }
         if (flaw == Flaw.SERVES_OLD_NODES_FOR_EVER) {
             fences.put("a-cluster", "its-fence");
         }
