@@ -31,6 +31,8 @@ Each bug that was fixed has its story in [bugs](bugs/).
 - [Whose limit a 429 is](whose-limit.md)
 - [Connections to providers](provider-connections.md)
 - [The reference adapter](reference-adapter.md)
+- [What the adapter may believe of its database](adapter-durability.md)
+- [Reading Stripe's errors](stripe-errors.md)
 - [A refund after a freeze](refund-after-a-freeze.md)
 - [Checking an adapter from outside](check-provider.md)
 - [Settling orders under overload](overload.md)

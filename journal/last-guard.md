@@ -81,6 +81,7 @@ It asserts that:
 |---|---|---|---|---|---|
 | 2 | 2 | 1 | 2 | No | 366,710 |
 | 2 | 2 | 1 | 2 | Yes | 15,591,693 |
+| 2 | 3 | 1 | 4 | No | 30,440,146 |
 | 3 | 3 | 2 | 2 | No | 22,205,233 |
 
 With no guard, each of the three faults charges twice by itself, within 382, 12,243 and 20,795 states. [The models' page](../tests/models/README.md) lists what each of the other parts prevents.

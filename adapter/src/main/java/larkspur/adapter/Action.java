@@ -29,6 +29,11 @@ public interface Action {
      */
     Optional<Verdict> settle(Plan plan) throws ProviderFailure;
 
+    /** Like {@link #settle}, for a plan that is about to be undone. Its work need not be finished. */
+    default Optional<Verdict> settleBeforeUndo(Plan plan) throws ProviderFailure {
+        return settle(plan);
+    }
+
     /** Makes sure that the plan never takes effect, and takes back any that it has had since it was settled. It may be repeated. */
     default void callOff(Plan plan) throws ProviderFailure {
         throw new IllegalStateException("An action that can't be called off must settle every plan with a verdict");

@@ -13,7 +13,10 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.ds.PGSimpleDataSource;
 
-/** The adapter's PostgreSQL. Any number of processes may share it. No connection is held during a provider's request. */
+/**
+ * The adapter's PostgreSQL. Any number of processes may share it, also through a pooler, since nothing is left in a session. No connection
+ * is held during a provider's request.
+ */
 public final class Database implements AutoCloseable {
     private static final String SCHEMA = """
             CREATE TABLE IF NOT EXISTS fences (
@@ -43,11 +46,28 @@ public final class Database implements AutoCloseable {
                 fingerprint text,
                 plan jsonb,
                 verdict jsonb,
-                UNIQUE (order_id, key))""";
+                UNIQUE (order_id, key));
+            CREATE TABLE IF NOT EXISTS barrier ()""";
 
-    /** A commit must be on disk before the adapter acts on it, and a frozen adapter must not keep a caller locked. */
-    private static final String SESSION =
-            "SET synchronous_commit = on; SET idle_in_transaction_session_timeout = '10s'";
+    /** A commit must be durable before the adapter acts on it, or else warn. A frozen adapter must not keep a caller locked. */
+    private static final String SETTINGS = """
+            SET TRANSACTION ISOLATION LEVEL READ COMMITTED;
+            SET LOCAL synchronous_commit = on;
+            SET LOCAL client_min_messages = warning;
+            SET LOCAL idle_in_transaction_session_timeout = '10s';
+            """;
+
+    /**
+     * A row can be read before the standby has it, if its commit's wait was cancelled or the primary has restarted. Only a transaction that
+     * has written waits for the standby, so each one writes a row and takes it back.
+     */
+    private static final String BARRIER =
+            "SAVEPOINT barrier; INSERT INTO barrier DEFAULT VALUES; ROLLBACK TO barrier; RELEASE barrier";
+
+    /** SQLSTATEs. */
+    private static final String READ_ONLY = "25006";
+
+    private static final String DISK_FULL = "53100";
 
     private static final int CONNECTIONS = 16;
     private static final Duration PATIENCE = Duration.ofSeconds(5);
@@ -56,8 +76,11 @@ public final class Database implements AutoCloseable {
     public static final class Failure extends RuntimeException {
         private static final long serialVersionUID = 1;
 
+        private final @Nullable String state;
+
         private Failure(SQLException cause) {
             super("PostgreSQL: " + cause.getMessage(), cause);
+            state = cause.getSQLState();
         }
     }
 
@@ -72,7 +95,7 @@ public final class Database implements AutoCloseable {
         }
 
         <T> List<T> query(String sql, RowReader<T> reader, @Nullable Object... values) {
-            try (PreparedStatement statement = connection.prepareStatement(sql)) {
+            try (PreparedStatement statement = prepare(sql)) {
                 for (int i = 0; i < values.length; i++) {
                     statement.setObject(i + 1, values[i]);
                 }
@@ -88,9 +111,27 @@ public final class Database implements AutoCloseable {
                 throw new Failure(e);
             }
         }
+
+        /** A commit whose wait for the standby is cancelled succeeds, with a warning that has no code of its own. */
+        private void commit() throws SQLException {
+            try (PreparedStatement commit = prepare("COMMIT")) {
+                commit.execute();
+                if (commit.getWarnings() != null) {
+                    throw commit.getWarnings();
+                }
+            }
+        }
+
+        /** A statement is cancelled before its socket times out, since a session that waits for the standby outlives its connection. */
+        private PreparedStatement prepare(String sql) throws SQLException {
+            PreparedStatement statement = connection.prepareStatement(sql);
+            statement.setQueryTimeout(2 * (int) PATIENCE.toSeconds());
+            return statement;
+        }
     }
 
     private final HikariDataSource pool;
+    private volatile boolean foundDiskFull;
 
     /** Connects, and creates the tables that are missing. */
     public Database(String jdbcUrl) {
@@ -103,33 +144,59 @@ public final class Database implements AutoCloseable {
                     "the database's URL must be like jdbc:postgresql://HOST/NAME?user=U&password=P");
         }
         server.setSocketTimeout(3 * (int) PATIENCE.toSeconds());
+        server.setTargetServerType("primary");
+        // A prepared statement would be left in its session.
+        server.setPrepareThreshold(0);
         try (Connection first = server.getConnection()) {
-            // Adapters that start together would trip over each other's CREATE. The lock ends with the connection.
-            new Transaction(first).run("SELECT pg_advisory_lock(0, 0)");
-            new Transaction(first).run(SCHEMA);
+            first.setAutoCommit(false);
+            Transaction tx = new Transaction(first);
+            // Adapters that start together would trip over each other's CREATE.
+            // Release 0.4.0 may have left the lock (0, 0) in a pooler's session.
+            tx.run(SETTINGS + "SELECT pg_advisory_xact_lock(0, 1)");
+            tx.run(SCHEMA);
+            tx.commit();
         } catch (SQLException e) {
             throw new Failure(e);
         }
         HikariConfig config = new HikariConfig();
         config.setDataSource(server);
         config.setAutoCommit(false);
-        config.setTransactionIsolation("TRANSACTION_READ_COMMITTED");
-        config.setConnectionInitSql(SESSION);
-        // Commits those settings, which the first rollback would otherwise undo.
-        config.setIsolateInternalQueries(true);
         config.setMaximumPoolSize(CONNECTIONS);
         config.setConnectionTimeout(PATIENCE.toMillis());
         pool = new HikariDataSource(config);
     }
 
+    /** On return, all that the work has written or read is durable, also on a synchronous standby. */
     <T> T transact(Function<Transaction, T> work) {
         try (Connection connection = pool.getConnection()) {
-            T result = work.apply(new Transaction(connection));
-            connection.commit();
+            Transaction tx = new Transaction(connection);
+            tx.run(SETTINGS + BARRIER);
+            T result = work.apply(tx);
+            tx.commit();
             return result;
         } catch (SQLException e) {
             throw new Failure(e);
+        } catch (Failure failure) {
+            if (READ_ONLY.equals(failure.state)) {
+                // The address may lead to another primary by now.
+                pool.getHikariPoolMXBean().softEvictConnections();
+            } else if (DISK_FULL.equals(failure.state)) {
+                foundDiskFull = true;
+            }
+            throw failure;
         }
+    }
+
+    /** Throws unless a write becomes durable. A full disk still takes a row that fits into its page, so one must show that a file can grow. */
+    void checkHealth() {
+        boolean suspect = foundDiskFull;
+        transact(tx -> {
+            if (suspect) {
+                tx.run("CREATE TABLE spare_room AS SELECT generate_series(1, 10000); DROP TABLE spare_room");
+                foundDiskFull = false;
+            }
+            return true;
+        });
     }
 
     /** One statement in a transaction of its own. */

@@ -3,30 +3,36 @@ package larkspur.adapter;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
-/** Whether the provider answers. Every node asks during an outage, and providers limit their reads, so one read serves for a second. */
+/** Whether the database takes writes and the provider answers. Every node asks during an outage, so one check serves for a second. */
 final class Health {
     private static final Duration FRESH = Duration.ofSeconds(1);
 
     private final Backend backend;
+    private final Database database;
     private long staleAtNanos = System.nanoTime();
-    private @Nullable ProviderFailure failure;
+    private @Nullable Exception failure;
 
-    Health(Backend backend) {
+    Health(Backend backend, Database database) {
+        this.database = database;
         this.backend = backend;
     }
 
     synchronized void check() throws ProviderFailure {
         if (System.nanoTime() - staleAtNanos >= 0) {
             try {
+                database.checkHealth();
                 backend.checkHealth();
                 failure = null;
-            } catch (ProviderFailure e) {
+            } catch (ProviderFailure | Database.Failure e) {
                 failure = e;
             }
             staleAtNanos = System.nanoTime() + FRESH.toNanos();
         }
-        if (failure != null) {
-            throw failure;
+        if (failure instanceof ProviderFailure ofProvider) {
+            throw ofProvider;
+        }
+        if (failure instanceof Database.Failure ofDatabase) {
+            throw ofDatabase;
         }
     }
 }

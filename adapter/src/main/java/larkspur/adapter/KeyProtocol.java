@@ -27,6 +27,10 @@ record KeyProtocol(KeyTable keys, Map<Operation, Action> actions, InstantSource 
         OTHER_BODY
     }
 
+    private interface Settling {
+        Optional<Verdict> settle(Action action, Plan plan) throws ProviderFailure;
+    }
+
     /** Throws if the call is in doubt. */
     Outcome execute(Call call) throws ProviderFailure {
         Optional<Row> open = keys.insertOpen(call);
@@ -36,7 +40,7 @@ record KeyProtocol(KeyTable keys, Map<Operation, Action> actions, InstantSource 
         Action.Prepared prepared;
         try {
             if (call.operation().isUndo()) {
-                close(call.text("of"), call.order());
+                close(call.text("of"), call.order(), Action::settleBeforeUndo);
             }
             prepared = actionOf(call.operation()).prepare(call, keys.attemptsOf(call.order()));
         } catch (ProviderFailure failure) {
@@ -59,6 +63,10 @@ record KeyProtocol(KeyTable keys, Map<Operation, Action> actions, InstantSource 
 
     /** Returns once the key is decided or closed for good. Whoever loses a step goes on from the winner's state. */
     Row close(String key, String order) throws ProviderFailure {
+        return close(key, order, Action::settle);
+    }
+
+    private Row close(String key, String order, Settling settling) throws ProviderFailure {
         while (true) {
             Row row = keys.find(key).or(() -> keys.insertClosed(key, order)).orElse(null);
             if (row == null) {
@@ -71,7 +79,7 @@ record KeyProtocol(KeyTable keys, Map<Operation, Action> actions, InstantSource 
                 case OPEN -> keys.move(row, State.CLOSED);
                 // Settling may finish the work, so the call must first lose its right to free the key.
                 case SENT -> keys.move(row, State.SETTLING);
-                case SETTLING -> settle(row);
+                case SETTLING -> settle(row, settling);
                 case CLOSING -> callOff(row);
             }
         }
@@ -87,10 +95,9 @@ record KeyProtocol(KeyTable keys, Map<Operation, Action> actions, InstantSource 
     }
 
     /** The plan is called off only after "closing" has won. Otherwise one look-up could cancel the hold that another has just reported. */
-    private void settle(Row row) throws ProviderFailure {
+    private void settle(Row row, Settling settling) throws ProviderFailure {
         Attempt call = row.call().orElseThrow();
-        actionOf(call.operation())
-                .settle(call.plan().orElseThrow())
+        settling.settle(actionOf(call.operation()), call.plan().orElseThrow())
                 .ifPresentOrElse(verdict -> keys.store(row, verdict), () -> keys.move(row, State.CLOSING));
     }
 

@@ -51,6 +51,16 @@ record KeyTable(Database database) {
                 order);
     }
 
+    /** Goes by the calls, since keys have no index by age. */
+    Optional<Plan> latestPlan(Operation operation) {
+        return one(
+                        "SELECT k.* FROM calls c JOIN keys k USING (key, operation)"
+                                + " WHERE operation = ? AND plan IS NOT NULL ORDER BY c.id DESC LIMIT 1",
+                        operation.word())
+                .flatMap(Row::call)
+                .flatMap(Attempt::plan);
+    }
+
     Optional<Row> insertOpen(Call call) {
         return one(
                 "INSERT INTO keys (key, order_id, state, operation, fingerprint) VALUES (?, ?, 'open', ?, ?)"

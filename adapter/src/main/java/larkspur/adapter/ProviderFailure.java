@@ -21,6 +21,11 @@ public final class ProviderFailure extends Exception {
         this.kind = kind;
     }
 
+    /** This failure, where the provider has just answered a read about the same call. It is then no outage that a node should wait out. */
+    public ProviderFailure afterARead() {
+        return kind == Kind.UNAVAILABLE ? new ProviderFailure(Kind.UNDECIDED, String.valueOf(getMessage())) : this;
+    }
+
     Kind kind() {
         return kind;
     }

@@ -30,10 +30,9 @@ final class Routes {
         calls = new CallTable(database);
         keys = new KeyTable(database);
         protocol = new KeyProtocol(keys, backend.actions(), InstantSource.system());
-        Health provider = new Health(backend);
+        Health checks = new Health(backend, database);
         Route health = _ -> {
-            database.query("SELECT", _ -> true);
-            provider.check();
+            checks.check();
             return Answers.json(200, Map.of("status", "ok"));
         };
         for (Operation operation : backend.actions().keySet()) {

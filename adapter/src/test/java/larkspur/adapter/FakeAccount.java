@@ -4,8 +4,10 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 import larkspur.transport.HttpResponse;
 import tools.jackson.databind.JsonNode;
@@ -23,6 +25,7 @@ public final class FakeAccount {
 
     private final Map<String, ObjectNode> intents = new HashMap<>();
     private final List<ObjectNode> refunds = new ArrayList<>();
+    private final Set<String> detached = new HashSet<>();
     private String statusOfRefunds = "succeeded";
 
     public synchronized Money of(String order) {
@@ -35,6 +38,17 @@ public final class FakeAccount {
                 .filter(refund -> text(refund, "status").equals("succeeded"));
         return new Money(
                 sum(own.stream(), "amount_capturable"), sum(own.stream(), "amount_received"), sum(paidBack, "amount"));
+    }
+
+    /** Counts those that were released too. */
+    synchronized long holdsEverMade() {
+        return intents.values().stream()
+                .filter(intent -> intent.has("latest_charge"))
+                .count();
+    }
+
+    synchronized void detach(String card) {
+        detached.add(card);
     }
 
     synchronized void expireHolds() {
@@ -66,6 +80,10 @@ public final class FakeAccount {
         if (step.equals("list")) {
             return page(List.copyOf(intents.values()), given);
         }
+        if (step.equals("card")) {
+            return json(
+                    200, object("payment_method", id, given).put("customer", detached.contains(id) ? null : "cus_1"));
+        }
         ObjectNode intent = intents.get(given.getOrDefault("payment_intent", id));
         if (intent == null) {
             return error(404, "code", "resource_missing");
@@ -82,7 +100,7 @@ public final class FakeAccount {
         }
         return switch (step) {
             case "read" -> show(intent, given);
-            case "confirm" -> confirm(intent, given);
+            case "confirm" -> detached.contains(text(intent, "payment_method")) ? error(400) : confirm(intent, given);
             case "capture" -> capture(intent, given);
             case "cancel" -> show(intent.put("status", "canceled").put("amount_capturable", 0), given);
             case "refund" -> refund(intent, given);
@@ -97,7 +115,11 @@ public final class FakeAccount {
             return error(400, "param", "amount", "code", amount < 50 ? "amount_too_small" : "amount_too_large");
         }
         if (!given.get("customer").equals("cus_1")) {
-            return error(400, "param", "customer", "code", "resource_missing");
+            String hint = given.get("customer").equals("cus_live") ? "; a similar object exists in live mode" : "";
+            return error(400, "param", "customer", "code", "resource_missing", "message", "No such customer" + hint);
+        }
+        if (detached.contains(given.get("payment_method"))) {
+            return error(400);
         }
         ObjectNode intent = object("payment_intent", "pi_" + intents.size(), given)
                 .put("status", "requires_confirmation")
@@ -168,7 +190,7 @@ public final class FakeAccount {
         return json(200, refunds.getLast());
     }
 
-    private static HttpResponse page(List<ObjectNode> all, Map<String, String> given) {
+    static HttpResponse page(List<ObjectNode> all, Map<String, String> given) {
         int from = all.stream().map(item -> text(item, "id")).toList().indexOf(given.getOrDefault("starting_after", ""))
                 + 1;
         int to = Math.min(all.size(), from + Integer.parseInt(given.getOrDefault("limit", "10")));

@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 /** Stripe's API on loopback, as its documentation describes it: the key, idempotency, and the ways in which a request can fail. */
 public final class FakeStripe implements AutoCloseable {
     public static final String KEY = "sk_test_fake";
+    static final String KEY_OF_AN_EMPTY_ACCOUNT = "sk_test_other";
 
     /** What befalls one request. */
     public enum Fault {
@@ -43,6 +44,7 @@ public final class FakeStripe implements AutoCloseable {
     private final Map<String, Saved> saved = new HashMap<>();
     private final List<Runnable> late = new ArrayList<>();
     private final Map<String, Fault> faults = new ConcurrentHashMap<>();
+    private final Map<String, Integer> refusals = new ConcurrentHashMap<>();
     private final Map<String, Runnable> beforeEffect = new ConcurrentHashMap<>();
     private final Map<String, Runnable> beforeAnswer = new ConcurrentHashMap<>();
     private final Queue<String> heard = new ConcurrentLinkedQueue<>();
@@ -52,9 +54,18 @@ public final class FakeStripe implements AutoCloseable {
         return URI.create("http://127.0.0.1:" + gateway.port());
     }
 
-    /** A step is create, confirm, capture, cancel, read, list, refund or refunds. */
+    /** A step is create, confirm, capture, cancel, read, list, card, refund or refunds. */
     public void failNext(String step, Fault fault) {
         faults.put(step, fault);
+    }
+
+    /** Gives every request for this step that status, and no effect, until {@link #heal}. */
+    void refuse(String step, int status) {
+        refusals.put(step, status);
+    }
+
+    void heal() {
+        refusals.clear();
     }
 
     public void beforeNextEffect(String step, Runnable hook) {
@@ -91,12 +102,24 @@ public final class FakeStripe implements AutoCloseable {
     }
 
     private Optional<HttpResponse> receive(HttpRequest request) {
+        String step = stepOf(request);
+        if (("Bearer " + KEY_OF_AN_EMPTY_ACCOUNT).equals(request.headers().get("authorization"))) {
+            return Optional.of(
+                    switch (step) {
+                        case "list" -> FakeAccount.page(List.of(), Map.of());
+                        case "create" -> FakeAccount.error(400, "param", "customer", "code", "resource_missing");
+                        default -> FakeAccount.error(404, "code", "resource_missing");
+                    });
+        }
         if (!("Bearer " + KEY).equals(request.headers().get("authorization"))) {
             return Optional.of(FakeAccount.error(
                     401, "message", "Invalid key: " + request.headers().get("authorization")));
         }
-        String step = stepOf(request);
         heard.add(step);
+        Integer refusal = refusals.get(step);
+        if (refusal != null) {
+            return Optional.of(FakeAccount.error(refusal));
+        }
         Optional.ofNullable(beforeEffect.remove(step)).ifPresent(Runnable::run);
         Optional<HttpResponse> answer = suffer(faults.remove(step), request);
         Optional.ofNullable(beforeAnswer.remove(step)).ifPresent(Runnable::run);
@@ -136,7 +159,7 @@ public final class FakeStripe implements AutoCloseable {
 
     private HttpResponse execute(HttpRequest request) {
         return account.execute(
-                stepOf(request), request.path().replaceFirst(".*/(pi_\\d+).*", "$1"), parameters(request));
+                stepOf(request), request.path().replaceFirst(".*/(p[im]_\\w+).*", "$1"), parameters(request));
     }
 
     private static Map<String, String> parameters(HttpRequest request) {
@@ -152,6 +175,7 @@ public final class FakeStripe implements AutoCloseable {
         return switch (request.path()) {
             case "/v1/payment_intents" -> post ? "create" : "list";
             case "/v1/refunds" -> post ? "refund" : "refunds";
+            case String path when path.startsWith("/v1/payment_methods/") -> "card";
             default -> post ? request.path().replaceFirst("/v1/payment_intents/pi_\\d+/", "") : "read";
         };
     }

@@ -11,12 +11,16 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** A real PostgreSQL in a temporary folder, on loopback. Tests that need one are skipped where it is not installed. */
 public final class Postgres implements AutoCloseable {
@@ -29,13 +33,28 @@ public final class Postgres implements AutoCloseable {
     private Process server;
 
     public Postgres() throws IOException {
+        this(null);
+    }
+
+    /** With a primary, it is that one's standby. */
+    Postgres(@Nullable Postgres primary) throws IOException {
         bin = findPrograms();
         dir = Files.createTempDirectory("larkspur-postgres-");
         if (AS_ROOT) {
             Files.setOwner(
                     dir, dir.getFileSystem().getUserPrincipalLookupService().lookupPrincipalByName("nobody"));
         }
-        run("initdb", "--no-sync", "--auth=trust", "--username=test", "--encoding=UTF8", "--no-locale");
+        if (primary == null) {
+            run("initdb", "--no-sync", "--auth=trust", "--username=test", "--encoding=UTF8", "--no-locale");
+        } else {
+            run(
+                    "pg_basebackup",
+                    "--dbname=postgresql://test@" + primary.address(),
+                    "--pgdata=data",
+                    "--write-recovery-conf",
+                    "--checkpoint=fast",
+                    "--no-sync");
+        }
         try (ServerSocket free = new ServerSocket(0, 1, InetAddress.ofLiteral("127.0.0.1"))) {
             port = "" + free.getLocalPort();
         }
@@ -46,7 +65,28 @@ public final class Postgres implements AutoCloseable {
     public synchronized String createDatabase() throws IOException {
         String name = "adapter" + ++databases;
         run("createdb", "-h", "127.0.0.1", "-p", port, "-U", "test", name);
-        return "jdbc:postgresql://127.0.0.1:%s/%s?user=test".formatted(port, name);
+        return urlOf(name);
+    }
+
+    String urlOf(String database) {
+        return "jdbc:postgresql://%s/%s?user=test".formatted(address(), database);
+    }
+
+    String address() {
+        return "127.0.0.1:" + port;
+    }
+
+    /** Runs a statement in a new session, and returns its first column. */
+    List<String> sql(String statement) throws SQLException {
+        try (Connection connection = DriverManager.getConnection(urlOf("postgres"))) {
+            return new Database.Transaction(connection).query(statement, row -> row.getString(1));
+        }
+    }
+
+    void set(String setting, String value) throws SQLException {
+        sql("ALTER SYSTEM SET %s = '%s'".formatted(setting, value));
+        sql("SELECT pg_reload_conf()");
+        await().atMost(Duration.ofMinutes(2)).until(() -> sql("SHOW " + setting).contains(value));
     }
 
     void start() throws IOException {

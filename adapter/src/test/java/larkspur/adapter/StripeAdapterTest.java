@@ -100,7 +100,6 @@ class StripeAdapterTest {
     @CsvSource({
         "cus_1/pm_empty, 1000, USD, insufficient_funds",
         "cus_1/pm_authenticate, 1000, USD, authentication_required",
-        "cus_2/pm_good, 1000, USD, resource_missing",
         "tok_123, 1000, USD, invalid_payment_token",
         "cus_1/pm_good, 49, USD, amount_too_small",
         "cus_1/pm_good, 100000000, USD, amount_too_large",
@@ -148,20 +147,109 @@ class StripeAdapterTest {
     }
 
     @ParameterizedTest
-    @CsvSource({
-        "LOST_ANSWER, authorized, 1000",
-        "LATE_REQUEST, closed, 0",
-        "SAVED_ERROR, closed, 0",
-        "CONFLICT, closed, 0"
-    })
-    void aConfirmationInDoubtIsAdoptedOrCanNeverHold(Fault fault, String outcome, long held) {
+    @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "RATE_LIMIT")
+    void aConfirmationInDoubtIsFinishedByItsLookUp(Fault fault) {
         stripe.failNext("confirm", fault);
         assertThat(authorize().summary()).isEqualTo("500");
         assertThat(authorize().summary()).isEqualTo("409");
         assertThat(stripe.count("confirm")).isOne();
         stripe.forgetKeys();
-        assertThat(adapter.closeKey("hold")).isEqualTo(outcome);
-        assertThat(money()).isEqualTo(new Money(held, 0, 0));
+        assertThat(adapter.closeKey("hold")).isEqualTo("authorized");
+        assertThat(money()).isEqualTo(HELD);
+    }
+
+    @Test
+    void aConfirmationThatIsStillRunningAtItsLookUpKeepsItsHold() {
+        stripe.failNext("confirm", Fault.LATE_REQUEST);
+        authorize();
+        stripe.beforeNextAnswer("read", stripe::deliverLate);
+        assertThat(adapter.closeKey("hold")).isEqualTo("authorized");
+        assertThat(money()).isEqualTo(HELD);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"LATE_REQUEST", "SAVED_ERROR", "CONFLICT"})
+    void aConfirmationInDoubtThatIsVoidedCanNeverHold(Fault fault) {
+        stripe.failNext("confirm", fault);
+        authorize();
+        stripe.forgetKeys();
+        assertThat(voidHold().summary()).isEqualTo("nothing");
+        assertThat(adapter.closeKey("hold")).isEqualTo("closed");
+        assertThat(money()).isEqualTo(NONE);
+        assertThat(stripe.account.holdsEverMade()).isZero();
+    }
+
+    @Test
+    void aKeyOfAnotherAccountDeclinesNothingAndFailsTheHealthCheck() {
+        authorize();
+        try (var wrong = adapterWith(FakeStripe.KEY_OF_AN_EMPTY_ACCOUNT);
+                var right = adapterWith(FakeStripe.KEY)) {
+            Reply reply = authorizeAt(wrong, "next", GOOD_CARD);
+            assertThat(reply.summary()).isEqualTo("503 not_executed");
+            assertThat(reply.field("detail")).contains("another account");
+            assertThat(wrong.health()).isEqualTo(503);
+            assertThat(right.health()).isEqualTo(200);
+            assertThat(authorizeAt(right, "next", GOOD_CARD).summary()).isEqualTo("authorized");
+        }
+    }
+
+    @Test
+    void anUnknownCustomerIsDeclinedOnlyOnceTheKeyHasKnownAnother() {
+        assertThat(authorizeAt(adapter, "stranger", "cus_2/pm_good").summary()).isEqualTo("503 not_executed");
+        authorize(FakeAccount.EMPTY_CARD, 1000, "USD");
+        Reply reply = authorizeAt(adapter, "stranger", "cus_2/pm_good");
+        assertThat(List.of(reply.summary(), reply.field("decline_code")))
+                .containsExactly("declined", "resource_missing");
+        assertThat(money()).isEqualTo(NONE);
+    }
+
+    @Test
+    void aTestKeyThatWasLeftInPlaceDeclinesNoLiveCustomer() {
+        authorize();
+        assertThat(authorizeAt(adapter, "live", "cus_live/pm_good").summary()).isEqualTo("503 not_executed");
+    }
+
+    @Test
+    void aRemovedCardIsDeclined() {
+        stripe.account.detach("pm_good");
+        assertThat(authorize().field("decline_code")).isEqualTo("invalid_payment_method");
+    }
+
+    @Test
+    void aCardThatIsRemovedJustBeforeItsConfirmationIsDeclinedUnderTheNextKey() {
+        stripe.beforeNextEffect("confirm", () -> stripe.account.detach("pm_good"));
+        authorize();
+        assertThat(adapter.closeKey("hold")).isEqualTo("closed");
+        assertThat(authorizeAt(adapter, "next", GOOD_CARD).summary()).isEqualTo("declined");
+    }
+
+    @Test
+    void aRefusalWithNoCauseDeclinesNoSavedCard() {
+        stripe.refuse("create", 400);
+        assertThat(authorize().summary()).isEqualTo("503 not_executed");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "refund, 403, refunded", "refund, 502, refunded", "refund, 503, refunded",
+        "capture, 400, captured", "capture, 403, captured", "capture, 503, captured",
+        "void, 403, voided", "void, 502, voided"
+    })
+    void aCallThatStripeKeepsRefusingIsUndecidedUnlessStripeIsDown(String operation, int status, String result) {
+        authorize();
+        if (operation.equals("refund")) {
+            capture();
+        }
+        stripe.refuse(operation.replace("void", "cancel"), status);
+        adapter.post(operation, "refused", "'of':'hold','refund':'r1','amount':1000,'currency':'USD'");
+        assertThat(adapter.closeKey("refused")).isEqualTo("409");
+
+        stripe.refuse("read", 503);
+        stripe.refuse("refunds", 503);
+        assertThat(adapter.closeKey("refused")).isEqualTo("503");
+
+        stripe.heal();
+        assertThat(adapter.closeKey("refused")).isEqualTo(result);
     }
 
     @Test
@@ -185,6 +273,7 @@ class StripeAdapterTest {
     void aKeyIsNotReportedClosedUntilItsIntentIsCancelled() {
         stripe.failNext("confirm", Fault.LATE_REQUEST);
         authorize();
+        stripe.refuse("confirm", 400);
         stripe.failNext("cancel", Fault.CONFLICT);
         assertThat(adapter.closeKey("hold")).isEqualTo("503");
         assertThat(money()).isEqualTo(HELD);
@@ -209,9 +298,20 @@ class StripeAdapterTest {
     }
 
     @ParameterizedTest
+    @CsvSource({"create, closed, 0", "confirm, authorized, 1000"})
+    void aCallThatALookUpOvertakesHoldsOnlyWhatThatLookUpReported(String step, String outcome, long held) {
+        CompletableFuture<String> reported = new CompletableFuture<>();
+        stripe.beforeNextEffect(step, () -> reported.complete(adapter.closeKey("hold")));
+        assertThat(authorize().summary()).isIn("blocked", "500");
+        assertThat(reported).isCompletedWithValue(outcome);
+        assertThat(adapter.closeKey("hold")).isEqualTo(outcome);
+        assertThat(money()).isEqualTo(new Money(held, 0, 0));
+    }
+
+    @ParameterizedTest
     @ValueSource(strings = {"create", "confirm"})
-    void aCallThatALookUpOvertakesHoldsNothing(String step) {
-        stripe.beforeNextEffect(step, () -> adapter.closeKey("hold"));
+    void aCallThatAVoidOvertakesHoldsNothing(String step) {
+        stripe.beforeNextEffect(step, this::voidHold);
         assertThat(authorize().summary()).isIn("blocked", "500");
         assertThat(adapter.closeKey("hold")).isEqualTo("closed");
         assertThat(money()).isEqualTo(NONE);
@@ -402,7 +502,7 @@ class StripeAdapterTest {
     }
 
     private TestAdapter adapterWith(String stripeKey) {
-        return new TestAdapter(new StripeBackend(stripe.url(), stripeKey), databaseUrl);
+        return new TestAdapter(plans -> new StripeBackend(stripe.url(), stripeKey, plans), databaseUrl);
     }
 
     /** After every late request and effect has arrived. */
@@ -420,6 +520,10 @@ class StripeAdapterTest {
                 "authorize",
                 "hold",
                 "'payment_token':'%s','amount':%d,'currency':'%s'".formatted(token, amount, currency));
+    }
+
+    private static Reply authorizeAt(TestAdapter adapter, String key, String token) {
+        return adapter.post("authorize", key, "'amount':1000,'currency':'USD','payment_token':'" + token + "'");
     }
 
     private Reply capture() {

@@ -10,6 +10,7 @@ import java.net.URI;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.util.List;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import larkspur.conformance.CheckProviderCommand;
 import larkspur.transport.Trust;
@@ -37,18 +38,37 @@ final class TestAdapter implements AutoCloseable {
     private final AdapterServer server;
 
     TestAdapter(Backend backend, String databaseUrl) {
+        this(_ -> backend, databaseUrl);
+    }
+
+    TestAdapter(Function<Plans, Backend> backend, String databaseUrl) {
         database = new Database(databaseUrl);
         server = new AdapterServer(
-                backend, database, new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), null, List.of(KEY));
+                backend.apply(new Plans(database)),
+                database,
+                new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0),
+                null,
+                List.of(KEY));
     }
 
     /** The fields are JSON with single quotes. No position is sent, which is allowed until a cluster has a fence. */
     Reply post(String route, String key, String fields) {
         String body =
                 "{'order':'%s','customer':'ada',%s}".formatted(ORDER, fields).replace('\'', '"');
-        HttpRequest request = HttpRequest.newBuilder(URI.create(url() + "/v1/" + route))
-                .headers("Authorization", "Bearer " + KEY, "Idempotency-Key", key)
-                .POST(HttpRequest.BodyPublishers.ofString(body))
+        return send(
+                route,
+                HttpRequest.newBuilder()
+                        .header("Idempotency-Key", key)
+                        .POST(HttpRequest.BodyPublishers.ofString(body)));
+    }
+
+    int health() {
+        return send("lookup", HttpRequest.newBuilder()).status;
+    }
+
+    private Reply send(String route, HttpRequest.Builder builder) {
+        HttpRequest request = builder.uri(URI.create(url() + "/v1/" + route))
+                .header("Authorization", "Bearer " + KEY)
                 .build();
         HttpResponse<String> answer = Trust.SYSTEM
                 .blockingClient()

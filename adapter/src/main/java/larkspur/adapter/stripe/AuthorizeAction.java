@@ -1,7 +1,5 @@
 package larkspur.adapter.stripe;
 
-import static java.util.Objects.requireNonNullElse;
-
 import com.stripe.exception.CardException;
 import com.stripe.exception.InvalidRequestException;
 import com.stripe.exception.StripeException;
@@ -17,7 +15,6 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import larkspur.adapter.Action;
@@ -29,11 +26,8 @@ import larkspur.adapter.Verdict;
 import org.jspecify.annotations.Nullable;
 
 /** Creates an unconfirmed intent, which holds nothing, and confirms it once its id has been committed. */
-record AuthorizeAction(Intents intents) implements Action {
+record AuthorizeAction(Intents intents, Account account, Refusals refusals) implements Action {
     private static final Pattern TOKEN = Pattern.compile("(cus_\\w+)/((?:pm|card)_\\w+)");
-
-    /** An error about one of these is the order's own. Any other may be the account's, and must not reject every order. */
-    private static final Set<String> ORDERS_PARAMETERS = Set.of("amount", "currency", "customer", "payment_method");
 
     /** Only releases before 0.4.0 authorize a total of zero. */
     private static final Duration LIFE_OF_AN_EMPTY_HOLD = Duration.ofDays(365);
@@ -51,6 +45,7 @@ record AuthorizeAction(Intents intents) implements Action {
         if (amount.isEmpty()) {
             return declined("unsupported_currency_or_amount");
         }
+        account.verifyKey();
         try {
             PaymentIntent intent = intents.service()
                     .create(PaymentIntentCreateParams.builder()
@@ -64,27 +59,17 @@ record AuthorizeAction(Intents intents) implements Action {
                             .putMetadata("larkspur_key", call.key())
                             .build());
             return new Plan(Map.of(Intents.INTENT, intent.getId()));
+        } catch (InvalidRequestException e) {
+            return declined(refusals.declineCode(e, token.group(1), token.group(2)));
         } catch (StripeException e) {
-            if (e instanceof InvalidRequestException invalid
-                    && ORDERS_PARAMETERS.contains(requireNonNullElse(invalid.getParam(), ""))) {
-                return declined(requireNonNullElse(e.getCode(), "invalid_" + invalid.getParam()));
-            }
             throw Failures.of(e);
         }
     }
 
-    /** The confirmation names no card. A decline takes the card off the intent, so a copy of the confirmation can't succeed after one. */
     @Override
     public Verdict execute(Plan plan) throws ProviderFailure {
         try {
-            PaymentIntent intent = intents.service()
-                    .confirm(
-                            plan.get(Intents.INTENT),
-                            PaymentIntentConfirmParams.builder()
-                                    .setOffSession(true)
-                                    .setErrorOnRequiresAction(true)
-                                    .addExpand("latest_charge")
-                                    .build());
+            PaymentIntent intent = confirm(plan.get(Intents.INTENT));
             return verdictOf(intent).orElseThrow(() -> Failures.unfinished(intent));
         } catch (CardException e) {
             return declined(plan.get(Intents.INTENT), e.getStripeError());
@@ -93,8 +78,19 @@ record AuthorizeAction(Intents intents) implements Action {
         }
     }
 
+    /**
+     * An intent that reads as unconfirmed may be at the bank just now. Calling it off would lead to a second hold under the next key. Stripe
+     * confirms an intent only once, so the confirmation is sent again.
+     */
     @Override
     public Optional<Verdict> settle(Plan plan) throws ProviderFailure {
+        PaymentIntent intent = intents.read(plan);
+        return verdictOf(
+                intent.getStatus().equals("requires_confirmation") ? intents.change(plan, this::confirm) : intent);
+    }
+
+    @Override
+    public Optional<Verdict> settleBeforeUndo(Plan plan) throws ProviderFailure {
         return verdictOf(intents.read(plan));
     }
 
@@ -105,6 +101,18 @@ record AuthorizeAction(Intents intents) implements Action {
         if (!intent.getStatus().equals("canceled")) {
             throw Failures.unfinished(intent);
         }
+    }
+
+    /** The confirmation names no card. A decline takes the card off the intent, so a copy of the confirmation can't succeed after one. */
+    private PaymentIntent confirm(String intent) throws StripeException {
+        return intents.service()
+                .confirm(
+                        intent,
+                        PaymentIntentConfirmParams.builder()
+                                .setOffSession(true)
+                                .setErrorOnRequiresAction(true)
+                                .addExpand("latest_charge")
+                                .build());
     }
 
     private static Optional<Verdict> verdictOf(PaymentIntent intent) throws ProviderFailure {

@@ -48,6 +48,6 @@ record CaptureAction(Intents intents) implements Action {
 
     @Override
     public Optional<Verdict> settle(Plan plan) throws ProviderFailure {
-        return Optional.of(execute(plan));
+        return intents.finish(plan, this);
     }
 }

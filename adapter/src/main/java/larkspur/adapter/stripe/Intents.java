@@ -8,10 +8,12 @@ import com.stripe.param.PaymentIntentRetrieveParams;
 import com.stripe.service.PaymentIntentService;
 import java.util.List;
 import java.util.Optional;
+import larkspur.adapter.Action;
 import larkspur.adapter.Attempt;
 import larkspur.adapter.Call;
 import larkspur.adapter.Plan;
 import larkspur.adapter.ProviderFailure;
+import larkspur.adapter.Verdict;
 
 /** What the actions on a PaymentIntent share. */
 record Intents(PaymentIntentService service) {
@@ -40,6 +42,16 @@ record Intents(PaymentIntentService service) {
                             .build());
         } catch (StripeException e) {
             throw Failures.of(e);
+        }
+    }
+
+    /** Repeats a change that can't happen twice. If it fails although the intent can be read, an operator may have to look. */
+    Optional<Verdict> finish(Plan plan, Action action) throws ProviderFailure {
+        try {
+            return Optional.of(action.execute(plan));
+        } catch (ProviderFailure failure) {
+            read(plan);
+            throw failure.afterARead();
         }
     }
 

@@ -102,8 +102,9 @@ record RefundAction(RefundService refunds, Function<String, RequestOptions> opti
             if (e.getCause() instanceof ProviderFailure failedCheck) {
                 throw failedCheck;
             }
-            // Stripe repeats a 500 for as long as it keeps the key, and may yet finish the work behind it.
-            throw Failures.statusOf(e) == 500 ? undecided(plan, Failures.describe(e)) : Failures.of(e);
+            // Stripe has just listed the refunds, so this is no outage. It repeats a 500, and may yet finish the work
+            // behind it.
+            throw Failures.statusOf(e) == 429 ? Failures.of(e) : undecided(plan, Failures.describe(e));
         }
     }
 

@@ -10,6 +10,7 @@ import java.util.concurrent.CountDownLatch;
 import java.util.logging.LogManager;
 import larkspur.adapter.AdapterServer;
 import larkspur.adapter.Database;
+import larkspur.adapter.Plans;
 import larkspur.transport.Identity;
 import larkspur.transport.Urls;
 import org.jspecify.annotations.Nullable;
@@ -105,7 +106,7 @@ public final class StripeAdapterCommand implements Callable<Integer> {
         Identity identity = tlsDir == null ? null : new Identity(tlsDir);
         try (Database database = new Database(variable("LARKSPUR_DATABASE_URL"));
                 AdapterServer server = new AdapterServer(
-                        new StripeBackend(stripeUrl, stripeKey),
+                        new StripeBackend(stripeUrl, stripeKey, new Plans(database)),
                         database,
                         new InetSocketAddress(listen, port),
                         identity,

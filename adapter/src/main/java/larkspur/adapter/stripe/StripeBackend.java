@@ -9,6 +9,7 @@ import java.util.Map;
 import larkspur.adapter.Action;
 import larkspur.adapter.Backend;
 import larkspur.adapter.Operation;
+import larkspur.adapter.Plans;
 import larkspur.adapter.ProviderFailure;
 
 /** Stripe as a payment provider. An order's hold is a PaymentIntent with manual capture. */
@@ -21,9 +22,10 @@ public final class StripeBackend implements Backend {
     private final String apiBase;
     private final String secretKey;
     private final StripeClient stripe;
+    private final Account account;
 
     /** Needs a JVM with -Dsun.net.http.retryPost=false. The JDK would otherwise resend a POST in silence, and a 429 could hide an earlier try. */
-    public StripeBackend(URI api, String secretKey) {
+    public StripeBackend(URI api, String secretKey, Plans plans) {
         apiBase = api.toString().replaceFirst("/+$", "");
         this.secretKey = secretKey;
         stripe = StripeClient.builder()
@@ -33,13 +35,16 @@ public final class StripeBackend implements Backend {
                 .setConnectTimeout(CONNECT_TIMEOUT_MILLIS)
                 .setReadTimeout(READ_TIMEOUT_MILLIS)
                 .build();
+        account = new Account(stripe.v1().paymentIntents(), plans);
     }
 
     @Override
     public Map<Operation, Action> actions() {
         Intents intents = new Intents(stripe.v1().paymentIntents());
         return Map.of(
-                Operation.AUTHORIZE, new AuthorizeAction(intents),
+                Operation.AUTHORIZE,
+                        new AuthorizeAction(
+                                intents, account, new Refusals(stripe.v1().paymentMethods(), account)),
                 Operation.CAPTURE, new CaptureAction(intents),
                 Operation.VOID, new VoidAction(intents),
                 Operation.REFUND, new RefundAction(stripe.v1().refunds(), this::optionsWith));
@@ -59,6 +64,7 @@ public final class StripeBackend implements Backend {
 
     @Override
     public void checkHealth() throws ProviderFailure {
+        account.verifyKey();
         try {
             stripe.v1()
                     .paymentIntents()

@@ -30,6 +30,6 @@ record VoidAction(Intents intents) implements Action {
 
     @Override
     public Optional<Verdict> settle(Plan plan) throws ProviderFailure {
-        return Optional.of(execute(plan));
+        return intents.finish(plan, this);
     }
 }
