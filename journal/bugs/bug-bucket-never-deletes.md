@@ -8,6 +8,6 @@
 
 **Fix.** The client adds `Content-MD5`, the code is shown, and `settings archive=` first writes, reads, lists and deletes a file.
 
-**Test.** `S3ObjectStoreTest.aDeletionHasTheDigestThatOlderStoresNeed`. The case passes on real nodes. On that very MinIO, 30 erased addresses left the bucket within a minute.
+**Test.** `S3ObjectStoreTest.aDeletionHasTheDigestThatOlderStoresNeed` and `StoreProbeTest`. The case passes on real nodes. On that very MinIO, 30 erased addresses left the bucket within a minute.
 
 **Cost.** A read-only place can no longer be named as the archive.

@@ -10,6 +10,6 @@
 
 **Wrong first try.** Asking the directory once for each file made the slow node's last sweep late, and the case still failed with one address. Sixteen files now share one question.
 
-**Test.** `FileEraserTest.aListingThatMissesEveryVersionFailsNoReadAndEndsNoErasure`, and `ErasureTest.anErasureWaitsForADamagedFileAndKeepsTheAlarmOn`, `anOriginalThatAMoveCopiesBesideItsReplacementIsSweptAgain` and `aWriterThatStandsStillAcrossTheSweepJustBeforeItsWriteWritesNoErasedData`.
+**Test.** `FileEraserTest.aListingThatMissesEveryVersionFailsNoReadAndEndsNoErasure`, and `ErasureTest.anErasureWaitsForADamagedFileAndKeepsTheAlarmOn`, `anOriginalThatAMoveCopiesBesideItsReplacementIsSweptAgain` and `aWriterThatStandsStillAcrossTheSweepJustBeforeItsWriteWritesNoErasedData`, and `ObjectStoreTest.deletionsAndFoundFilesAreSynced`. On real processes the split's case passed five times in a row, and the power cut's once.
 
 **Cost.** A sweep lists each of up to 256 folders twice. A file that stays damaged has its shard swept four times in each `erase-within`.

@@ -8,6 +8,6 @@
 
 **Fix.** Every copy adds its refunds, shipments and erasure. "The later version wins" would not do, since two histories number their versions alike. After a recovery without the providers' lists, an older order is also looked up before its next refund or shipment, since its last one may be in no file. At first a merged copy counted as such a look-up, so an order with one archived refund and a later one still took a third.
 
-**Test.** `ArchiveRestoreTest.withoutTheProvidersListsNoOrderIsRefundedAgain`.
+**Test.** `ArchiveRestoreTest.withoutTheProvidersListsNoOrderIsRefundedAgain`. The case passes on real processes.
 
 **Cost.** After such a recovery older orders get 503 until the archive was searched, and the first change of each waits for both providers.

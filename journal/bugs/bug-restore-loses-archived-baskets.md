@@ -8,6 +8,6 @@
 
 **Fix.** Nodes leave a note in the old place when a move ends, and a restored cluster that finds it asks for the new one. The search reads every id, runs again in each new home, and goes on trying the files that it can't read. It recalls an order that was archived without its basket meanwhile, and raises its version.
 
-**Test.** `ArchiveMoveTest.aClusterThatIsRestoredToBeforeAMoveAsksForTheNewPlace`, and `ArchiveRestoreTest.basketsComeBackUnderANewVersionOnceTheirDamagedFileIsPutBack` and `aSecondRestoreFindsWhatTheFirstRestoredClusterArchivedUnderItsOwnId`.
+**Test.** `ArchiveMoveTest.aClusterThatIsRestoredToBeforeAMoveAsksForTheNewPlace`, and `ArchiveRestoreTest.basketsComeBackUnderANewVersionOnceTheirDamagedFileIsPutBack` and `aSecondRestoreFindsWhatTheFirstRestoredClusterArchivedUnderItsOwnId`. All four cases pass on real processes.
 
 **Cost.** A shard that an earlier release recovered is searched once more after the upgrade. The note is not written if the old place is dead, or if every node restarts between steps 2 and 4. The baskets then come back when the new place is named.
