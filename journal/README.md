@@ -62,6 +62,7 @@ Each bug that was fixed has its story in [bugs](bugs/).
 - [Fences on the wire: the simulators, the nodes' client and the commands](fence-protocol.md)
 - [Recovering a shard, and the upgrade](recovery.md)
 - [Where the cases for old data live](old-data.md)
+- [Calls that were made under another list of regions](former-regions.md)
 - [A continuous backup](continuous-backup.md)
 - [A restore brings the settings back](restoring-settings.md)
 - [Rolling upgrades, by one cluster version](rolling-upgrades.md)

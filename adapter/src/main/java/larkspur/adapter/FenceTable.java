@@ -51,10 +51,17 @@ record FenceTable(Database database) {
         });
     }
 
+    /** With the callers that have calls and no fence. It skips through the index from one to the next, so it reads one row for each. */
     List<ObjectNode> list(String prefix) {
-        return database.query("""
-                SELECT caller, fence, (SELECT coalesce(max(position), '') FROM calls WHERE caller = fences.caller)
-                FROM fences WHERE starts_with(caller, ?) ORDER BY caller""", row -> describe(row.getString(1), row.getString(2), row.getString(3)), prefix);
+        return database.query(
+                """
+                WITH RECURSIVE heard (caller) AS (
+                    SELECT min(caller) FROM calls WHERE caller >= ?
+                    UNION ALL
+                    SELECT (SELECT min(caller) FROM calls WHERE caller > heard.caller) FROM heard WHERE starts_with(heard.caller, ?))
+                SELECT caller, coalesce(fence, ''), (SELECT coalesce(max(position), '') FROM calls WHERE caller = known.caller)
+                FROM (SELECT caller FROM heard UNION SELECT caller FROM fences) known LEFT JOIN fences USING (caller)
+                WHERE starts_with(caller, ?) ORDER BY caller""", row -> describe(row.getString(1), row.getString(2), row.getString(3)), prefix, prefix, prefix);
     }
 
     private static String fenceOf(Database.Transaction tx, String caller) {

@@ -41,7 +41,7 @@ final class RecoverCommand implements Callable<Integer> {
     @Option(
             names = "--forget-lost-orders",
             description =
-                    "Go on although a provider has deleted calls since the backup. Orders that only those calls name are"
+                    "Go on although a provider has deleted calls since the backup, or a region is gone. Orders that only those calls name are"
                             + " lost, and their keys can be charged again.")
     private boolean forgetLostOrders;
 

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.security.GeneralSecurityException;
 import java.util.HexFormat;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import javax.crypto.Mac;
@@ -15,7 +16,8 @@ import larkspur.engine.fence.Lineage;
  * The lineage is the cluster's id, which is random and is in every backup. Releases before 0.3.0 drew no id, and each upgrade of one
  * of their backups draws another. Such a cluster takes a keyed digest of its secret, so that the providers know all its copies as one.
  */
-record ClusterLineage(Supplier<String> clusterId, IntSupplier restoreCount, String secret) implements Lineage {
+record ClusterLineage(Supplier<String> clusterId, IntSupplier restoreCount, BooleanSupplier detached, String secret)
+        implements Lineage {
     private static final String DIGEST = "HmacSHA256";
 
     @Override
@@ -27,6 +29,11 @@ record ClusterLineage(Supplier<String> clusterId, IntSupplier restoreCount, Stri
     @Override
     public int restores() {
         return restoreCount.getAsInt();
+    }
+
+    @Override
+    public boolean isRehearsal() {
+        return detached.getAsBoolean();
     }
 
     /** Leaves the secret out. */

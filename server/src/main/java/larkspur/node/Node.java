@@ -189,6 +189,7 @@ public record Node(
                         .withLineage(new ClusterLineage(
                                 () -> directory.clusterMap().history().cluster(),
                                 directory::restores,
+                                () -> directory.clusterMap().settings().containsByName(BackedUpSettings.DETACHED),
                                 own.clusterSecret())),
                 stores,
                 placement,

@@ -54,7 +54,9 @@ public final class HttpProvider implements Provider {
     private final Times times = new Times();
 
     private final List<HttpClient> pinged;
+    private final List<Region> all;
     private final List<Region> own;
+    private final Map<Integer, HttpProvider> singleRegions = new HashMap<>();
     private final Map<String, Headers> callers = new HashMap<>();
     private Origin lastOrigin = new Origin("", "");
     private Headers lastHeaders = JSON;
@@ -73,9 +75,10 @@ public final class HttpProvider implements Provider {
         this.regions = List.copyOf(regions);
         this.pinged = used.stream().map(regions::get).toList();
         this.timeout = timeout;
-        this.own = used.stream()
-                .map(number -> new Region(name, number, new HttpWitness(regions.get(number), () -> this.timeout)))
+        this.all = IntStream.range(0, regions.size())
+                .mapToObj(number -> new Region(name, number, new HttpWitness(regions.get(number), () -> this.timeout)))
                 .toList();
+        this.own = used.stream().map(all::get).toList();
     }
 
     @Override
@@ -83,8 +86,25 @@ public final class HttpProvider implements Provider {
         return own;
     }
 
+    @Override
+    public List<Region> allRegions() {
+        return all;
+    }
+
+    @Override
+    public Provider at(Region region) {
+        return singleRegions.computeIfAbsent(
+                region.number(), number -> new HttpProvider(region.provider(), List.of(regions.get(number)), timeout));
+    }
+
+    @Override
+    public long stampOf(Subject order) {
+        return new OrderRef(order.key()).stamp();
+    }
+
     void setTimeout(Duration timeout) {
         this.timeout = timeout;
+        singleRegions.values().forEach(single -> single.setTimeout(timeout));
     }
 
     @Override

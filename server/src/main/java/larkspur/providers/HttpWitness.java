@@ -180,19 +180,21 @@ public final class HttpWitness implements Witness {
 
     private static Fences fencesIn(JsonScanner in) {
         List<List<Optional<CallerFence>>> fences = new ArrayList<>();
-        AnswerReader.fields(in, listNamed("fences", in, () -> callerFence(in), fences));
+        List<String> unfenced = new ArrayList<>();
+        AnswerReader.fields(in, listNamed("fences", in, () -> callerFence(in, unfenced), fences));
         return new Fences(
-                only(fences, "fences").stream().flatMap(Optional::stream).toList());
+                only(fences, "fences").stream().flatMap(Optional::stream).toList(), unfenced);
     }
 
-    /** Empty for a caller that has no fence. */
-    private static Optional<CallerFence> callerFence(JsonScanner in) {
+    /** Empty for a caller that has no fence. If it has calls, its name is added to the list. */
+    private static Optional<CallerFence> callerFence(JsonScanner in, List<String> unfenced) {
         Map<String, String> texts = AnswerReader.texts(in, Set.of("caller", "fence", "highest"));
-        return parse(texts.get("fence"), "fence", Fence::parse)
-                .map(fence -> new CallerFence(
-                        required(texts.get("caller"), "caller"),
-                        fence,
-                        parse(texts.get("highest"), "highest", Position::parse)));
+        Optional<Fence> held = parse(texts.get("fence"), "fence", Fence::parse);
+        Optional<Position> highest = parse(texts.get("highest"), "highest", Position::parse);
+        if (held.isEmpty() && highest.isPresent()) {
+            unfenced.add(required(texts.get("caller"), "caller"));
+        }
+        return held.map(fence -> new CallerFence(required(texts.get("caller"), "caller"), fence, highest));
     }
 
     private static <T> Predicate<String> listNamed(

@@ -44,7 +44,7 @@ public final class Records {
     /** Those of all its callers. */
     public Set<Fence> fences() throws IOException {
         return switch (this.<Witness.FencesAnswer>await(then -> witness.fences("", then))) {
-            case Witness.Fences(List<Witness.CallerFence> all) ->
+            case Witness.Fences(List<Witness.CallerFence> all, List<String> _) ->
                 all.stream().map(Witness.CallerFence::fence).collect(Collectors.toSet());
             case Witness.Failed(String error) -> throw new IOException(error);
         };

@@ -20,6 +20,6 @@ class ClusterLineageTest {
     }
 
     private static String lineageOf(String clusterId, String secret) {
-        return new ClusterLineage(() -> clusterId, () -> 0, secret).id();
+        return new ClusterLineage(() -> clusterId, () -> 0, () -> false, secret).id();
     }
 }

@@ -35,9 +35,10 @@ final class Callers {
         return row == null ? new Row(caller, "", "", "") : row;
     }
 
-    List<Row> fenced(String prefix) {
+    /** Those that have a fence or calls. */
+    List<Row> known(String prefix) {
         return rows.values().stream()
-                .filter(row -> row.caller.startsWith(prefix) && !row.fence.isEmpty())
+                .filter(row -> row.caller.startsWith(prefix) && !(row.fence.isEmpty() && row.highest.isEmpty()))
                 .sorted(Comparator.comparing(Row::caller))
                 .toList();
     }

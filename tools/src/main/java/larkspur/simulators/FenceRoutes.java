@@ -26,7 +26,7 @@ final class FenceRoutes {
 
     @JsonInclude
     private record Listed(
-            String caller, String fence, @Nullable String highest) {}
+            String caller, @Nullable String fence, @Nullable String highest) {}
 
     private final Loop loop;
     private final RandomGenerator random;
@@ -91,8 +91,8 @@ final class FenceRoutes {
                 .getOrDefault("prefix", "");
         return Answers.json(Map.of(
                 "fences",
-                callers.fenced(prefix).stream()
-                        .map(row -> new Listed(row.caller(), row.fence(), Calls.given(row.highest())))
+                callers.known(prefix).stream()
+                        .map(row -> new Listed(row.caller(), Calls.given(row.fence()), Calls.given(row.highest())))
                         .toList()));
     }
 

@@ -150,7 +150,8 @@ class FencesTest {
         assertThat(calls("a-2").get("calls").findValuesAsString("key")).containsExactly("cap");
         rig.send("DELETE", "/sim/fences", null, "");
         rig.restart();
-        assertThat(rig.get("/v1/fences").body().get("fences")).isEmpty();
+        assertThat(rig.get("/v1/fences").body().get("fences"))
+                .containsExactly(json("{'caller':'" + CALLER + "','fence':null,'highest':'a-3'}"));
         assertThat(at("a-4").authorize("k2").body().get("fence").isNull()).isTrue();
         assertThat(install("b", "a", "a-4").status()).isEqualTo(412);
         assertThat(install("b", "", "a-4").status()).isEqualTo(200);

@@ -40,6 +40,7 @@ import larkspur.spi.Subject;
 import larkspur.spi.Transaction;
 import larkspur.spi.UnreadableException;
 import larkspur.spi.v1.RecoveryFindings;
+import larkspur.spi.v1.StoredRecovery;
 import larkspur.spi.v1.Verdict;
 
 /** Intake's rules for a recovery. They take orders, bring lost ones back with their keys, and have each decided by the {@link Ruling}. */
@@ -202,6 +203,11 @@ public final class OrderRecovery implements RecoveryRules {
     }
 
     @Override
+    public long lastStamp(Transaction tx) {
+        return Backlogs.lastStamp(tx);
+    }
+
+    @Override
     public List<ByteString> undecided(Transaction tx, ByteString from, int most) {
         return UndecidedOrders.from(tx, from, most);
     }
@@ -212,20 +218,25 @@ public final class OrderRecovery implements RecoveryRules {
     }
 
     @Override
-    public void decide(Transaction tx, Subject subject, List<Verdict> calls) {
+    public boolean decide(Transaction tx, Subject subject, List<Verdict> calls) {
         OrderRef ref = new OrderRef(subject.key());
         RecoveryNote note = UndecidedOrders.find(tx, ref);
         if (note == null) {
-            return;
+            return true;
         }
         Ledger ledger = new Ledger(ref.id(), calls);
         Optional<StoredOrder> order = StoredOrder.find(tx, subject);
         // No list has named its key or its total, as when payment has deleted its calls.
         if (order.isEmpty() && !mayBeArchived(tx, ref) && ledger.hasAnyEffect()) {
+            StoredRecovery recovery = RecoveryRow.read(tx);
+            if (recovery.hasAsked() && !recovery.getAsked().getForgetLostOrders()) {
+                return false;
+            }
             order = Optional.of(bringBack(tx, ref, 0, "", ByteString.EMPTY));
         }
         order.ifPresentOrElse(stored -> decide(stored, ledger, note), () -> decideAbsent(tx, subject, ledger, note));
         UndecidedOrders.remove(tx, ref);
+        return true;
     }
 
     private static void decide(StoredOrder order, Ledger ledger, RecoveryNote note) {

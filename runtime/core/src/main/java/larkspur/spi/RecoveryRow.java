@@ -19,7 +19,7 @@ public final class RecoveryRow {
             if (!row.hasAsked()) {
                 row.getReportBuilder().setPhase(Phase.CHECKING).clearReason();
             }
-            row.getAskedBuilder().mergeFrom(request);
+            row.setAsked(request);
             ROW.set(rows, row.build());
         }
         return read(rows).getReport();

@@ -36,12 +36,19 @@ public interface RecoveryRules extends Recoverable {
      */
     Optional<ByteString> takeParked(Transaction tx, ByteString from, boolean doubted);
 
+    /** No subject so far has a higher stamp. Only these subjects can have calls from before a change of the providers' regions. */
+    long lastStamp(Transaction tx);
+
     /** Some of the undecided subjects, in order, from this key on. */
     List<ByteString> undecided(Transaction tx, ByteString from, int most);
 
     /** Removes and returns some of the undecided subjects that a request is waiting for. */
     List<ByteString> takeAwaited(Transaction tx, int most);
 
-    /** Decides a subject from all the calls that the providers have of it. A call that was closed without a verdict has no result */
-    void decide(Transaction tx, Subject subject, List<Verdict> calls);
+    /**
+     * Decides a subject from all the calls that the providers have of it. A call that was closed without a verdict has no result.
+     *
+     * @return false if the subject stays undecided, since it shows that the providers' lists have left calls out
+     */
+    boolean decide(Transaction tx, Subject subject, List<Verdict> calls);
 }

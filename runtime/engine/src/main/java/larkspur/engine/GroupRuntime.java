@@ -6,12 +6,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import larkspur.engine.calls.Dispatcher;
 import larkspur.engine.calls.Provider;
 import larkspur.engine.calls.ProviderBinding;
 import larkspur.engine.fence.GroupFence;
 import larkspur.engine.fence.Region;
+import larkspur.engine.fence.RegionList;
 import larkspur.engine.messaging.Inbox;
 import larkspur.engine.messaging.LocalDelivery;
 import larkspur.engine.messaging.SiblingGroups;
@@ -22,6 +24,7 @@ import larkspur.engine.transactions.GroupStore;
 import larkspur.engine.transactions.Header;
 import larkspur.engine.transactions.NodeContext;
 import larkspur.engine.transactions.StoreId;
+import larkspur.platform.Releases;
 import larkspur.replication.GroupId;
 import larkspur.replication.Store;
 
@@ -65,7 +68,10 @@ final class GroupRuntime implements Store.Leader {
                 world.loop(),
                 world.random(),
                 world.lineage(),
-                regionsOf(providers),
+                new RegionList(
+                        regionsOf(providers, Provider::regions),
+                        regionsOf(providers, Provider::allRegions),
+                        world.clusterVersion().getAsInt() >= Releases.VERSION_5),
                 hasData);
         this.group =
                 new GroupStore(store, fence, () -> setups.getFirst().share().stores(), local::drain);
@@ -137,10 +143,10 @@ final class GroupRuntime implements Store.Leader {
     }
 
     /** Services that call the same provider are one caller there. */
-    private static List<Region> regionsOf(List<Provider> providers) {
+    private static List<Region> regionsOf(List<Provider> providers, Function<Provider, List<Region>> which) {
         Map<String, Region> byName = new TreeMap<>();
         providers.stream()
-                .flatMap(provider -> provider.regions().stream())
+                .flatMap(provider -> which.apply(provider).stream())
                 .forEach(region -> byName.putIfAbsent(region.name(), region));
         return List.copyOf(byName.values());
     }

@@ -478,7 +478,7 @@ final class Fleet {
     }
 
     private List<HttpClient> clients(SimulatedProcess process, Provider provider) {
-        return providers.servers(provider).stream()
+        return providers.listed(provider).stream()
                 .map(region -> client(process, provider, region))
                 .toList();
     }

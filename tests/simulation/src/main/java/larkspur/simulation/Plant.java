@@ -57,4 +57,9 @@ interface Plant {
     default HttpClient providerClient(HttpClient client, Loop loop) {
         return client;
     }
+
+    /** Whether a recovery would stop for the calls that the bug hides. The operator then lets it go on, so that the judges see the harm. */
+    default boolean hidesCalls() {
+        return false;
+    }
 }

@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.EnumMap;
 import java.util.EnumSet;
 import java.util.List;
@@ -41,6 +42,8 @@ final class Providers {
     private final Dice dice;
     private final Map<Provider, List<Wire.Server>> servers = new EnumMap<>(Provider.class);
 
+    private final Map<Provider, List<Wire.Server>> listed = new EnumMap<>(Provider.class);
+
     /** The controls have a wire of their own, which no fault touches. */
     private final Wire controls;
 
@@ -49,6 +52,7 @@ final class Providers {
     private final Set<Provider> refusingAfterwards = EnumSet.noneOf(Provider.class);
     private Set<String> invalidPaths = Set.of();
     private boolean decliningEveryCard;
+    private long relistedMicros = Long.MIN_VALUE;
 
     Providers(Simulation simulation, Story story, Plan.Regions regions) {
         this.simulation = simulation;
@@ -111,6 +115,26 @@ final class Providers {
     /** One for each region. */
     List<Wire.Server> servers(Provider provider) {
         return Objects.requireNonNull(servers.get(provider));
+    }
+
+    /** The regions that a node calls if it starts now. */
+    List<Wire.Server> listed(Provider provider) {
+        return listed.getOrDefault(provider, servers(provider));
+    }
+
+    /** Nodes that start from now on list these regions of each provider, in this order. A new number starts a new region. */
+    void list(Integer... regions) {
+        story.tell("the nodes' options list the regions " + List.of(regions));
+        relistedMicros = story.micros();
+        servers.replaceAll((provider, known) -> Stream.concat(known.stream(), Stream.generate(() -> start(provider)))
+                .limit(Math.max(known.size(), 1 + Collections.max(List.of(regions))))
+                .toList());
+        servers.forEach((provider, all) ->
+                listed.put(provider, Stream.of(regions).map(all::get).toList()));
+    }
+
+    boolean isFromAnEarlierList(Call call) {
+        return call.getReceivedMicros() < relistedMicros;
     }
 
     /** As when the region's adapter has been restored, and its rows rebuilt from the provider's records. */

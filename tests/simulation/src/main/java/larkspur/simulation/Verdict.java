@@ -10,6 +10,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import larkspur.events.v1.Address;
 import larkspur.load.history.OrderJson;
@@ -174,9 +175,14 @@ final class Verdict {
         }
     }
 
-    /** Outside a recovery, the only look-up is the one that closes the key of a call in doubt. */
+    /** Outside a recovery, the only look-up is the one that closes the key of a call in doubt, or seeks an order's region after the list has changed. */
     private void checkLookUps(List<Call> calls) {
+        Set<String> mayHaveMoved = calls.stream()
+                .filter(world.providers::isFromAnEarlierList)
+                .map(Call::getOrder)
+                .collect(Collectors.toSet());
         calls.stream()
+                .filter(call -> !mayHaveMoved.contains(call.getOrder()))
                 .filter(call ->
                         call.getOperation().equals("lookup") && call.getClose().isEmpty())
                 .filter(call -> !forks.closures().mayBeRecovering(call.getCustomer(), call.getReceivedMicros()))

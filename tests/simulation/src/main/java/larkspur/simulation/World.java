@@ -48,6 +48,9 @@ final class World {
         clients = new Clients(simulation, story, wire, cues, fleet, plan.shards());
         shoppers = new Shoppers(plan, simulation.loop(), dice(), clients);
         recoveries = new Recoveries(this, fleet);
+        if (plant.hidesCalls()) {
+            recoveries.forgetLostOrders();
+        }
         splits = new SplitRequests(this, new Dice(new SplittableRandom(Long.reverse(seed) + 2)));
     }
 

@@ -45,12 +45,22 @@ enum RecoveryBugs implements Plant {
 
     ONLY_THE_FIRST_PAGE_OF_CALLS("P2 ") {
         @Override
+        public boolean hidesCalls() {
+            return true;
+        }
+
+        @Override
         public HttpClient providerClient(HttpClient client, Loop loop) {
             return changingAnswers(client, "\"next_cursor\":\"[^\"]*\"", "\"next_cursor\":null");
         }
     },
 
     NO_DIGEST_OF_THE_KEY("P3 ") {
+        @Override
+        public boolean hidesCalls() {
+            return true;
+        }
+
         @Override
         public HttpClient providerClient(HttpClient client, Loop loop) {
             return changingAnswers(client, "\"client_key_digest\":", "\"ignored\":");

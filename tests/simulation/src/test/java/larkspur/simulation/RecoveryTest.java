@@ -9,14 +9,17 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import larkspur.load.v1.Exchange;
 import larkspur.load.v1.SeenOrder;
+import larkspur.platform.Loop;
 import larkspur.simulators.Provider;
 import larkspur.spi.v1.RecoveryReport;
 import larkspur.testkit.SimulatedCluster;
+import larkspur.transport.HttpClient;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -414,6 +417,78 @@ class RecoveryTest {
             shop.awaitRest();
 
             assertThat(shop.read(placed)).extracting(SeenOrder::getCharge).containsExactly("charged");
+        });
+    }
+
+    @ParameterizedTest
+    @CsvSource({"PAYMENT, PAYMENT", "WAREHOUSE, WAREHOUSE", "PAYMENT, WAREHOUSE"})
+    void theOrdersOfAForgottenSplitComeBackThoughProvidersHaveLostTheirFences(Provider one, Provider other) {
+        Shop.run(Shop.small(Duration.ofMinutes(15), Duration.ofSeconds(1), 25), Plant.NONE, shop -> {
+            Backups.Copy copy = shop.world.backups.take();
+            shop.splitTo(2);
+            List<Exchange> placed = shop.place(20);
+            shop.awaitRest();
+
+            shop.world.backups.restore(
+                    copy, () -> List.of(one, other).forEach(provider -> shop.world.providers.loseFences(provider, 0)));
+            shop.awaitRecovery();
+
+            placed.forEach(shop::repeat);
+            shop.awaitRest();
+            assertThat(shop.executed()).filteredOn("capture"::equals).hasSameSizeAs(placed);
+        });
+    }
+
+    @Test
+    void aLostOrderWhoseKeyNoListGivesStopsTheRecoveryUntilOneDoes() {
+        AtomicBoolean hiding = new AtomicBoolean(true);
+        Plant plant = new Plant() {
+            @Override
+            public HttpClient providerClient(HttpClient client, Loop loop) {
+                HttpClient faulty = RecoveryBugs.NO_DIGEST_OF_THE_KEY.providerClient(client, loop);
+                return (request, timeout, then) -> (hiding.get() ? faulty : client).send(request, timeout, then);
+            }
+        };
+        Shop.run(SMALL, plant, shop -> {
+            Backups.Copy copy = shop.world.backups.take();
+            Exchange placed = shop.place(1).getFirst();
+            shop.awaitRest();
+
+            shop.world.backups.restore(copy);
+            shop.idle(30);
+
+            assertThat(shop.world.recoveries.reports().getLast().getPhase())
+                    .isEqualTo(RecoveryReport.Phase.NEEDS_FORGET_LOST_ORDERS);
+            hiding.set(false);
+            shop.world.recoveries.recoverAll();
+            shop.awaitRecovery();
+            assertThat(shop.repeat(placed).getOrders(0).getId())
+                    .isEqualTo(placed.getOrders(0).getId());
+        });
+    }
+
+    @Test
+    void aRecoveryThatIsAskedForAgainKeepsNoOptionOfTheEarlierRequest() {
+        run(shop -> {
+            SeenOrder order = stuckAtPayment(shop);
+            Backups.Copy copy = shop.world.backups.take();
+            shop.heal();
+            shop.intervene("replay", order);
+            shop.awaitRest();
+            List.of(PAYMENT, WAREHOUSE).forEach(shop.world.providers::deleteOldCalls);
+            shop.world.recoveries.stayAway();
+            shop.world.backups.restore(copy, () -> shop.takeDown(PAYMENT));
+            shop.awaitNodes();
+
+            shop.post("/v1/recovery", "{\"forget_lost_orders\":true}");
+            shop.post("/v1/recovery", "{}");
+            shop.heal();
+            shop.idle(20);
+
+            assertThat(shop.world.fleet.closures().closedShards()).containsExactly(0);
+            shop.world.recoveries.forgetLostOrders();
+            shop.world.recoveries.attend();
+            shop.awaitRecovery();
         });
     }
 

@@ -1,9 +1,11 @@
 package larkspur.engine.calls;
 
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import larkspur.engine.calls.Provider.Answer;
 import larkspur.engine.fence.Origin;
+import larkspur.engine.fence.RegionFence;
 import larkspur.engine.gate.Gate;
 import larkspur.engine.gate.Gate.Result;
 import larkspur.engine.transactions.ServiceStore;
@@ -32,7 +34,7 @@ final class CallAttempt implements Runnable, Consumer<Answer> {
 
     private enum Stage {
         COMMITTING,
-        /** It waits for an earlier leader to pass on the call's verdict. */
+        /** It waits for a former region's answer, or for an earlier leader to pass on the call's verdict. */
         WAITING,
         /** The provider's answer will settle the key. */
         SENT,
@@ -53,6 +55,9 @@ final class CallAttempt implements Runnable, Consumer<Answer> {
     /** The fence and log position that the last request carried. */
     private @Nullable Origin origin;
 
+    /** The region that has the subject's earlier calls, if that is not its present one. */
+    private @Nullable RegionFence former;
+
     /** The caller runs the attempt once the task's slot has committed. */
     CallAttempt(CallContext context, Task task, Gate.Permit permit, Listener listener) {
         this.context = context;
@@ -71,8 +76,15 @@ final class CallAttempt implements Runnable, Consumer<Answer> {
             return;
         }
         stage = Stage.WAITING;
+        proceed(former == null ? context.fences().formerRegionsOf(task) : List.of());
+    }
+
+    /** @param unasked the former regions that may yet turn out to have the subject */
+    private void proceed(List<RegionFence> unasked) {
         if (store.elapsedMillis() - preparedMillis > TOO_OLD_MILLIS) {
             finish(Result.UNUSED, new Outcome.Interrupted());
+        } else if (!unasked.isEmpty()) {
+            locate(unasked.getFirst(), unasked.subList(1, unasked.size()));
         } else if (task.call.inDoubt()) {
             context.inherited().await(task.number, this::resolve);
         } else if (task.hasExpired(store.world().providerTime()) || task.isWithdrawn(store)) {
@@ -80,10 +92,41 @@ final class CallAttempt implements Runnable, Consumer<Answer> {
         } else {
             Origin sender = depart();
             if (sender != null) {
-                context.lateCalls().watch(task, sender);
-                context.provider().send(task.subject, task.call, sender, this);
+                context.lateCalls().watch(task, provider(), sender);
+                provider().send(task.subject, task.call, sender, this);
             }
         }
+    }
+
+    /** A subject stays with the region that has heard of it, since no other could capture its hold or refund its capture. */
+    private void locate(RegionFence asked, List<RegionFence> rest) {
+        context.provider().at(asked.region()).lookUp(task.subject, answer -> {
+            if (stage == Stage.FINISHED) {
+                return;
+            }
+            preparedMillis = store.elapsedMillis();
+            if (!store.isCurrent()) {
+                finish(Result.UNUSED, new Outcome.Interrupted());
+            } else if (!(answer instanceof Provider.Listed calls)) {
+                finish(
+                        Result.UNUSED,
+                        new Outcome.Failed(
+                                asked.region().name() + " may have the earlier calls, and answers no look-up", false));
+            } else if (calls.verdicts().isEmpty() && calls.unanswered().isEmpty()) {
+                proceed(rest);
+            } else {
+                former = asked;
+                proceed(List.of());
+            }
+        });
+    }
+
+    private Provider provider() {
+        return former == null ? context.provider() : context.provider().at(former.region());
+    }
+
+    private RegionFence region() {
+        return former == null ? context.fences().regionOf(task) : former;
     }
 
     /** The term is over. Returns whether an answer is on its way that the next leader could use. */
@@ -135,13 +178,16 @@ final class CallAttempt implements Runnable, Consumer<Answer> {
     /** Returns the origin of a request that is to leave now. If none may, it ends the attempt and returns null. */
     private @Nullable Origin depart() {
         Outcome hindrance = context.fences().hindranceTo(task);
+        if (hindrance == null && former != null && !former.isHeld()) {
+            hindrance = new Outcome.Failed(former.error(), false);
+        }
         if (hindrance != null) {
             finish(Result.UNUSED, hindrance);
             return null;
         }
         stage = Stage.SENT;
         permit.sent();
-        origin = context.fences().originOf(task);
+        origin = region().origin();
         return origin;
     }
 
@@ -173,7 +219,7 @@ final class CallAttempt implements Runnable, Consumer<Answer> {
         if (sender == null) {
             return;
         }
-        context.provider().close(task.subject, task.call, sender, answer -> {
+        provider().close(task.subject, task.call, sender, answer -> {
             if (stage == Stage.FINISHED) {
                 return;
             }
@@ -243,7 +289,7 @@ final class CallAttempt implements Runnable, Consumer<Answer> {
             case Provider.Unusable(String error) -> new Outcome.Unusable(error);
             case Provider.Fenced(Optional<Fence> current, boolean _) -> {
                 if (origin != null) {
-                    context.fences().refused(task, origin, current);
+                    region().refused(origin, current);
                 }
                 yield store.fence().isWorking()
                         ? new Outcome.Failed("the provider has lost this shard's fence", false)

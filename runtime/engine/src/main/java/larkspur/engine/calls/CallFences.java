@@ -1,14 +1,12 @@
 package larkspur.engine.calls;
 
 import java.util.List;
-import java.util.Optional;
 import larkspur.engine.fence.FenceWait;
 import larkspur.engine.fence.GroupFence;
-import larkspur.engine.fence.Origin;
+import larkspur.engine.fence.RegionFence;
 import larkspur.engine.transactions.ProviderTime;
 import larkspur.engine.transactions.ServiceStore;
 import larkspur.spi.Call;
-import larkspur.spi.Fence;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,13 +38,12 @@ final class CallFences {
                 .toList();
     }
 
-    Origin originOf(Task task) {
-        return own.originOf(task.subject);
+    RegionFence regionOf(Task task) {
+        return own.of(task.subject);
     }
 
-    /** The task's region has answered 412 to a request from this origin. */
-    void refused(Task task, Origin origin, Optional<Fence> current) {
-        own.of(task.subject).refused(origin, current);
+    List<RegionFence> formerRegionsOf(Task task) {
+        return own.formerOf(task.subject);
     }
 
     /** Whether any of the operation's calls may be tried now. Answers that are about to come are waited for, so that no call fails for them. */

@@ -66,7 +66,7 @@ public final class Dispatcher {
                 fences,
                 inherited,
                 new VerdictHandover(store.world().loop(), router, store.id()),
-                new LateCalls(store, binding.provider()),
+                new LateCalls(store),
                 new VerdictBatch(store.world().ticker()));
         caller.followUpOperations().forEach(operation -> operations.add(new Lanes(store, binding, fences, operation)));
         this.forward = new Lanes(store, binding, fences, caller.forwardOperation());

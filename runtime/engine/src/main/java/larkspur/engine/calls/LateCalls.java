@@ -27,20 +27,18 @@ final class LateCalls {
     private record Watch(Loop.Timer timer, int bytes) {}
 
     private final ServiceStore store;
-    private final Provider provider;
     private final Map<ByteString, Watch> watches = new HashMap<>();
     private long bytes;
 
     /** Of all calls that were ever watched. Most holds end days later, and their calls need no look-up here. */
     private long latestDeadline;
 
-    LateCalls(ServiceStore store, Provider provider) {
+    LateCalls(ServiceStore store) {
         this.store = store;
-        this.provider = provider;
     }
 
     /** The task's call is leaving. Its key is closed even if this term ends first, which is safe whoever does it. */
-    void watch(Task task, Origin origin) {
+    void watch(Task task, Provider provider, Origin origin) {
         Subject subject = task.subject;
         Call call = task.call;
         if (call.deadline() == 0) {

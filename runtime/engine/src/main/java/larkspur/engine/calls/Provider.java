@@ -28,6 +28,21 @@ public interface Provider {
     /** The regions that have the subjects which this object is used for. There is at least one. */
     List<Region> regions();
 
+    /** All the provider's regions. Under an earlier list of them, any may have had those subjects. */
+    default List<Region> allRegions() {
+        return regions();
+    }
+
+    /** The same provider, but with all requests going to this region, whatever their subject. */
+    default Provider at(Region region) {
+        return this;
+    }
+
+    /** A number that is higher for a shard's later subjects. See {@link larkspur.spi.RecoveryRules#lastStamp}. */
+    default long stampOf(Subject subject) {
+        return 0;
+    }
+
     /** The {@linkplain Region#number number} of the subject's region. */
     default int regionOf(Subject subject) {
         return 0;

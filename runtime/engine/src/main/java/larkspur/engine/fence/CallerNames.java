@@ -21,7 +21,16 @@ public record CallerNames(String lineage, ShardRange range) {
 
     /** @param name see {@link StoredFence#getName} */
     String of(String name, GroupId group, Region region) {
-        return familyPrefix() + (name.isEmpty() ? "" : name + "/") + group.name() + "/" + region.name();
+        return of(name, group, region.name());
+    }
+
+    String of(String name, GroupId group, String region) {
+        return familyPrefix() + (name.isEmpty() ? "" : name + "/") + group.name() + "/" + region;
+    }
+
+    /** The name that this caller's group has at the region. */
+    public static String at(Region region, String caller) {
+        return caller.substring(0, caller.lastIndexOf('/') + 1) + region.name();
     }
 
     /** Whether a caller of the family is this shard, or one that was split off from its present buckets in another history. */

@@ -2,9 +2,12 @@ package larkspur.engine.fence;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.random.RandomGenerator;
 import larkspur.engine.v1.StoredFence;
 import larkspur.platform.Loop;
@@ -48,13 +51,15 @@ public final class GroupFence {
     private final Loop loop;
     private final RandomGenerator random;
     private final Lineage lineage;
-    private final List<RegionFence> regions;
+    private final RegionList list;
+    private final List<RegionFence> regions = new ArrayList<>();
     private final List<Runnable> listeners = new ArrayList<>();
     private final long beganNanos;
     private StoredFence row;
     private Fence fence;
     private State state;
     private boolean holdsAll;
+    private boolean regionsChanged;
     private boolean upgrading;
     private SiblingState siblings = SiblingState.NONE;
     private long siblingFailedNanos;
@@ -71,7 +76,7 @@ public final class GroupFence {
             Loop loop,
             RandomGenerator random,
             Lineage lineage,
-            List<Region> called,
+            RegionList list,
             boolean hasData) {
         this.store = store;
         this.id = id;
@@ -93,9 +98,9 @@ public final class GroupFence {
         this.fence = Fence.parse(row.getFence());
         this.upgrading = row.getUpgrading();
         this.state = row.getClosedReason().isEmpty() ? State.OPEN : State.CLOSED;
-        this.regions = called.stream()
-                .map(region -> new RegionFence(this, loop, region, names().of(row.getName(), id, region)))
-                .toList();
+        this.list = list;
+        addRegions(list.called());
+        addRegions(list.named(row.getFormerRegionsList()));
         if (stored.isEmpty()) {
             save(row.toBuilder());
         } else if (store.isColdStart()) {
@@ -234,9 +239,49 @@ public final class GroupFence {
         return fence;
     }
 
-    /** The regions that the group calls. */
+    /** The regions that the group calls, with its {@linkplain #isFormer former} ones. */
     public List<RegionFence> regions() {
-        return regions;
+        return Collections.unmodifiableList(regions);
+    }
+
+    /** Whether the region may have calls of subjects that the list of regions now gives to another. */
+    public boolean isFormer(Region region) {
+        return row.getFormerRegionsList().contains(region.name());
+    }
+
+    /** The stamp of the last subject that can have calls at a former region, or 0. */
+    public long movedThrough() {
+        return row.getMovedThrough();
+    }
+
+    /** Whether the group's data was written under another list of regions than this node has. */
+    public boolean hasRegionsChanged() {
+        return regionsChanged;
+    }
+
+    /** Whether the group has been restored, other than for a rehearsal, and not yet recovered. */
+    public boolean isRestored() {
+        return row.getRestored() && !lineage.isRehearsal();
+    }
+
+    /** The group's names at the regions that it no longer calls, each with the last position that it knows there, or "". */
+    public Map<String, String> leftCallers() {
+        Map<String, String> left = new TreeMap<>();
+        row.getClaimsList().forEach(claim -> left.put(names().of(name(), id, claim.getRegion()), claim.getUpTo()));
+        regions.forEach(region -> left.remove(region.caller()));
+        return left;
+    }
+
+    /** Takes the regions where a recovery has found that the shard may have calls. That recovery installs the fence there. */
+    public void keepFormerRegions(List<String> names) {
+        List<Region> former = list.named(names);
+        if (!former.isEmpty()) {
+            save(row.toBuilder()
+                    .clearFormerRegions()
+                    .addAllFormerRegions(former.stream().map(Region::name).toList()));
+            addRegions(former);
+            addClaims();
+        }
     }
 
     /** The one that the group first started with. */
@@ -317,11 +362,18 @@ public final class GroupFence {
     }
 
     /** Ends a recovery that has installed its fence at every region. The group is open once this has committed. */
-    public void open() {
+    public void open(long movedThrough) {
         if (state != State.RECOVERING) {
             throw new IllegalStateException(id + " is not being recovered");
         }
-        StoredFence.Builder next = row.toBuilder().clearClosedReason().clearClaims();
+        StoredFence.Builder next = row.toBuilder()
+                .clearClosedReason()
+                .clearClaims()
+                .clearRestored()
+                .clearListedRegions()
+                .addAllListedRegions(list.toStore())
+                .setMovedThrough(Math.max(movedThrough, row.getMovedThrough()));
+        regionsChanged = false;
         regions.forEach(
                 region -> next.addClaims(FenceRow.installed(region.region().name())));
         save(next);
@@ -347,7 +399,7 @@ public final class GroupFence {
     /** The mark may be on another node's folder, so news of it can come at any time. */
     private void closeIfMarked() {
         if (lineage.restores() > row.getRestores()) {
-            save(row.toBuilder().setRestores(lineage.restores()));
+            save(row.toBuilder().setRestores(lineage.restores()).setRestored(true));
             close("its folders were marked by 'larkspur restore'");
         }
     }
@@ -388,19 +440,45 @@ public final class GroupFence {
         List.copyOf(listeners).forEach(Runnable::run);
     }
 
-    /** A customer's calls are looked up in the region that has that customer now, so other regions would hide what was done. */
+    /** Under another list of regions, only a recovery can find out where the group's earlier calls are. */
     private void claimRegions() {
         List<String> before = claimed();
-        List<String> now =
-                regions.stream().map(region -> region.region().name()).toList();
+        addClaims();
+        if (row.getListedRegionsCount() == 0 && !list.toStore().isEmpty()) {
+            save(row.toBuilder().addAllListedRegions(list.toStore()));
+        }
+        closeIfChanged("it has called the regions %s, and this node would call %s", before, regionNames());
+        closeIfChanged(
+                "its providers had the regions %s, and this node lists %s", row.getListedRegionsList(), list.names());
+    }
+
+    private void closeIfChanged(String reason, List<String> before, List<String> now) {
+        if (!before.isEmpty() && !Set.copyOf(before).equals(Set.copyOf(now))) {
+            regionsChanged = true;
+            close(reason.formatted(before, now));
+        }
+    }
+
+    private void addRegions(List<Region> more) {
+        for (Region region : more) {
+            if (!regionNames().contains(region.name())) {
+                regions.add(new RegionFence(this, loop, region, names().of(row.getName(), id, region)));
+            }
+        }
+    }
+
+    private void addClaims() {
         StoredFence.Builder next = row.toBuilder();
-        now.stream().filter(name -> !before.contains(name)).forEach(name -> next.addClaims(FenceRow.firstClaim(name)));
-        if (next.getClaimsCount() > before.size()) {
+        regionNames().stream()
+                .filter(name -> !claimed().contains(name))
+                .forEach(name -> next.addClaims(FenceRow.firstClaim(name)));
+        if (next.getClaimsCount() > row.getClaimsCount()) {
             save(next);
         }
-        if (!before.isEmpty() && !before.equals(now)) {
-            close("it has called the regions %s, and this node would call %s".formatted(before, now));
-        }
+    }
+
+    private List<String> regionNames() {
+        return regions.stream().map(region -> region.region().name()).toList();
     }
 
     private List<String> claimed() {

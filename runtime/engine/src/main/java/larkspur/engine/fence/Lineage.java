@@ -20,4 +20,9 @@ public interface Lineage {
 
     /** How often an operator has marked the cluster's folders as restored. A group closes once for each rise. */
     int restores();
+
+    /** Whether the cluster is a copy for a rehearsal, whose providers are not those of its data. */
+    default boolean isRehearsal() {
+        return false;
+    }
 }

@@ -24,6 +24,7 @@ public final class RestoredFence {
                 FenceRow.KEY,
                 stored.toBuilder()
                         .clearRestores()
+                        .setRestored(true)
                         .setClosedReason("it was restored from a backup")
                         .build()
                         .toByteString());

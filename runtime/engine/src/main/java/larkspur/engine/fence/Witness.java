@@ -53,7 +53,12 @@ public interface Witness {
     /** The provider has deleted some of the calls that were asked for. */
     record Forgotten() implements CallsAnswer {}
 
-    record Fences(List<CallerFence> fences) implements FencesAnswer {}
+    /** The unfenced callers have calls but no fence, since the provider has lost that */
+    record Fences(List<CallerFence> fences, List<String> unfenced) implements FencesAnswer {
+        public Fences(List<CallerFence> fences) {
+            this(fences, List.of());
+        }
+    }
 
     /** There was no answer, or none that can be used. A fence may have been installed all the same. */
     record Failed(String error) implements InstallAnswer, CallsAnswer, FencesAnswer {}

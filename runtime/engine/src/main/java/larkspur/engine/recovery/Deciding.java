@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -16,6 +17,7 @@ import java.util.function.Predicate;
 import larkspur.engine.calls.LedgerSource;
 import larkspur.engine.calls.Provider;
 import larkspur.engine.fence.Origin;
+import larkspur.engine.fence.Region;
 import larkspur.engine.gate.Gate;
 import larkspur.engine.transactions.Failures;
 import larkspur.engine.v1.RecoveryReply;
@@ -48,6 +50,8 @@ final class Deciding {
         /** The undecided subjects got answers which can't be used, and may never get better ones. */
         SOME_UNUSABLE,
         SOME_UNANSWERED,
+        /** A subject shows that the providers' lists have left calls out. */
+        CALLS_MISSING,
         /** A provider has refused to close a key, since it no longer holds the shard's fence. */
         FENCED_OUT
     }
@@ -57,6 +61,7 @@ final class Deciding {
     /** By region. One that is missing may not be relied on, since it is not known to have the fence of each of its callers. */
     private final Map<String, Origin> origins = new HashMap<>();
 
+    private final Set<String> formerRegions = new HashSet<>();
     private final Set<ByteString> underWay = new HashSet<>();
     /** By provider. */
     private final List<Queue<Inquiry>> ready = new ArrayList<>();
@@ -76,6 +81,9 @@ final class Deciding {
         Verdict toClose;
 
         int provider;
+        /** Among those of that provider which may have the subject's calls. */
+        int region;
+
         int throttles;
 
         Inquiry(ByteString key) {
@@ -91,6 +99,9 @@ final class Deciding {
                 .toList();
         callers.forEach(caller -> origins.put(caller.getRegion(), new Origin(caller.getName(), caller.getPosition())));
         callers.stream().filter(isFenced.negate()).forEach(caller -> origins.remove(caller.getRegion()));
+        callers.stream()
+                .filter(RecoveryReply.Caller::getFormer)
+                .forEach(caller -> formerRegions.add(caller.getRegion()));
         run.providers.forEach(_ -> ready.add(new ArrayDeque<>()));
     }
 
@@ -128,7 +139,8 @@ final class Deciding {
         for (ByteString key : subjects) {
             Inquiry inquiry = new Inquiry(key);
             Optional<String> unfenced = run.providers.stream()
-                    .map(source -> regionOf(source, inquiry))
+                    .flatMap(source -> regionsOf(source, inquiry).stream())
+                    .map(Region::name)
                     .filter(region -> !origins.containsKey(region))
                     .findFirst();
             if (unfenced.isPresent()) {
@@ -152,7 +164,7 @@ final class Deciding {
             Gate.Permit permit = circuit.tryAcquire(Gate.Lane.READ, queue.element().throttles);
             if (permit == null) {
                 if (circuit.isDown()) {
-                    run.waitFor(regionOf(source, queue.element()) + " answers no look-ups");
+                    run.waitFor(regionOf(source, queue.element()).name() + " answers no look-ups");
                 }
                 poll(circuit.isDown() ? GATE_POLL_WHILE_DOWN : GATE_POLL);
                 return;
@@ -165,17 +177,20 @@ final class Deciding {
                 }
             };
             permit.sent();
-            Origin origin = origins.get(regionOf(source, inquiry));
+            Region region = regionOf(source, inquiry);
+            Origin origin = origins.get(region.name());
             if (inquiry.toClose == null || origin == null) {
-                source.provider().lookUp(inquiry.subject, callback);
+                source.provider().at(region).lookUp(inquiry.subject, callback);
             } else {
-                source.provider().closeAndLookUp(inquiry.subject, inquiry.toClose.getKey(), origin, callback);
+                source.provider()
+                        .at(region)
+                        .closeAndLookUp(inquiry.subject, inquiry.toClose.getKey(), origin, callback);
             }
         }
     }
 
     private void take(LedgerSource source, Inquiry inquiry, Provider.Answer answer) {
-        String region = regionOf(source, inquiry);
+        String region = regionOf(source, inquiry).name();
         inquiry.throttles = answer instanceof Provider.Throttled ? inquiry.throttles + 1 : 0;
         switch (answer) {
             case Provider.Listed listed -> take(inquiry, listed);
@@ -205,7 +220,13 @@ final class Deciding {
         if (inquiry.toClose == null) {
             inquiry.calls.addAll(listed.verdicts());
             inquiry.calls.addAll(listed.unanswered());
-            inquiry.provider++;
+            inquiry.closed.clear();
+            inquiry.region++;
+            if (inquiry.region
+                    == regionsOf(run.providers.get(inquiry.provider), inquiry).size()) {
+                inquiry.region = 0;
+                inquiry.provider++;
+            }
         }
         if (inquiry.provider < ready.size()) {
             ready.get(inquiry.provider).add(inquiry);
@@ -216,7 +237,11 @@ final class Deciding {
 
     private void decide(Inquiry inquiry) {
         ByteString key = inquiry.subject.key();
-        RuntimeException failure = run.store.attempt(tx -> run.rules.decide(tx, tx.subject(key), inquiry.calls));
+        RuntimeException failure = run.store.attempt(tx -> {
+            if (!run.rules.decide(tx, tx.subject(key), inquiry.calls)) {
+                note(Result.CALLS_MISSING, "a provider's list lacks calls");
+            }
+        });
         if (failure != null) {
             note(Result.SOME_UNUSABLE, "an order can't be decided: " + Failures.describe(failure));
         } else if (result == Result.ALL_DECIDED) {
@@ -248,12 +273,16 @@ final class Deciding {
         }
     }
 
-    private static String regionOf(LedgerSource source, Inquiry inquiry) {
-        int number = source.provider().regionOf(inquiry.subject);
-        return source.provider().regions().stream()
-                .filter(region -> region.number() == number)
-                .findFirst()
-                .orElseThrow()
-                .name();
+    private Region regionOf(LedgerSource source, Inquiry inquiry) {
+        return regionsOf(source, inquiry).get(inquiry.region);
+    }
+
+    /** The subject's present region comes last, since it has the latest calls. */
+    private List<Region> regionsOf(LedgerSource source, Inquiry inquiry) {
+        int present = source.provider().regionOf(inquiry.subject);
+        return source.provider().allRegions().stream()
+                .filter(region -> region.number() == present || formerRegions.contains(region.name()))
+                .sorted(Comparator.comparing(region -> region.number() == present))
+                .toList();
     }
 }

@@ -16,6 +16,7 @@ import larkspur.engine.fence.Witness;
 import larkspur.engine.fence.Witness.CallerFence;
 import larkspur.engine.v1.RecoveryReply;
 import larkspur.engine.v1.RecoveryRequest;
+import larkspur.platform.Releases;
 import larkspur.spi.Fence;
 import larkspur.spi.Position;
 import larkspur.spi.v1.RecoveryReport.Phase;
@@ -36,19 +37,11 @@ final class Fencing {
      *
      * @param listsSuffice false if the providers' lists can't show all that has happened, so that every open order must be looked up
      */
-    record Fenced(int timeline, List<RecoveryReply> groups, List<Caller> callers, boolean listsSuffice) {}
-
-    /**
-     * What one region holds of the shard's family.
-     *
-     * @param fences of the shard's own names, and of those that were split off from its buckets in a history that it has forgotten
-     * @param usurpers of the shards that it was split off from, if an earlier copy of one may have kept its buckets or taken them back
-     */
-    private record Survey(Region region, List<CallerFence> fences, List<CallerFence> usurpers) {
-        Optional<CallerFence> of(String caller) {
-            return Stream.concat(fences.stream(), usurpers.stream())
-                    .filter(each -> each.caller().equals(caller))
-                    .findFirst();
+    record Fenced(int timeline, List<RecoveryReply> groups, List<Caller> callers, boolean listsSuffice) {
+        boolean hasFormerRegions() {
+            return groups.stream()
+                    .flatMap(group -> group.getCallersList().stream())
+                    .anyMatch(RecoveryReply.Caller::getFormer);
         }
     }
 
@@ -63,7 +56,7 @@ final class Fencing {
         this.then = then;
         this.beganMillis = run.store.elapsedMillis();
         this.regions = run.providers.stream()
-                .flatMap(source -> source.provider().regions().stream())
+                .flatMap(source -> source.provider().allRegions().stream())
                 .toList();
     }
 
@@ -110,16 +103,59 @@ final class Fencing {
         return groups.stream().allMatch(group -> group.getOpen() && !group.getLostFence());
     }
 
+    /** Other shards' regions are asked only if this shard may have called them, so that their outage doesn't keep it closed. */
     private void survey(Consumer<List<Survey>> next) {
-        Run.inTurn(regions, this::survey, next);
+        Run.<Region, Survey>inTurn(regions.stream().filter(this::isCalled).toList(), this::survey, own -> {
+            boolean mayHaveMoved = hasMoved(own) || own.stream().anyMatch(this::lacksACaller);
+            Run.<Region, Survey>inTurn(
+                    regions.stream()
+                            .filter(region -> mayHaveMoved && !isCalled(region))
+                            .toList(),
+                    this::survey,
+                    others -> next.accept(
+                            Stream.concat(own.stream(), others.stream()).toList()));
+        });
+    }
+
+    private boolean isCalled(Region region) {
+        return callersAt(region, groups).findAny().isPresent();
+    }
+
+    /** Whether some of the shard's calls may be at another region than their customers have now. */
+    private boolean hasMoved(List<Survey> surveys) {
+        return groups.stream().anyMatch(RecoveryReply::getRegionsChanged)
+                || surveys.stream()
+                        .anyMatch(survey -> survey.showsAnotherList()
+                                || (!isCalled(survey.region())
+                                        && !survey.names().isEmpty()));
+    }
+
+    /** Whether the shard may have made calls, since its data was written, at a region that this node's list doesn't lead to. */
+    private boolean lacksARegion(List<Survey> surveys) {
+        boolean findsItsOwn = knownCallers()
+                .filter(caller -> upToOf(caller).isPresent())
+                .allMatch(caller ->
+                        surveys.stream().anyMatch(survey -> survey.names().contains(caller.getName())));
+        return (isRestoredAcrossAMove(surveys) && !findsItsOwn)
+                || !RegionMarks.areComplete(surveys.stream()
+                        .flatMap(survey -> survey.laterMarks().stream())
+                        .toList());
+    }
+
+    private boolean isRestoredAcrossAMove(List<Survey> surveys) {
+        return groups.stream().anyMatch(RecoveryReply::getRestored) && hasMoved(surveys);
+    }
+
+    private boolean canKeepFormerRegions() {
+        return run.store.world().clusterVersion().getAsInt() >= Releases.VERSION_5;
     }
 
     private void survey(Region region, Consumer<Survey> next) {
         region.witness().fences(run.store.fence().names().familyPrefix(), run.whileLive(answer -> {
             switch (answer) {
-                case Witness.Fences(List<CallerFence> fences) -> {
+                case Witness.Fences(List<CallerFence> fences, List<String> unfenced) -> {
                     run.waitFor("");
-                    next.accept(sort(region, fences));
+                    next.accept(sort(region, fences, unfenced));
                 }
                 case Witness.Failed(String error) -> {
                     run.waitFor(region.name() + " gives no list of fences: " + error);
@@ -129,7 +165,9 @@ final class Fencing {
         }));
     }
 
-    private Survey sort(Region region, List<CallerFence> family) {
+    private Survey sort(Region region, List<CallerFence> all, List<String> unfenced) {
+        List<CallerFence> family =
+                all.stream().filter(held -> !RegionMarks.isMark(held.caller())).toList();
         CallerNames names = run.store.fence().names();
         List<CallerFence> own = family.stream()
                 .filter(held -> names.isOwnOrDescendant(held.caller()))
@@ -142,16 +180,23 @@ final class Fencing {
                         || (names.isParent(held.caller()) && birthAt(region).isPresent()))
                 .sorted(Comparator.comparingInt(held -> names.shardOf(held.caller())))
                 .toList();
-        return new Survey(region, own, usurpers);
+        List<String> laterMarks = all.stream()
+                .map(CallerFence::caller)
+                .filter(caller -> RegionMarks.isAfter(knownTimeline(region), caller))
+                .toList();
+        return new Survey(
+                region,
+                own,
+                usurpers,
+                unfenced.stream().filter(names::isOwnOrDescendant).toList(),
+                laterMarks);
     }
 
     /** The timeline of the shard's data, as far as this region is concerned. The recovery that began it has dealt with every earlier call. */
     private int knownTimeline(Region region) {
-        return callersAt(region, groups)
-                .mapToInt(each -> upToOf(each.getValue())
-                        .map(last -> last.fence().timeline())
-                        .orElse(0))
-                .min()
+        return lowestUpTo(callersAt(region, groups).map(Map.Entry::getValue))
+                .or(() -> lowestUpTo(knownCallers()))
+                .map(last -> last.fence().timeline())
                 .orElse(0);
     }
 
@@ -179,6 +224,18 @@ final class Fencing {
                     Phase.NEEDS_FORGET_LOST_ORDERS,
                     "its data is from before the cluster's upgrade. No provider can list the calls that the earlier release made"
                             + " afterwards, so orders that the shard has lost can't all be found, and a repeat of their keys would be charged again");
+        } else if (lacksARegion(first) && !run.row().getAsked().getForgetLostOrders()) {
+            run.finish(
+                    Phase.NEEDS_FORGET_LOST_ORDERS,
+                    "since its data was written it has called a region that payment-url and warehouse-url don't lead to, or that has lost its fences."
+                            + " Orders that only that region knows would be charged again. List every region that the cluster has had since");
+        } else if (isRestoredAcrossAMove(first)
+                && !canKeepFormerRegions()
+                && !run.row().getAsked().getForgetLostOrders()) {
+            run.finish(
+                    Phase.NEEDS_FORGET_LOST_ORDERS,
+                    "it has made calls under another list of regions, and their orders would be charged again. To have them found, first run"
+                            + " 'larkspur settings cluster-version=" + Releases.VERSION_5 + "'");
         } else if (run.row().getAsked().getTakeOver()) {
             raise(first);
         } else {
@@ -190,11 +247,11 @@ final class Fencing {
     private boolean isFromBeforeTheUpgrade(List<Survey> surveys) {
         return groups.stream().anyMatch(RecoveryReply::getUpgrading)
                 && !run.row().getDoubtsAll()
-                && surveys.stream().flatMap(survey -> survey.fences.stream()).anyMatch(held -> !isOwn(held.fence()));
+                && surveys.stream().flatMap(survey -> survey.fences().stream()).anyMatch(held -> !isOwn(held.fence()));
     }
 
     private boolean hasLostAFence(Survey survey) {
-        return ownFencesAt(survey.region).stream()
+        return ownFencesAt(survey.region()).stream()
                 .anyMatch(own -> survey.of(own.caller())
                         .map(held -> held.fence().isOlderThan(own.fence()))
                         .orElse(true));
@@ -203,10 +260,12 @@ final class Fencing {
     private void raiseIfQuiet(List<Survey> first, List<Survey> second) {
         for (int index = 0; index < second.size() && !run.row().getAsked().getTakeOver(); index++) {
             Survey before = first.get(index);
-            if (second.get(index).fences.stream()
-                    .anyMatch(now -> !before.fences.contains(now) && !isOwn(now.fence()))) {
+            if (second.get(index).fences().stream()
+                    .anyMatch(now -> !before.fences().contains(now) && !isOwn(now.fence()))) {
                 run.finish(
-                        Phase.NEEDS_TAKE_OVER, "another copy of this shard is still calling " + before.region.name());
+                        Phase.NEEDS_TAKE_OVER,
+                        "another copy of this shard is still calling "
+                                + before.region().name());
                 return;
             }
         }
@@ -224,31 +283,59 @@ final class Fencing {
                                 groups.stream().map(group -> Fence.parse(group.getFence())),
                                 surveys.stream()
                                         .flatMap(survey ->
-                                                Stream.concat(survey.fences.stream(), survey.usurpers.stream()))
+                                                Stream.concat(survey.fences().stream(), survey.usurpers().stream()))
                                         .map(CallerFence::fence))
                         .mapToInt(Fence::timeline)
                         .max()
                         .orElseThrow();
         if (groups.stream().anyMatch(group -> group.getLostFence() || group.getUpgrading())
+                || hasMoved(surveys)
                 || surveys.stream().anyMatch(survey -> hasLostAFence(survey) || lacksACaller(survey))) {
             // Once the new fence stands, a run that starts over could no longer tell.
             run.changeRow(row -> row.setDoubtsAll(true));
         }
-        run.whenCommitted(() -> run.askAll(RecoveryRequest.newBuilder().setRaiseTo(timeline), raised -> {
+        boolean moved = hasMoved(surveys);
+        List<Survey> used = surveys.stream()
+                .filter(survey -> isCalled(survey.region()) || !survey.names().isEmpty())
+                .toList();
+        RecoveryRequest.Builder request = RecoveryRequest.newBuilder().setRaiseTo(timeline);
+        if (moved && canKeepFormerRegions()) {
+            used.forEach(survey -> request.addFormerRegions(survey.region().name()));
+        }
+        run.whenCommitted(() -> run.askAll(request, raised -> {
             if (raised.stream().allMatch(group -> isRecoveringIn(timeline, group))) {
                 groups = raised;
-                Run.<Survey, List<Caller>>inTurn(
-                        surveys,
-                        this::install,
-                        callers -> then.accept(new Fenced(
-                                timeline,
-                                raised,
-                                callers.stream().flatMap(List::stream).toList(),
-                                !run.row().getDoubtsAll())));
+                mark(
+                        moved ? regions : List.of(),
+                        () -> Run.<Survey, List<Caller>>inTurn(
+                                used,
+                                (survey, next) -> install(survey, used, next),
+                                callers -> then.accept(new Fenced(
+                                        timeline,
+                                        raised,
+                                        callers.stream().flatMap(List::stream).toList(),
+                                        !run.row().getDoubtsAll()))));
             } else {
                 run.startOver("one of its groups has changed its leader");
             }
         }));
+    }
+
+    private void mark(List<Region> list, Runnable next) {
+        String family = run.store.fence().names().familyPrefix();
+        Fence fence = run.store.fence().fence();
+        List<Caller> marks = Stream.concat(
+                        list.stream()
+                                .map(region -> new Caller(
+                                        region,
+                                        RegionMarks.member(family, fence, list.indexOf(region)),
+                                        Optional.empty())),
+                        list.stream()
+                                .map(region -> new Caller(
+                                        region, RegionMarks.count(family, fence, list.size()), Optional.empty())))
+                .toList();
+        Run.<Caller, Caller>inTurn(
+                marks, (mark, done) -> install(mark, fence, Optional.empty(), done), _ -> next.run());
     }
 
     static boolean isRecoveringIn(int timeline, RecoveryReply group) {
@@ -256,37 +343,43 @@ final class Fencing {
     }
 
     private boolean lacksACaller(Survey survey) {
-        return callersAt(survey.region, groups)
+        return callersAt(survey.region(), groups)
                 .anyMatch(each -> survey.of(each.getValue().getName()).isEmpty());
     }
 
     /** A region may also hold names that no group uses there any more, since the list of regions has changed. They are fenced too. */
-    private void install(Survey survey, Consumer<List<Caller>> next) {
+    private void install(Survey survey, List<Survey> all, Consumer<List<Caller>> next) {
         List<Map.Entry<Fence, Caller>> callers = new ArrayList<>();
-        int known = knownTimeline(survey.region);
+        int known = knownTimeline(survey.region());
         List<Caller> onlyListed = new ArrayList<>();
-        for (CallerFence usurper : survey.usurpers) {
+        for (CallerFence usurper : survey.usurpers()) {
             Caller caller = new Caller(
-                    survey.region, usurper.caller(), birthAt(survey.region).or(() -> startOf(known + 1)));
+                    survey.region(), usurper.caller(), birthAt(survey.region()).or(() -> startOf(known + 1)));
             if (hasTheBuckets(usurper.fence(), survey)) {
                 callers.add(Map.entry(run.store.fence().fence(), caller));
             } else {
                 onlyListed.add(caller);
             }
         }
-        callersAt(survey.region, groups)
+        callersAt(survey.region(), groups)
                 .forEach(each -> callers.add(Map.entry(
-                        each.getKey(), new Caller(survey.region, each.getValue().getName(), upToOf(each.getValue())))));
-        for (CallerFence held : survey.fences) {
-            if (callers.stream().noneMatch(each -> each.getValue().name.equals(held.caller()))) {
+                        each.getKey(),
+                        new Caller(survey.region(), each.getValue().getName(), upToOf(each.getValue())))));
+        for (String name : namesAt(survey, all)) {
+            if (callers.stream().noneMatch(each -> each.getValue().name.equals(name))) {
                 callers.add(Map.entry(
                         run.store.fence().fence(),
-                        new Caller(
-                                survey.region,
-                                held.caller(),
-                                lowestUpTo(held.caller()).or(() -> startOf(known)))));
+                        new Caller(survey.region(), name, lowestUpTo(name).or(() -> startOf(known)))));
             }
         }
+        // A region that has lost its fences still has the calls of an ancestor that only the other regions show.
+        all.stream()
+                .flatMap(other -> other.usurpers().stream())
+                .filter(held -> run.row().getDoubtsAll() && held.fence().timeline() > known)
+                .map(held -> CallerNames.at(survey.region(), held.caller()))
+                .distinct()
+                .filter(name -> survey.of(name).isEmpty())
+                .forEach(name -> onlyListed.add(new Caller(survey.region(), name, startOf(known + 1))));
         Run.<Map.Entry<Fence, Caller>, Caller>inTurn(
                 callers,
                 (each, installed) -> install(
@@ -298,15 +391,28 @@ final class Fencing {
                         Stream.concat(fenced.stream(), onlyListed.stream()).toList()));
     }
 
+    /** A region that has lost its fences still has the calls of a forgotten child, whose name any other region can give. */
+    private List<String> namesAt(Survey survey, List<Survey> all) {
+        CallerNames names = run.store.fence().names();
+        return Stream.concat(
+                        survey.names().stream(),
+                        all.stream()
+                                .flatMap(other -> other.fences().stream())
+                                .filter(held -> names.shardOf(held.caller())
+                                        != names.range().root())
+                                .map(held -> CallerNames.at(survey.region(), held.caller())))
+                .toList();
+    }
+
     /**
      * Whether an ancestor with this fence calls for this shard's buckets. It does if it revoked the shard's first fence, or took the shard's
      * names in its latest recovery, which puts one fence on all of them. After any other recovery it has only its own buckets to serve.
      */
     private boolean hasTheBuckets(Fence ancestor, Survey survey) {
-        Optional<Fence> revoked = birthAt(survey.region).map(birth -> ChildFence.revoked(birth.fence()));
-        return survey.fences.stream()
+        Optional<Fence> revoked = birthAt(survey.region()).map(birth -> ChildFence.revoked(birth.fence()));
+        return survey.fences().stream()
                 .map(CallerFence::fence)
-                .filter(held -> held.timeline() > knownTimeline(survey.region) || revoked.equals(Optional.of(held)))
+                .filter(held -> held.timeline() > knownTimeline(survey.region()) || revoked.equals(Optional.of(held)))
                 .anyMatch(ancestor::sharesRecoveryWith);
     }
 
@@ -336,11 +442,16 @@ final class Fencing {
     /** Among the callers of the same group. Positions of different groups can't be compared. */
     private Optional<Position> lowestUpTo(String caller) {
         String group = caller.substring(0, caller.lastIndexOf('/') + 1);
+        return lowestUpTo(knownCallers().filter(each -> each.getName().startsWith(group)));
+    }
+
+    private static Optional<Position> lowestUpTo(Stream<RecoveryReply.Caller> callers) {
+        return callers.flatMap(each -> upToOf(each).stream()).min(Position::compareTo);
+    }
+
+    private Stream<RecoveryReply.Caller> knownCallers() {
         return groups.stream()
-                .flatMap(each -> each.getCallersList().stream())
-                .filter(each -> each.getName().startsWith(group))
-                .flatMap(each -> upToOf(each).stream())
-                .min(Position::compareTo);
+                .flatMap(group -> Stream.concat(group.getCallersList().stream(), group.getLeftList().stream()));
     }
 
     private static Optional<Position> upToOf(RecoveryReply.Caller caller) {

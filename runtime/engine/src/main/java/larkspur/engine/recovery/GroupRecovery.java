@@ -41,13 +41,13 @@ public final class GroupRecovery {
     public void serve(int node, RecoveryRequest request) {
         RecoveryReply.Builder reply = RecoveryReply.newBuilder().setId(request.getId());
         switch (request.getKindCase()) {
-            case RAISE_TO -> raise(request.getRaiseTo());
+            case RAISE_TO -> raise(request.getRaiseTo(), request.getFormerRegionsList());
             case DROPPED_FROM -> {
                 if (dropped.isDone()) {
                     reply.addAllDropped(dropped.subjectsFrom(request.getDroppedFrom()));
                 }
             }
-            case OPEN_IN -> open(request.getOpenIn());
+            case OPEN_IN -> open(request.getOpenIn(), request.getMovedThrough());
             case KIND_NOT_SET -> {}
         }
         reply.setDropping(isPaused() && !dropped.isDone());
@@ -63,20 +63,21 @@ public final class GroupRecovery {
         });
     }
 
-    private void raise(int timeline) {
+    private void raise(int timeline, List<String> formerRegions) {
         if (timeline > fence.fence().timeline()) {
             fence.raiseTimeline(timeline - 1);
+            fence.keepFormerRegions(formerRegions);
             dropped = new DroppedWork(parts);
             drop(dropped);
         }
     }
 
-    private void open(int timeline) {
+    private void open(int timeline, long movedThrough) {
         if (isPaused() && dropped.isDone() && timeline == fence.fence().timeline()) {
             dropped.forgetSubjects();
             fence.finishUpgrade();
             if (isRecovering()) {
-                fence.open();
+                fence.open(movedThrough);
             }
         }
     }
@@ -111,10 +112,15 @@ public final class GroupRecovery {
                     .setRegion(region.region().name())
                     .setName(region.caller())
                     .setHeld(region.isHeld())
+                    .setFormer(fence.isFormer(region.region()))
                     .setUpTo(region.upTo().map(Position::text).orElse(""))
                     .setPosition(region.origin().position());
         }
+        fence.leftCallers()
+                .forEach((name, upTo) -> reply.addLeftBuilder().setName(name).setUpTo(upTo));
         return reply.setFence(fence.fence().text())
+                .setRegionsChanged(fence.hasRegionsChanged())
+                .setRestored(fence.isRestored())
                 .setCompared(siblings.hasHeardAll())
                 .setForgotEvents(siblings.hasForgottenEvents())
                 .setOpen(fence.isOpen())

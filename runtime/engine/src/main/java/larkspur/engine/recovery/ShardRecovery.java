@@ -161,16 +161,29 @@ public final class ShardRecovery {
     private void decide(Run run, Fencing.Fenced fenced) {
         new Deciding(run, fenced.groups(), _ -> true, result -> {
                     switch (result) {
-                        case ALL_DECIDED, SOME_UNUSABLE -> run.whenCommitted(() -> open(run, fenced.timeline()));
+                        case ALL_DECIDED, SOME_UNUSABLE -> run.whenCommitted(() -> open(run, fenced));
                         case SOME_UNANSWERED -> run.after(Run.RETRY, () -> decide(run, fenced));
+                        case CALLS_MISSING ->
+                            run.finish(
+                                    Phase.NEEDS_FORGET_LOST_ORDERS,
+                                    "a provider knows of a lost order whose first call no provider lists, so a repeat of its key would be charged again."
+                                            + " Check that payment-url leads to all of the cluster's calls");
                         case FENCED_OUT -> run.startOver("another copy of the shard has replaced its fence");
                     }
                 })
                 .advance();
     }
 
-    private void open(Run run, int timeline) {
-        openGroups(run, timeline, () -> {
+    private void open(Run run, Fencing.Fenced fenced) {
+        if (fenced.hasFormerRegions()) {
+            run.write(rules::lastStamp, last -> open(run, fenced.timeline(), last));
+        } else {
+            open(run, fenced.timeline(), 0);
+        }
+    }
+
+    private void open(Run run, int timeline, long movedThrough) {
+        openGroups(run, timeline, movedThrough, () -> {
             run.changeRow(row -> row.clearUnfinishedSince().clearDoubtsAll().clearUpgrading());
             RecoveryReport report = run.row().getReport();
             LOG.info(
@@ -185,16 +198,19 @@ public final class ShardRecovery {
     }
 
     /** This leader's group opens last, so that it is still closed if the run has to start over. */
-    private void openGroups(Run run, int timeline, Runnable then) {
+    private void openGroups(Run run, int timeline, long movedThrough, Runnable then) {
         Run.<StoreId, Boolean>inTurn(
                 run.groups,
-                (group, next) -> run.ask(group, RecoveryRequest.newBuilder().setOpenIn(timeline), reply -> {
-                    if (reply.getOpen() && !reply.getUpgrading()) {
-                        next.accept(true);
-                    } else {
-                        run.startOver(group + " has changed its leader, or has closed");
-                    }
-                }),
+                (group, next) -> run.ask(
+                        group,
+                        RecoveryRequest.newBuilder().setOpenIn(timeline).setMovedThrough(movedThrough),
+                        reply -> {
+                            if (reply.getOpen() && !reply.getUpgrading()) {
+                                next.accept(true);
+                            } else {
+                                run.startOver(group + " has changed its leader, or has closed");
+                            }
+                        }),
                 _ -> then.run());
     }
 
@@ -204,7 +220,7 @@ public final class ShardRecovery {
                 .takeOwnWork(
                         RecoveryReply::getOpen,
                         true,
-                        () -> openGroups(run, fence.fence().timeline(), run::end));
+                        () -> openGroups(run, fence.fence().timeline(), 0, run::end));
     }
 
     private void decideWhileOpen(Run run) {
@@ -215,7 +231,7 @@ public final class ShardRecovery {
                             switch (result) {
                                 case ALL_DECIDED -> finishUpgrade(run, Duration.ZERO);
                                 case SOME_UNUSABLE -> finishUpgrade(run, AFTER_UNUSABLE);
-                                case SOME_UNANSWERED, FENCED_OUT -> run.after(Run.RETRY, run::end);
+                                case SOME_UNANSWERED, CALLS_MISSING, FENCED_OUT -> run.after(Run.RETRY, run::end);
                             }
                         })
                         .advance());

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Supplier;
 import larkspur.engine.fence.GroupFence;
+import larkspur.engine.fence.RegionList;
 import larkspur.engine.flow.Share;
 import larkspur.engine.gate.Gate;
 import larkspur.engine.transactions.GroupStore;
@@ -58,7 +59,14 @@ class OutageTimerTest {
                         "lastWrite",
                         LogPosition::getDefaultInstance));
         GroupFence fence = new GroupFence(
-                empty, new GroupId("payment", 0), 1, loop, world.random(), world.lineage(), List.of(), false);
+                empty,
+                new GroupId("payment", 0),
+                1,
+                loop,
+                world.random(),
+                world.lineage(),
+                new RegionList(List.of(), List.of(), true),
+                false);
         Caller caller = answering(Caller.class, Map.of("number", () -> 0, "layout", Optional::empty));
         ServiceStore store = new ServiceStore(
                 world,
