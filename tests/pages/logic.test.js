@@ -213,10 +213,15 @@ test("a provider that failed its last calls raises an alarm until a later one su
   assert.deepEqual(headlines({ gates: [failed, { last_calls_failed: false, idle_ms: 10_000 }] }), []);
 });
 
-test("calls that have failed raise no alarm once no order waits", () => {
+test("failing calls raise an alarm though no order is moving, since a refund or a stuck order may wait", () => {
   const gates = [{ recent_calls: 10, recent_failures: 6 }];
-  assert.equal(headlines({ gates }).length, 1);
-  assert.deepEqual(headlines({ gates, backlog: { moving: 0, finishing: 0 } }), []);
+  const expected = ["The payment provider has failed 6 of 10 calls in the last 90 s."];
+  assert.deepEqual(headlines({ gates }), expected);
+  assert.deepEqual(headlines({ gates, backlog: { moving: 0, finishing: 0 } }), expected);
+});
+
+test("a provider that throttles raises an alarm before any order has waited long", () => {
+  assert.deepEqual(headlines({ gates: [{ calls_per_second: 7 }] }), ["The payment provider gets only so many calls."]);
 });
 
 test("a refund that failed is told, unless a later one was made", () => {

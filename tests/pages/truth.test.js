@@ -20,6 +20,24 @@ describe("with a long retry budget", () => {
   afterEach(() => Promise.all([browser.closePages(), cluster.setFaults("payment", [])]));
   after(() => cluster.remove());
 
+  // It comes first, while no failure has raised an alarm.
+  test("the console gives no all-clear while a provider throttles", async () => {
+    const page = await openConsole(browser, cluster, 0, DESKTOP);
+    const limit = (capacity) =>
+      fetch(`${cluster.file.payment_url}/sim/settings`, { method: "PUT", body: JSON.stringify({ capacity }) });
+    await limit(10);
+    try {
+      await Promise.all(
+        Array.from({ length: 60 }, (_, n) => cluster.place(`slow-${n}`, { sku: `S-${n}`, payment_token: `tok_${n}` })),
+      );
+      await sees(page, "The payment provider gets only so many calls.");
+      assert.equal(await showing(page, ALL_CLEAR), 0);
+    } finally {
+      await limit(null);
+    }
+    await sees(page, ALL_CLEAR);
+  });
+
   test("the console reports ten failing orders of ten, which are too few to close a gate", async () => {
     const page = await openConsole(browser, cluster, 0, DESKTOP);
     await sees(page, ALL_CLEAR);
@@ -30,6 +48,21 @@ describe("with a long retry budget", () => {
     assert.equal(await showing(page, ALL_CLEAR), 0);
     assert.match(await cluster.run("status"), /\d+ of \d+ calls failed/);
     await inspect(page, "console-failing");
+  });
+
+  test("an order beyond the first page follows its state after it is final", async () => {
+    const oldest = await cluster.place("olga");
+    for (let n = 0; n < 10; n++) {
+      await cluster.place("olga");
+    }
+    await until(async () => (await cluster.ask(`/v1/customers/olga/orders/${oldest.id}`)).charge === "charged");
+    const page = await browser.open(`${cluster.url(2)}/orders#token=${cluster.token("olga")}&orders=11`, PHONE);
+    const card = page.getByRole("article").nth(10);
+    await sees(card, "You were charged");
+
+    await cluster.addShipment(oldest, { carrier: "DHL", tracking_number: "PARCEL-11" });
+
+    await until(async () => (await card.textContent()).includes("PARCEL-11"));
   });
 
   test("a customer from an identity provider sees a free order with its discount", async () => {

@@ -112,6 +112,7 @@ function hearShop({ source, data }) {
   if (source === parent && account?.offered.length && account.orders.has(data?.order)) {
     account.shopSaid.set(data.order, data.trouble);
     list(account);
+    reread(account, data.order);
   }
 }
 
@@ -190,20 +191,27 @@ async function showOlder(from) {
   document.querySelectorAll("article")[shown]?.focus();
 }
 
-/** Reads the newest orders, and then each open one that was not among them. */
+async function reread(from, id) {
+  const order = await read(from, id);
+  if (order) {
+    learn(from, order);
+  }
+  update(from);
+}
+
+/** Reads the newest orders, and then the others. A final one can still be refunded, shipped or erased, but is read last and less often. */
 async function refresh(from) {
   const began = Date.now();
   await list(from);
-  for (const { id } of newestFirst(from).filter(mayChange)) {
+  const shown = newestFirst(from);
+  for (const order of [...shown.filter(mayChange), ...shown.filter((each) => !mayChange(each))]) {
     if (from !== account || from.trouble) {
       return;
     }
-    const order = from.readAt.get(id) < began && (await read(from, id));
-    if (order) {
-      learn(from, order);
+    if (from.readAt.get(order.id) < began - (mayChange(order) ? 0 : LIST_EVERY_MS / 2)) {
+      await reread(from, order.id);
     }
   }
-  update(from);
 }
 
 function update(from) {

@@ -24,9 +24,18 @@ import larkspur.intake.v1.Verb;
 public final class Recalled {
     private Recalled() {}
 
-    /** Whose share of the node a lookup counts against. Operators' actions share the name "". */
+    /** Whose share of the node a lookup counts against. */
     public static String customerOf(Request request) {
-        return request.hasPlace() ? request.getPlace().getCustomer() : Storefront.readerOf(request);
+        return switch (request.getKindCase()) {
+            case PLACE -> request.getPlace().getCustomer();
+            case REPLAY -> request.getReplay().getCustomer();
+            case CANCEL -> request.getCancel().getCustomer();
+            case DISMISS -> request.getDismiss().getCustomer();
+            case REFUND -> request.getRefund().getOrder().getCustomer();
+            case ADD_SHIPMENT -> request.getAddShipment().getOrder().getCustomer();
+            case ERASE -> request.getErase().getCustomer();
+            default -> Storefront.readerOf(request);
+        };
     }
 
     /**

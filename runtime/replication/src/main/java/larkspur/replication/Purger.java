@@ -39,11 +39,15 @@ final class Purger {
     private final Collection<Replica> replicas;
     private final Supplier<Duration> within;
     private final InstantSource clock;
-    /** Only the time of day outlasts a restart. A clock that jumps either way brings a purge forward, or delays it by one period. */
+    /** Only the time of day outlasts a restart. A clock that jumps ahead brings a purge forward. */
     private final NotedNumbers note;
 
     private volatile long lastBeganMillis;
     private long snapshotMillis = Long.MAX_VALUE;
+    private long purgeBeganMillis;
+    /** The time of day less the loop's time, which changes only when the clock is set. */
+    private long clockOffsetMillis;
+
     private boolean warned;
 
     Purger(Host host, Collection<Replica> replicas, Supplier<Duration> within, InstantSource clock) {
@@ -56,6 +60,7 @@ final class Purger {
 
     void start() {
         lastBeganMillis = clock.millis();
+        clockOffsetMillis = clockOffsetMillis();
         host.beforeInstall = this::noteSnapshot;
         host.machine
                 .loop()
@@ -91,19 +96,21 @@ final class Purger {
     }
 
     private void purge() {
-        long beganMillis = clock.millis();
+        purgeBeganMillis = clock.millis();
         snapshotMillis = Long.MAX_VALUE;
         Set<Database> asked = new HashSet<>();
         host.log.retireSegments();
         await(
                 () -> !host.pressure.stallsWrites() && host.log.leaveRetiredSegments() && areCheckpointed(),
                 () -> await(
-                        () -> areMerged(asked) && shareSince(beganMillis) >= GRACE_SHARE && !host.log.isStretched(),
+                        () -> areMerged(asked)
+                                && shareSince(purgeBeganMillis) >= GRACE_SHARE
+                                && !host.log.isStretched(),
                         () -> host.log.deleteRetiredSegments(() -> {
                             LOG.info(
                                     "Purged the log and the rows of all that was erased before {}",
-                                    Instant.ofEpochMilli(beganMillis));
-                            restAfter(beganMillis);
+                                    Instant.ofEpochMilli(purgeBeganMillis));
+                            restAfter(purgeBeganMillis);
                         })));
     }
 
@@ -130,7 +137,26 @@ final class Purger {
         return merged;
     }
 
+    private long clockOffsetMillis() {
+        return clock.millis() - Duration.ofNanos(host.machine.loop().nanoTime()).toMillis();
+    }
+
+    /** When the clock is set back, the noted times go back with it, so that they stay as old as they are. */
+    private void followClock() {
+        long offset = clockOffsetMillis();
+        long setBack = clockOffsetMillis - offset;
+        clockOffsetMillis = offset;
+        if (setBack > POLL.toMillis()) {
+            long millis = lastBeganMillis - setBack;
+            lastBeganMillis = millis;
+            purgeBeganMillis -= setBack;
+            snapshotMillis -= setBack;
+            host.rowsWorker.call(() -> note.add(millis), _ -> {});
+        }
+    }
+
     private void await(BooleanSupplier condition, Runnable next) {
+        followClock();
         if (condition.getAsBoolean()) {
             next.run();
             return;

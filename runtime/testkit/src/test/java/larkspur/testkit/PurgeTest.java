@@ -6,12 +6,15 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.function.DoubleSupplier;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** When a node purges. Its age is a share of the time that it has, and falls with each purge. */
 class PurgeTest {
     private static final Duration WITHIN = Duration.ofSeconds(200);
 
     private final Office office = new Office(1, 3, Office.TINY);
+    private Duration setBack = Duration.ZERO;
 
     @Test
     void restartsDoNotPutAPurgeOff() {
@@ -44,6 +47,25 @@ class PurgeTest {
         office.checkEveryReplica();
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aClockThatIsSetBackDoesNotPutAPurgeOff(boolean restarts) {
+        office.run(90);
+        office.cluster.kill(2);
+        DoubleSupplier age = start();
+        office.run(85);
+        setBack = Duration.ofSeconds(80);
+        office.run(5);
+        if (restarts) {
+            office.cluster.kill(2);
+            age = start();
+        }
+
+        office.run(30);
+
+        assertThat(age.getAsDouble()).isBetween(0.08, 0.12);
+    }
+
     private DoubleSupplier start() {
         office.cluster.start(2);
         office.run(0.01);
@@ -51,6 +73,8 @@ class PurgeTest {
                 .stores(2)
                 .purgeWithin(
                         () -> WITHIN,
-                        () -> Instant.EPOCH.plusNanos(office.simulation.loop().nanoTime()));
+                        () -> Instant.EPOCH
+                                .minus(setBack)
+                                .plusNanos(office.simulation.loop().nanoTime()));
     }
 }

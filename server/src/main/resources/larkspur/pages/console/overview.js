@@ -3,7 +3,7 @@ import { counted, label, millis, number } from "../format.js";
 import { html } from "../lit-html.js";
 import { Chart } from "./chart.js";
 import { badge, notice, section, table } from "./parts.js";
-import { alarms, isFailing, isInService, PROVIDERS, provider } from "./readings.js";
+import { alarms, isInService, PROVIDERS, provider, providerTrouble } from "./readings.js";
 
 const orders = new Chart(
   [
@@ -56,19 +56,8 @@ function providers(cluster) {
   return table(rows, (row) => row.name, {
     Provider: (row) => html`<strong>${label(row.name)}</strong>`,
     Gates: (row) => {
-      if (row.closed > 0) {
-        return badge("bad", `Closed on ${row.closed} of ${row.gates}`);
-      }
-      if (row.gates === 0) {
-        return "–";
-      }
-      if (row.lastFailed) {
-        return badge("warn", "Open, last calls failed");
-      }
-      if (isFailing(row)) {
-        return badge("warn", "Open, calls failing");
-      }
-      return row.limited > 0 ? badge("warn", `Limited on ${row.limited} of ${row.gates}`) : badge("good", "Open");
+      const trouble = providerTrouble(cluster, row.name);
+      return row.gates === 0 ? "–" : badge(trouble?.tone ?? "good", trouble?.badge ?? "Open");
     },
     "Held back": (row) => row.operations.join(", ") || "–",
     "Calls in flight": (row) => number(row.inFlight),

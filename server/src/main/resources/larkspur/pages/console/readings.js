@@ -97,6 +97,47 @@ export function isFailing({ calls, failures }) {
 
 export const PROVIDERS = { payment: "The payment provider", warehouse: "The warehouse" };
 
+/** What is wrong with a provider, or null. The alarms and the table of providers both show this, so that they can't disagree. */
+export function providerTrouble(cluster, name) {
+  const { gates, closed, limited, operations, calls, failures, lastFailed } = provider(cluster, name);
+  const title = PROVIDERS[name];
+  if (closed > 0) {
+    return {
+      tone: "bad",
+      badge: `Closed on ${closed} of ${gates}`,
+      headline: `${title} is down.`,
+      detail: `Calls to ${operations.join(", ")} are held back on ${closed} of ${counted(gates, "node")}. Orders wait for it, up to their retry budget.`,
+    };
+  }
+  if (lastFailed) {
+    return {
+      tone: "warn",
+      badge: "Open, last calls failed",
+      headline: `${title} failed its last calls.`,
+      detail: "None has been made since, so it may still be down.",
+    };
+  }
+  if (isFailing({ calls, failures })) {
+    return {
+      tone: 2 * failures >= calls ? "bad" : "warn",
+      badge: "Open, calls failing",
+      headline: `${title} has failed ${number(failures)} of ${counted(calls, "call")} in the last 90 s.`,
+      detail: "Failed calls are tried again. An order becomes stuck once its retry budget is spent.",
+      view: "nodes",
+    };
+  }
+  if (limited > 0) {
+    return {
+      tone: "warn",
+      badge: `Limited on ${limited} of ${gates}`,
+      headline: `${title} gets only so many calls.`,
+      detail: `Calls are slowed on ${limited} of ${counted(gates, "node")}, after 429s or an outage.`,
+      view: "nodes",
+    };
+  }
+  return null;
+}
+
 function fenceAlarms(closedGroups, cluster) {
   const missing = cluster.nodes.flatMap((node) => node.missing_fences ?? []);
   const distinct = (entries, field) => [...new Set(entries.map((entry) => entry[field]))];
@@ -188,28 +229,7 @@ export function alarms(cluster, stalledSeconds = 0, settledPerSecond = null) {
     `The backlog is at ${number(100 * share)}% of its limit.`,
     "Past it, new orders are refused.",
   );
-  for (const [name, title] of Object.entries(PROVIDERS)) {
-    const { gates, closed, operations, calls, failures, lastFailed } = provider(cluster, name);
-    raise(
-      closed === 0 && lastFailed,
-      "warn",
-      `${title} failed its last calls.`,
-      "None has been made since, so it may still be down.",
-    );
-    raise(
-      closed > 0,
-      "bad",
-      `${title} is down.`,
-      `Calls to ${operations.join(", ")} are held back on ${closed} of ${counted(gates, "node")}. Orders wait for it, up to their retry budget.`,
-    );
-    raise(
-      closed === 0 && unfinished !== 0 && isFailing({ calls, failures }),
-      2 * failures >= calls ? "bad" : "warn",
-      `${title} has failed ${number(failures)} of ${counted(calls, "call")} in the last 90 s.`,
-      "Those orders are tried again, up to their retry budget.",
-      "nodes",
-    );
-  }
+  found.push(...Object.keys(PROVIDERS).flatMap((name) => providerTrouble(cluster, name) ?? []));
   raise(
     stalledSeconds >= STALLED_AFTER_S,
     "warn",
