@@ -6,6 +6,8 @@ import larkspur.events.v1.Refund;
 import larkspur.intake.v1.Order;
 import larkspur.intake.v1.PendingChange.Kind;
 import larkspur.intake.v1.Shipment;
+import larkspur.platform.Releases;
+import larkspur.spi.Transaction;
 
 /** Shows the changes that wait for a provider's note. They take effect unasked, so somebody who could not see one would make it twice. */
 final class PendingChanges {
@@ -17,8 +19,24 @@ final class PendingChanges {
                 || (!state.refunds.isEmpty() && !wishedRefunds(state).isEmpty());
     }
 
+    /** A leader of release 0.4.0 would hide them again. */
+    static boolean areShown(Transaction tx, OrderState state) {
+        return anyIn(state) && tx.clusterVersion() >= Releases.VERSION_5;
+    }
+
+    /**
+     * An order that shows any reads one version above its stored one, so that its version also rises when they appear with a new
+     * cluster version. This takes that one out of the change that makes the first, and adds it to the change that ends the last.
+     */
+    static void keepVersionInStep(boolean hadAny, OrderState changed) {
+        if (hadAny != anyIn(changed)) {
+            changed.version += hadAny ? 1 : -1;
+        }
+    }
+
     static Order addTo(Order order, OrderState state) {
-        Order.Builder view = order.toBuilder().clearRefunds();
+        Order.Builder view =
+                order.toBuilder().setVersion(order.getVersion() + 1).clearRefunds();
         if (state.trouble.wish() != null) {
             view.addPendingChangesBuilder()
                     .setKind(state.wishes(Decision.CANCELLED) ? Kind.CANCELLATION : Kind.DISMISSAL);

@@ -23,7 +23,6 @@ import larkspur.intake.v1.OrderName;
 import larkspur.intake.v1.OrderRow;
 import larkspur.intake.v1.PlaceOrder;
 import larkspur.intake.v1.Status;
-import larkspur.platform.Releases;
 import larkspur.spi.Bytes;
 import larkspur.spi.Layout;
 import larkspur.spi.Rows;
@@ -204,6 +203,7 @@ public final class StoredOrder {
         boolean wasSettled = state.isSettled();
         int entries = state.history.length;
         String reference = state.paymentReference;
+        boolean hadPending = PendingChanges.anyIn(state);
         OrderState before = state;
         // The feed compares the two states. Otherwise the transaction's own copy will do.
         if (written || before.feedEvents > 0) {
@@ -223,6 +223,7 @@ public final class StoredOrder {
         if (!wasSettled || state.history.length != entries || !state.paymentReference.equals(reference)) {
             state.version++;
         }
+        PendingChanges.keepVersionInStep(hadPending, state);
         state.holdUntimed &= state.hasHoldThatMayLapse();
         if (state.isFinal()) {
             state.close();
@@ -241,8 +242,10 @@ public final class StoredOrder {
 
     /** For a change that shows in no answer, count or event. */
     void changeUnseen(Consumer<OrderState> change) {
+        boolean hadPending = PendingChanges.anyIn(state);
         state = state.clone();
         change.accept(state);
+        PendingChanges.keepVersionInStep(hadPending, state);
         write();
     }
 
@@ -256,7 +259,8 @@ public final class StoredOrder {
                 tx,
                 event.setOrder(subject.key())
                         .setSequence(++state.feedEvents)
-                        .setVersion(Versions.shown(state.version, Versions.range(tx)))
+                        .setVersion(Versions.shown(state.version, Versions.range(tx))
+                                + (PendingChanges.areShown(tx, state) ? 1 : 0))
                         .setAt(tx.wallMillis())
                         .setTraceparent(subject.traceparent())
                         .build());
@@ -281,10 +285,7 @@ public final class StoredOrder {
         Overdue.note(this);
         Order view =
                 view(subject, basket(), customer, id, Attempts.settled(tx, subject.key(), state), Versions.range(tx));
-        // A leader of release 0.4.0 would show the same version without them.
-        return PendingChanges.anyIn(state) && tx.clusterVersion() >= Releases.VERSION_5
-                ? PendingChanges.addTo(view, state)
-                : view;
+        return PendingChanges.areShown(tx, state) ? PendingChanges.addTo(view, state) : view;
     }
 
     public static Order view(Copy archived, int range) {

@@ -1,8 +1,12 @@
 package larkspur.spi;
 
 import java.util.Comparator;
+import java.util.Set;
+import java.util.function.BinaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * An idempotency key, named after its subject, its operation, a series and a count of tries. Each timeline has a series of its own, so
@@ -52,6 +56,18 @@ public record CallKey(String series, int tries, String given) {
         return Comparator.<String>comparingInt(
                         text -> parse(text, reference, operation).tries())
                 .thenComparingLong(CallKey::lastNumber);
+    }
+
+    /** Of these keys' texts, those that no later try of the same call follows. */
+    public static Set<String> lastTries(Stream<String> texts) {
+        BinaryOperator<String> later = BinaryOperator.maxBy(Comparator.comparingInt(String::length).thenComparing(Comparator.naturalOrder()));
+        return Set.copyOf(texts.collect(Collectors.toMap(CallKey::withoutTries, text -> text, later))
+                .values());
+    }
+
+    private static String withoutTries(String text) {
+        int end = text.lastIndexOf(TRY);
+        return end < 0 ? text : text.substring(0, end);
     }
 
     private static long lastNumber(String text) {

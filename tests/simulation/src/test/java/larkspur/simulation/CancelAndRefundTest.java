@@ -10,6 +10,7 @@ import java.util.List;
 import larkspur.load.v1.SeenOrder;
 import larkspur.load.v1.SeenRefund;
 import larkspur.platform.Loop;
+import larkspur.simulators.Provider;
 import larkspur.testkit.SimulatedNetwork.Conditions;
 import larkspur.transport.HttpClient;
 import larkspur.transport.HttpResponse;
@@ -179,6 +180,30 @@ class CancelAndRefundTest {
                                     .build());
                 }))
                 .hasMessageContaining(code + " for no reason");
+    }
+
+    @Test
+    void recoveryClosesOnlyTheLastKeyOfARefundThatHasFailedOften() {
+        Shop.run(plan(false), Plant.NONE, shop -> {
+            SeenOrder order = shop.placeHeldUpBy();
+            shop.awaitRest();
+            shop.world.providers.put(
+                    Provider.PAYMENT, "faults", "[{'fault':'saved_error','effect':false,'operation':'refund'}]");
+            shop.refund(order, "return", 0);
+            shop.idle(300);
+            long closedBefore = closings(shop);
+
+            shop.restore(shop.world.backups.take());
+
+            assertThat(closedBefore).isGreaterThan(5);
+            assertThat(closings(shop)).isEqualTo(closedBefore + 1);
+        });
+    }
+
+    private static long closings(Shop shop) {
+        return shop.world.providers.calls().stream()
+                .filter(call -> !call.getClose().isEmpty())
+                .count();
     }
 
     private static Plan plan(boolean servicesApart) {

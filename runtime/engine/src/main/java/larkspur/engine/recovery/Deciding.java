@@ -22,6 +22,7 @@ import larkspur.engine.gate.Gate;
 import larkspur.engine.transactions.Failures;
 import larkspur.engine.v1.RecoveryReply;
 import larkspur.spi.Bytes;
+import larkspur.spi.CallKey;
 import larkspur.spi.Subject;
 import larkspur.spi.v1.Verdict;
 import org.jspecify.annotations.Nullable;
@@ -213,8 +214,10 @@ final class Deciding {
         if (inquiry.toClose != null) {
             inquiry.closed.add(inquiry.toClose.getKey());
         }
+        // A call takes its next key only once the last can't execute, and one that has long been failing has thousands.
+        Set<String> open = CallKey.lastTries(listed.unanswered().stream().map(Verdict::getKey));
         inquiry.toClose = listed.unanswered().stream()
-                .filter(call -> !inquiry.closed.contains(call.getKey()))
+                .filter(call -> open.contains(call.getKey()) && !inquiry.closed.contains(call.getKey()))
                 .findFirst()
                 .orElse(null);
         if (inquiry.toClose == null) {
