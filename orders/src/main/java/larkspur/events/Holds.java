@@ -4,6 +4,7 @@ import java.time.Duration;
 import larkspur.events.v1.Event;
 import larkspur.events.v1.PaymentAuthorized;
 import larkspur.events.v1.StockReserved;
+import larkspur.spi.CallKey;
 import larkspur.spi.v1.Envelope;
 
 /** When a hold on a card may be relied on. Times are milliseconds since 1970 by the provider's clock, and an expiry of 0 means never. */
@@ -19,6 +20,8 @@ public final class Holds {
 
     /** A capture has no budget, so this is how long payment may be down after a booking. Holds usually last a week. */
     private static final Duration MOST_MARGIN = Duration.ofHours(1);
+
+    private static final String CONFIRMED = "-confirmed";
 
     private Holds() {}
 
@@ -56,5 +59,14 @@ public final class Holds {
         return start.toBuilder()
                 .setPayload(start.getPayload().concat(patch.build().toByteString()))
                 .build();
+    }
+
+    /** The key of a void says so if its order is confirmed, since a capture that was turned down leaves no record at the provider. */
+    public static CallKey ofConfirmedOrder(CallKey key) {
+        return new CallKey(key.series() + CONFIRMED, key.tries(), "");
+    }
+
+    public static boolean isOfConfirmedOrder(String key) {
+        return key.contains(CONFIRMED);
     }
 }

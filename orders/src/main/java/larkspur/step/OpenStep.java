@@ -85,7 +85,11 @@ final class OpenStep {
     }
 
     void callUndo(CallKey key, boolean mayBeBooked) {
-        submit(newCall(rules.effect().undo, CallRequest.toUndo(key, mayBeBooked)));
+        CallKey next = CallKey.after(tx.timeline(), tries.undo());
+        submit(newCall(
+                rules.effect().undo,
+                CallRequest.toUndo(key, mayBeBooked),
+                hold.confirmed() ? Holds.ofConfirmedOrder(next) : next));
     }
 
     Call newCall(Operation operation, CallRequest request) {

@@ -22,6 +22,7 @@ import larkspur.intake.v1.Refusal;
 import larkspur.intake.v1.Request;
 import larkspur.intake.v1.Shipment;
 import larkspur.intake.v1.StartJob;
+import larkspur.intake.v1.Status;
 import larkspur.intake.v1.Verb;
 import larkspur.orders.RulesBench.Place;
 import larkspur.orders.RulesBench.Sent;
@@ -216,6 +217,25 @@ class RecoveredChangesTest {
 
         assertThat(bench.payment.calls).isEmpty();
         assertThat(bench.read(order).getCharge()).isEqualTo(Charge.FAILED);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aNewCardThatIsDeclinedRejectsNoConfirmedOrder(boolean backedUpWhilePending) {
+        var pending = new TreeMap<>(bench.intake.rows);
+        refuseCapture();
+        bench.ask(Request.newBuilder().setReplay(name).setPaymentToken("tok_new"));
+        answer(bench.payment, "voided");
+        answer(bench.payment, "declined");
+        if (backedUpWhilePending) {
+            bench.intake.rows.clear();
+            bench.intake.rows.putAll(pending);
+        }
+
+        recover();
+
+        assertThat(bench.read(order).getStatus()).isEqualTo(Status.CONFIRMED);
+        assertThat(bench.shipping.calls).isEmpty();
     }
 
     private void reserve() {

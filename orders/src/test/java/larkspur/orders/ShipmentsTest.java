@@ -2,6 +2,7 @@ package larkspur.orders;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
 import larkspur.intake.v1.AddShipment;
 import larkspur.intake.v1.Order;
 import larkspur.intake.v1.Refusal;
@@ -94,6 +95,28 @@ class ShipmentsTest {
         }
 
         assertThat(add(26, "JD").getRefusal()).isEqualTo(Refusal.TOO_MANY_SHIPMENTS);
+    }
+
+    @Test
+    void theLetterOfARefusedNoteDoesNotBarTheDismissalOfACapture() {
+        confirm();
+        bench.payment.answer("no_hold");
+        ask(1, "JD01", false);
+        bench.deliverAll();
+        RulesBench.Sent note = bench.shipping.calls.removeFirst();
+        bench.shipping.caller().onInsisting(bench.shipping, note.subject(), note.call(), "400", Duration.ofMinutes(1));
+        bench.deliverAll();
+
+        assertThat(bench.decide(Request.newBuilder().setDismiss(RulesBench.nameOf(order)))
+                        .hasOrder())
+                .isTrue();
+
+        assertThat(bench.ask(Request.newBuilder().setReadBacklog(true))
+                        .getBacklog()
+                        .getDeadLetters())
+                .isOne();
+        bench.decide(Request.newBuilder().setReplay(RulesBench.nameOf(order)));
+        assertThat(bench.payment.calls).isEmpty();
     }
 
     private void confirm() {

@@ -1,9 +1,12 @@
 package larkspur.intake.orders;
 
+import java.util.List;
 import java.util.Optional;
 import larkspur.events.Decision;
 import larkspur.events.v1.Reason;
+import larkspur.events.v1.Step;
 import larkspur.intake.v1.Charge;
+import larkspur.intake.v1.OrderRow.Letter;
 import larkspur.intake.v1.Refusal;
 import larkspur.intake.v1.Status;
 import larkspur.intake.v1.Verb;
@@ -62,9 +65,13 @@ public final class OperatorCommands {
         return Optional.empty();
     }
 
+    /** A confirmed order's letter from shipping has no bearing on its capture, and the replay that clears it would charge the card. */
     private static boolean isDismissible(OrderState order) {
+        List<Letter> letters = order.trouble.letters().stream()
+                .filter(letter -> order.status != Status.CONFIRMED || letter.getStep() != Step.SHIPPING)
+                .toList();
         return order.isFinal()
-                && !order.trouble.letters().isEmpty()
-                && order.trouble.letters().stream().allMatch(letter -> letter.getReason() == Reason.PROVIDER_REFUSED);
+                && !letters.isEmpty()
+                && letters.stream().allMatch(letter -> letter.getReason() == Reason.PROVIDER_REFUSED);
     }
 }

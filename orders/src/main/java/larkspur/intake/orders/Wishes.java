@@ -32,7 +32,10 @@ public final class Wishes {
 
     static void make(StoredOrder order, Decision decision) {
         List<Step> steps = decision == Decision.DISMISSED
-                ? order.state().trouble.letters().stream().map(Letter::getStep).toList()
+                ? order.state().trouble.letters().stream()
+                        .filter(letter -> letter.getReason() == Reason.PROVIDER_REFUSED)
+                        .map(Letter::getStep)
+                        .toList()
                 : List.of();
         order.changeVisibly(state -> {
             state.trouble = state.trouble.withWish(new Wish(decision, steps));

@@ -8,6 +8,7 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 import larkspur.events.Decision;
 import larkspur.events.Effect;
+import larkspur.events.Holds;
 import larkspur.events.Operation;
 import larkspur.events.Operation.Result;
 import larkspur.events.RefundKeys;
@@ -90,9 +91,11 @@ public record Ledger(String order, List<Verdict> calls) {
                 .isEmpty();
     }
 
-    /** Only a confirmed order's hold is captured, so even a capture that got no answer shows that it was confirmed. */
+    /** Only a confirmed order's hold is captured, so even a capture that got no answer shows that it was confirmed. So does the void after a failed one. */
     public boolean wasCaptureAsked() {
-        return calls.stream().anyMatch(call -> call.getOperation().equals(Operation.CAPTURE.word()));
+        return calls.stream()
+                .anyMatch(call -> call.getOperation().equals(Operation.CAPTURE.word())
+                        || Holds.isOfConfirmedOrder(call.getKey()));
     }
 
     public boolean isCaptured() {

@@ -60,7 +60,8 @@ public record CallKey(String series, int tries, String given) {
 
     /** Of these keys' texts, those that no later try of the same call follows. */
     public static Set<String> lastTries(Stream<String> texts) {
-        BinaryOperator<String> later = BinaryOperator.maxBy(Comparator.comparingInt(String::length).thenComparing(Comparator.naturalOrder()));
+        BinaryOperator<String> later =
+                BinaryOperator.maxBy(Comparator.comparingInt(String::length).thenComparing(Comparator.naturalOrder()));
         return Set.copyOf(texts.collect(Collectors.toMap(CallKey::withoutTries, text -> text, later))
                 .values());
     }
