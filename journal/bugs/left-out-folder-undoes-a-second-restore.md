@@ -9,8 +9,10 @@
 **Fix.** The id also covers each group's latest timeline in the store, which the first restore's recovery has raised. The newest segment would not do, since founders that rehearse beside a running cluster would each see another.
 A random id would need the operator to carry it from founder to founder.
 
-**Test.** `BackupTest.aSecondRestoreOfTheSameStateMakesAnotherCluster`.
+The ids stay equal if the first restored cluster never wrote to that store. So a folder that has just been restored also refuses a starting peer's map in which it has already run (`Vetting`).
+
+**Test.** `BackupTest.aSecondRestoreOfTheSameStateMakesAnotherCluster` and `aFolderLeftOutOfASecondRestoreIsKeptOutThoughTheStoreShowsNoFirstOne`.
 
 **Cost.** A founder can't be restored once the others have recovered. It starts on an empty folder instead.
 
-**What is left.** If the first restored cluster never wrote to that store, the store shows no difference, and the ids are still equal.
+**What is left.** The left-out node is refused, and the logs say so, but it does not exit. The shards answer 503 until it is restored too. If it was never stopped, and the ids are equal, it is still followed.

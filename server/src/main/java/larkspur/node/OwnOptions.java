@@ -107,6 +107,12 @@ final class OwnOptions {
     }
 
     private void submit() {
+        // After a crash, a folder that had yet to learn of the new cluster would take its own declaration for an
+        // earlier restore's.
+        if (directory.clusterMap().isJustRestored()) {
+            loop.schedule(PAUSE, this::submit);
+            return;
+        }
         Declaration.Builder declaration = Declaration.newBuilder().setNode(node).addAllOptions(options.values());
         directory.submit(Command.newBuilder().setDeclare(declaration), outcome -> {
             if (!(outcome instanceof Directory.Done)) {

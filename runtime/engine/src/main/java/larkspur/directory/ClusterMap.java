@@ -116,6 +116,11 @@ public final class ClusterMap {
         return Objects.requireNonNull(groupPlacements.get(group), "the cluster has no such group");
     }
 
+    /** Whether it is still as a restore from the backup wrote it. */
+    public boolean isJustRestored() {
+        return settings.getVersion() == 1 && history().eras().isEmpty();
+    }
+
     /** Whether the node is draining, drained or gone. */
     boolean hasRetired(int node) {
         return node < seats.size()

@@ -184,6 +184,18 @@ final class Vetting {
         if (isConfirmed() || !clusterMap.hasCluster()) {
             return true;
         }
+        // Two restores of one state can have one id. If this node has run in the other's history, that is the earlier
+        // restore's.
+        if (!other.hasConfirmedMillis()
+                && clusterMap.isJustRestored()
+                && news.getSeatsList().stream().anyMatch(seat -> seat.getNode() == self && seat.getDeclared())) {
+            if (refused.add(node)) {
+                LOG.error(
+                        "Refused node {}: its data folder is from before this node's was restored. Restore it too. If this node was restored by mistake, start it on its former folder or an empty one",
+                        node);
+            }
+            return false;
+        }
         // A backup has every node that held a replica then. Any other may have been left out of the restore.
         boolean holder = holdsAnything(node, clusterMap.groupPlacements().stream());
         if (other.hasConfirmedMillis() && (holder || other.getLed())) {

@@ -24,8 +24,10 @@ import larkspur.backup.Restore;
 import larkspur.directory.ClusterId;
 import larkspur.load.v1.Exchange;
 import larkspur.load.v1.SeenOrder;
+import larkspur.replication.Stores;
 import larkspur.simulation.BackupStore.Trouble;
 import larkspur.simulators.Provider;
+import larkspur.testkit.SimulatedDisk;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -409,6 +411,33 @@ class BackupTest {
             shop.idle(3);
 
             assertThat(idOfRestored(shop, choice)).isNotEqualTo(first);
+        });
+    }
+
+    @Test
+    void aFolderLeftOutOfASecondRestoreIsKeptOutThoughTheStoreShowsNoFirstOne() {
+        Shop.run(shop -> {
+            turnOn(shop, WEEK, false);
+            shop.world.fleet.setBackup(BackupSettings.OFF);
+            restore(shop, Restore.Choice.LATEST);
+            shop.idle(5);
+            var cluster = shop.world.fleet.cluster();
+            SimulatedDisk leftOut = cluster.disk(2).backUp();
+            shop.world.recoveries.stayAway();
+
+            shop.world.backups.restoreFromStore(Restore.Choice.LATEST);
+            cluster.kill(2);
+            SimulatedDisk restored = cluster.disk(2).backUp();
+            cluster.disk(2).restore(leftOut);
+            shop.world.plan.founders().forEach(shop.world.fleet::startIfDead);
+            shop.idle(90);
+            assertThat(shop.world.fleet.replicas(0)).noneMatch(Stores.ReplicaStatus::ready);
+
+            cluster.kill(2);
+            cluster.disk(2).restore(restored);
+            shop.world.fleet.startIfDead(2);
+            shop.world.recoveries.attend();
+            shop.awaitRecovery();
         });
     }
 
