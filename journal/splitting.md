@@ -39,6 +39,9 @@ The parent learns the child's open orders only from their work, so it keeps thos
 We first thought that the steps could ignore the fence. But a term's first write ends a cold start, so an old copy whose leader took one step and died would never have drawn a new fence. The first step therefore draws it.
 The backup likewise took a term's first write for the division, and now asks the fence.
 
+The first guard scanned whole tables every second. With 1.66 million notes draining, each scan walked over their deleted rows for about 0.2 s. Long turns slow a drain by design, so it fell to 1,000 calls a second, and the split had not begun after ten minutes.
+The guard now scans queue by queue, which lets the store skip those rows, and counts again only after 10 s. With both changes the same queue drained in under six minutes. We did not time them apart.
+
 ## The fences
 
 An old copy of the parent must never call for orders that the child has handled. [The model](../tests/models/split.pml) charges twice without any one of these rules.

@@ -8,6 +8,6 @@
 
 **Fix.** Such an assignment ends the wait, and the replica is never opened. Opening it and then deleting it would be wrong, since a replica may go only once the map that moved it is saved.
 
-**Test.** `SplitTest.aNodeThatMissesASplitKeepsNoReplicaThatTheMapHasTakenFromIt`, with cuts of 20 and 40 s.
+**Test.** `SplitTest.aNodeThatMissesASplitKeepsNoReplicaThatTheMapHasTakenFromIt`, with cuts of 20 and 40 s. Release 0.4.0 passes that seed with this change alone.
 
 **Cost.** None.

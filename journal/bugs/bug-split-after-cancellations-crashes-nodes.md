@@ -19,5 +19,10 @@ With 480,000 orders and customer ids of 255 characters, each new leader sealed a
 
 **On real processes.** Release 0.4.0 was driven into the crashes with 480,000 orders, of which 500 stayed stuck, until each node had exited with 70. On this build the same folders were divided in 11.6 s, within one term of each half.
 All 479,500 orders read `cancelled` and 500 `stuck`. Payment stored 479,500 notes, a replay charged the 500 once each, and every count of the backlog ended at zero.
+With one node upgraded, the other two kept crashing for the 40 s watched. With two, the cluster was whole 15 s later.
+
+With 400,000 cancellations the longest time without a 202 was 1.8 s. With 1.66 million, which is one of three shards' share of the default limit, it was 0.8 s, and 0.3 s in another shard. Three nodes and both simulators shared four cores.
+
+**What is left.** A scan steps over deleted rows until a merge drops them, and no budget counts those. So a step can still be long just after a large queue has drained. The division above took 0.7 s in all.
 
 **Cost.** A split can wait longer. No format has changed.

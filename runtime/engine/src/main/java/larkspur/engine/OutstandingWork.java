@@ -3,6 +3,8 @@ package larkspur.engine;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.function.BiPredicate;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import larkspur.engine.calls.Dispatcher;
@@ -26,7 +28,7 @@ record OutstandingWork(List<Part> parts) {
             List.of(Outbox.WORK, Inbox.WORK, ParkedMessages.WORK, Dispatcher.WORK);
 
     /** One table of one service. */
-    record Part(Rows rows, WorkTable<?> work) {
+    record Part(Service service, Rows rows, WorkTable<?> work) {
         void scan(ByteString from, BiPredicate<ByteString, ByteString> visitor) {
             work.table().encoded().scan(rows, ByteString.EMPTY, from, visitor);
         }
@@ -39,20 +41,28 @@ record OutstandingWork(List<Part> parts) {
     static OutstandingWork in(Store store, List<Service> services) {
         return new OutstandingWork(services.stream()
                 .flatMap(service -> Stream.concat(OF_EVERY_SERVICE.stream(), service.workTables().stream())
-                        .map(work -> new Part(GroupStore.rowsOf(store, service), work)))
+                        .map(work -> new Part(service, GroupStore.rowsOf(store, service), work)))
                 .toList());
     }
 
-    /** Reads no further than the limits. */
-    boolean isTooMuchToSplit() {
+    /**
+     * Reads no further than the limits. It takes the calls queue by queue, since a store skips deleted rows quickly only at the start of a scan,
+     * and a queue that drains has millions before it. That leaves out their index, which has fewer rows than they do.
+     */
+    boolean isTooMuchToSplit(Function<Service, List<ByteString>> queuePrefixes) {
         long[] rows = {0};
         long[] bytes = {0};
+        BooleanSupplier fits = () -> rows[0] <= MOST_ROWS && bytes[0] <= MOST_BYTES;
         for (Part part : parts) {
-            part.scan(ByteString.EMPTY, (key, row) -> {
-                bytes[0] += key.size() + row.size();
-                return ++rows[0] <= MOST_ROWS && bytes[0] <= MOST_BYTES;
-            });
+            for (ByteString prefix :
+                    part.work.equals(Dispatcher.WORK) ? queuePrefixes.apply(part.service) : List.of(ByteString.EMPTY)) {
+                part.work.table().encoded().scan(part.rows, prefix, prefix, (key, row) -> {
+                    rows[0]++;
+                    bytes[0] += key.size() + row.size();
+                    return fits.getAsBoolean();
+                });
+            }
         }
-        return rows[0] > MOST_ROWS || bytes[0] > MOST_BYTES;
+        return !fits.getAsBoolean();
     }
 }

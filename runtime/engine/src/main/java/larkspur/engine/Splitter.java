@@ -3,7 +3,9 @@ package larkspur.engine;
 import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import larkspur.engine.fence.ChildFence;
@@ -36,6 +38,10 @@ final class Splitter {
     private static final Duration PATIENCE = Duration.ofSeconds(2);
 
     private static final Duration AFTER_GIVING_UP = Duration.ofSeconds(10);
+
+    /** A count of much work is a long turn of the loop, and frequent long turns slow the drain of that work. */
+    private static final Duration RECOUNT = Duration.ofSeconds(10);
+
     private static final String PROVIDERS = "the providers to answer";
 
     private final NodeContext world;
@@ -47,6 +53,7 @@ final class Splitter {
     private @Nullable ChildFence child;
     private boolean active;
     private long giveUpNanos;
+    private long recountNanos;
     private String waitsFor = "";
 
     Splitter(
@@ -62,6 +69,7 @@ final class Splitter {
         this.store = store;
         this.fence = fence;
         this.services = services;
+        this.recountNanos = world.loop().nanoTime();
         this.giveUpNanos = world.loop().nanoTime() + PATIENCE.toNanos();
     }
 
@@ -182,8 +190,6 @@ final class Splitter {
 
     private Optional<String> objection() {
         List<String> reasons = new ArrayList<>();
-        List<Service> rules =
-                services.stream().map(service -> service.store.service()).toList();
         for (ServiceRuntime service : services) {
             if (service.store.attempt(
                             tx -> service.store.service().splitWaitsFor(tx).ifPresent(reasons::add))
@@ -193,7 +199,19 @@ final class Splitter {
         }
         return reasons.stream()
                 .findFirst()
-                .or(() -> Optional.of("its queued calls and events to drain")
-                        .filter(_ -> OutstandingWork.in(store, rules).isTooMuchToSplit()));
+                .or(() -> Optional.of("its queued calls and events to drain").filter(_ -> hasTooMuchWork()));
+    }
+
+    private boolean hasTooMuchWork() {
+        if (world.loop().nanoTime() - recountNanos < 0) {
+            return true;
+        }
+        Map<Service, List<ByteString>> queues = new LinkedHashMap<>();
+        services.forEach(each -> queues.put(
+                each.store.service(), each.hasProvider() ? each.dispatcher().queuePrefixes() : List.of()));
+        boolean tooMuch = OutstandingWork.in(store, List.copyOf(queues.keySet()))
+                .isTooMuchToSplit(service -> queues.getOrDefault(service, List.of()));
+        recountNanos = world.loop().nanoTime() + (tooMuch ? RECOUNT.toNanos() : 0);
+        return tooMuch;
     }
 }

@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import larkspur.load.v1.Exchange;
 import larkspur.load.v1.SeenOrder;
@@ -23,15 +24,19 @@ class DivisionTest {
     private final List<Store> dividing = new ArrayList<>();
 
     private int mostDeletesInAnEntry;
+    private long rowsScanned;
 
     @Test
     void aSplitWaitsWhileManyCallsAreQueuedForOrdersThatAreFinal() {
         run(31_000, shop -> {
+            rowsScanned = 0;
             shop.askForShards(2);
 
             assertThat(shop.sell(4)).extracting(Exchange::getHttpStatus).containsOnly(202);
             assertThat(shop.get("/v1/shards").get("waits_for").asString())
                     .isEqualTo("its queued calls and events to drain");
+            // Counting them again and again would slow their drain.
+            assertThat(rowsScanned).isLessThan(60_000);
             shop.heal();
             shop.idle(60);
             shop.awaitShards(2);
@@ -143,6 +148,14 @@ class DivisionTest {
 
         private boolean hasSplit() {
             return Objects.requireNonNull(Closures.fenceIn(this)).hasSplit();
+        }
+
+        @Override
+        public void scan(ByteString from, ByteString to, BiPredicate<ByteString, ByteString> visitor) {
+            super.scan(from, to, (key, row) -> {
+                rowsScanned++;
+                return visitor.test(key, row);
+            });
         }
 
         @Override

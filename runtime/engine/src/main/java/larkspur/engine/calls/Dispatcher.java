@@ -1,5 +1,6 @@
 package larkspur.engine.calls;
 
+import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -162,6 +163,15 @@ public final class Dispatcher {
     /** Whether it has no call, and no outage to time. */
     public boolean isIdle() {
         return !outage.isDown() && !hasCallsInFlight() && operations.stream().allMatch(Lanes::isEmpty);
+    }
+
+    /** With which the keys of each queue begin, in {@link #WORK}. */
+    public List<ByteString> queuePrefixes() {
+        return operations.stream()
+                .flatMap(lanes -> lanes.queues.stream())
+                .map(TaskQueue::prefix)
+                .distinct()
+                .toList();
     }
 
     public boolean hasCallsInFlight() {

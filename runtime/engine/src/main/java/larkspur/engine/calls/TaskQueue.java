@@ -112,6 +112,10 @@ final class TaskQueue {
                 : row.getCall().getSubject();
     }
 
+    ByteString prefix() {
+        return prefix;
+    }
+
     Lane lane() {
         return lane;
     }
