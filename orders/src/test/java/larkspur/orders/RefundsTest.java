@@ -110,6 +110,11 @@ class RefundsTest {
 
         assertThat(statuses()).containsExactly(Refund.Status.PENDING);
         assertThat(bench.read(order).getVersion()).isGreaterThan(charged.getVersion());
+
+        Order shown = bench.read(order);
+        // The next leader may not have heard of the new version yet.
+        bench.clusterVersion = Releases.VERSION_5 - 1;
+        assertThat(bench.read(order)).isEqualTo(shown);
     }
 
     private void charge() {

@@ -3,9 +3,11 @@ package larkspur.intake.orders;
 import java.util.List;
 import larkspur.events.Decision;
 import larkspur.events.v1.Refund;
+import larkspur.intake.tables.Tables;
 import larkspur.intake.v1.Order;
 import larkspur.intake.v1.PendingChange.Kind;
 import larkspur.intake.v1.Shipment;
+import larkspur.intake.v1.Totals;
 import larkspur.platform.Releases;
 import larkspur.spi.Transaction;
 
@@ -19,9 +21,18 @@ final class PendingChanges {
                 || (!state.refunds.isEmpty() && !wishedRefunds(state).isEmpty());
     }
 
-    /** A leader of release 0.4.0 would hide them again. */
+    /** A leader of release 0.4.0 would hide them again. So would one that has not heard of the new version yet, so the shard remembers it. */
     static boolean areShown(Transaction tx, OrderState state) {
-        return anyIn(state) && tx.clusterVersion() >= Releases.VERSION_5;
+        if (!anyIn(state)) {
+            return false;
+        }
+        Totals totals = Tables.TOTALS.get(tx);
+        if (!totals.getShowsPendingChanges() && tx.clusterVersion() >= Releases.VERSION_5) {
+            Tables.TOTALS.set(
+                    tx, totals.toBuilder().setShowsPendingChanges(true).build());
+            return true;
+        }
+        return totals.getShowsPendingChanges();
     }
 
     /**
