@@ -43,6 +43,16 @@ No format changes, so nothing waits for the cluster version. A new leader of the
 Reporting none looked simpler, but an old leader would then count only the old founders as voters, and the last one would decide alone. After going back, every stale option would also count as an edit.
 A founder of 0.4.0 that restarts with an edit can still win a vote while 0.4.0 leads the directory.
 
+## What a model tester broke in the first version
+
+| Break | Change |
+|---|---|
+| One founder had restarted on 0.4.0 with a stale file. The first upgraded founder's unedited option then completed the old leader's majority | Below version 5 a node reports nothing while such an edit is on record. Only a run beside 0.4.0 shows this, and no test in the project does |
+| An upgraded founder took a key for unknown, since 0.4.0 had recorded only whole lists | Below version 5, no key is disputed in a setting that has ever changed |
+| Copies from between steps 2 and 4 let the old key in at the founders | On a marked folder, any list that the copy doesn't know is disputed. A second restart ends that |
+| `up` sent a key that was added to cluster.json, but not a removal | It also sends an edit if the cluster still has the list of the last `up` |
+| `up` rewrote its file without the former secret | It keeps former secrets by itself |
+
 ## The former secret
 
 | Option | Why not |

@@ -157,6 +157,7 @@ final class LocalCluster {
         for (Member member : absent) {
             member.requireFreePorts();
         }
+        Map<String, String> lastKeys = Secrets.lastWritten(dir);
         save();
         if (!founded && nodes().stream().map(Member::dataDir).noneMatch(DataFolder::hasId)) {
             DataFolder.found(nodes().getFirst().dataDir());
@@ -173,13 +174,13 @@ final class LocalCluster {
             require(
                     () -> {
                         startNeeded(startup, foundersAlone.hasPassed());
-                        sendNewKeys();
+                        sendNewKeys(lastKeys);
                         return readiness(
                                         plan.withMembers(plan.members().stream().filter(id -> isStarted(id, startup))))
                                 .obstacleToOrders();
                     },
                     startup);
-            sendNewKeys();
+            sendNewKeys(lastKeys);
             startNeeded(startup, false);
             setStrangersAside(startup, out);
             require(() -> readiness().obstacleToOrders(), startup);
@@ -193,8 +194,8 @@ final class LocalCluster {
         }
     }
 
-    /** Once a node can tell, gives the cluster those keys of cluster.json that it has never had. One that it has replaced stays replaced. */
-    private void sendNewKeys() throws InterruptedException {
+    /** Once a node can tell, gives the cluster the keys that were edited in cluster.json. One that it has replaced stays replaced. */
+    private void sendNewKeys(Map<String, String> lastKeys) throws InterruptedException {
         ClusterSecret secret = ClusterSecret.of(secrets.clusterSecret());
         for (URI url : plan.nodeUrls()) {
             Api bySecret = new Api(List.of(url), secret.settingsKey(), trust());
@@ -204,7 +205,7 @@ final class LocalCluster {
             Optional<ClusterMap> map = new JoinClient(secret.current(), trust()).mapOf(url);
             ClusterSettings options = check();
             Map<String, String> keys = map.stream()
-                    .flatMap(known -> new KeyHistory(known, secret).unknownIn(options).stream())
+                    .flatMap(known -> new KeyHistory(known, secret).editsIn(options, lastKeys))
                     .collect(Collectors.toMap(
                             key -> key.flag, key -> key.textIn(options).replace(' ', ',')));
             if (!keys.isEmpty()) {

@@ -165,6 +165,9 @@ final class RestoreFromBackup {
                 .orElseThrow(() -> new IllegalArgumentException(
                         dir + " has no cluster.json, and the backup is encrypted with its cluster's secret."
                                 + " Give --config with your copy of that cluster's secrets.properties"));
+        if (stored.isPresent()) {
+            oldClusterSecrets += " " + Secrets.of(stored.get()).oldClusterSecrets(dir);
+        }
         ClusterPlan old = stored.map(ClusterFile::settings)
                 .orElseGet(() -> ClusterPlan.founding(
                         UpCommand.DEFAULT_NODES, UpCommand.DEFAULT_PORT, 1, ClusterPlan.HOST, Map.of()));

@@ -1,11 +1,14 @@
 package larkspur.cli;
 
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.Map;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import larkspur.load.ClusterOptions;
 
 /** A local cluster's keys. Other users can read a command line, so its processes read them from a file. */
@@ -53,11 +56,28 @@ record Secrets(String storefrontKey, String operatorKey, String tokenKey, String
         return flag.endsWith("-key");
     }
 
-    void write(Path dir, Map<String, String> nodeOptions) {
+    /** What the processes were last given, by flag. */
+    static Map<String, String> lastWritten(Path dir) throws IOException {
+        return Files.exists(file(dir)) ? ConfigFile.read(file(dir), _ -> true) : Map.of();
+    }
+
+    /** The file's old secrets, and its cluster secret if cluster.json has replaced that. */
+    String oldClusterSecrets(Path dir) throws IOException {
+        Map<String, String> last = lastWritten(dir);
+        return Stream.of("--cluster-secret", "--old-cluster-secret")
+                .flatMap(flag -> Stream.ofNullable(last.get(flag)))
+                .filter(secret -> !secret.equals(clusterSecret))
+                .collect(Collectors.joining(" "));
+    }
+
+    void write(Path dir, Map<String, String> nodeOptions) throws IOException {
+        Map<String, String> variables = variables(nodeOptions);
+        variables.put("LARKSPUR_OLD_CLUSTER_SECRET", oldClusterSecrets(dir));
+        variables.remove("LARKSPUR_OLD_CLUSTER_SECRET", "");
 
         ClusterFile.writePrivately(
                 file(dir),
-                variables(nodeOptions).entrySet().stream()
+                variables.entrySet().stream()
                         .map(secret -> secret.getKey() + "=" + secret.getValue().replace("\\", "\\\\") + "\n")
                         .sorted()
                         .collect(Collectors.joining()));

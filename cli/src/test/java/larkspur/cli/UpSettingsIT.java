@@ -29,6 +29,13 @@ class UpSettingsIT {
 
             cluster.run("status", "--operator-key=" + old).succeeded();
             cluster.run("status", "--operator-key=a-new-operator-key").succeeded();
+
+            String secret = cluster.file().path("cluster_secret").asString();
+            cluster.run("down").succeeded();
+            Files.writeString(
+                    file, Files.readString(file).replace(", " + old, "").replace(secret, "a-new-secret"));
+            cluster.run("up").succeeded();
+            cluster.run("status", "--operator-key=" + old).failedWith("401");
         }
     }
 

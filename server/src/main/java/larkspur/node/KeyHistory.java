@@ -1,6 +1,7 @@
 package larkspur.node;
 
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -18,6 +19,29 @@ public record KeyHistory(ClusterMap map, ClusterSecret secret) {
     public List<ClusterOption> unknownIn(ClusterSettings options) {
         return ClusterOption.API_KEYS.stream()
                 .filter(option -> !explains(option, option.textIn(options)))
+                .toList();
+    }
+
+    /** Those, and the ones whose list has been edited while the cluster still has the last list, so that no later change is undone. */
+    public Stream<ClusterOption> editsIn(ClusterSettings options, Map<String, String> lastByFlag) {
+        return ClusterOption.API_KEYS.stream().filter(option -> {
+            Set<String> last =
+                    Set.copyOf(List.of(lastByFlag.getOrDefault(option.flag, "").split(FounderOptions.COMMA, -1)));
+            String text = option.textIn(options);
+            return !explains(option, text)
+                    || (!last.equals(Set.copyOf(ClusterOption.keysIn(text)))
+                            && Stream.ofNullable(map.settings().getByNameMap().get(option.flag))
+                                    .flatMap(setting -> new SettingCodec(secret).decode(option, setting).stream())
+                                    .anyMatch(current -> last.equals(Set.copyOf(ClusterOption.keysIn(current)))));
+        });
+    }
+
+    /** For folders that are known to be copies. There a list that merely lacks a key may also be from after the copy. */
+    List<ClusterOption> unknownToCopyIn(ClusterSettings options) {
+        return ClusterOption.API_KEYS.stream()
+                .filter(option -> map.settings().containsByName(option.flag)
+                        && !new SettingCodec(secret)
+                                .isAmong(digestsOf(map, option.flag).toList(), option, option.textIn(options)))
                 .toList();
     }
 

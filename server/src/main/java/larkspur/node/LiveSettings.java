@@ -33,6 +33,7 @@ import larkspur.feed.FeedSettings;
 import larkspur.intake.feed.FeedMode;
 import larkspur.platform.Loop;
 import larkspur.platform.Network;
+import larkspur.platform.Releases;
 import larkspur.replication.Stores;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -244,10 +245,15 @@ public final class LiveSettings {
 
     private void compareKeys() {
         if (isFounder()) {
-            new KeyHistory(directory.clusterMap(), own.secret())
-                    .unknownIn(own.cluster()).stream()
-                            .filter(own.given()::contains)
-                            .forEach(option -> disputed.put(option, text(option)));
+            KeyHistory history = new KeyHistory(directory.clusterMap(), own.secret());
+            List<ClusterOption> unknown = directory.wasMarked()
+                    ? history.unknownToCopyIn(own.cluster())
+                    : history.unknownIn(own.cluster()).stream()
+                            // Release 0.4.0 did not record the single keys of a list that it replaced.
+                            .filter(option ->
+                                    directory.clusterVersion() >= Releases.VERSION_5 || revisionOf(option) == 0)
+                            .toList();
+            unknown.stream().filter(own.given()::contains).forEach(option -> disputed.put(option, text(option)));
         }
         if (!disputed.isEmpty() || !unreadable().isEmpty()) {
             doubt().ifPresent(LOG::error);

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import larkspur.directory.ClusterMap;
 import larkspur.directory.Directory;
 import larkspur.directory.v1.Command;
@@ -15,6 +16,7 @@ import larkspur.directory.v1.NodeOption;
 import larkspur.directory.v1.NodeRecord;
 import larkspur.directory.v1.Setting;
 import larkspur.platform.Loop;
+import larkspur.platform.Releases;
 
 /** What this node was started with. It tells the directory, which fills missing settings from that, and compares the two. */
 final class OwnOptions {
@@ -64,12 +66,29 @@ final class OwnOptions {
     /** Tells the directory once, unless the map shows that it has nothing to learn. */
     void declare() {
         if (!declared
+                && !mayCompleteOldVote()
                 && (!isRecorded()
                         || !differing().isEmpty()
                         || !settings().keySet().containsAll(options.keySet()))) {
             declared = true;
             submit();
         }
+    }
+
+    /** A leader of release 0.4.0 would count this node's stale option beside another founder's recorded edit to the same value. */
+    private boolean mayCompleteOldVote() {
+        return directory.clusterVersion() < Releases.VERSION_5
+                && Stream.of(ClusterOption.values()).anyMatch(option -> {
+                    Setting own = options.getOrDefault(option.flag, Option.getDefaultInstance())
+                            .getSetting();
+                    Setting current = settings().getOrDefault(option.flag, own);
+                    return current.getDigest() != own.getDigest()
+                            && directory.clusterMap().seats().stream()
+                                    .anyMatch(seat -> has(seat, option.flag, own)
+                                            && seat.getOptionsOrThrow(option.flag)
+                                                            .getEdited()
+                                                    >= current.getVersion());
+                });
     }
 
     /** The flags that this node was given with other values than the cluster's. */

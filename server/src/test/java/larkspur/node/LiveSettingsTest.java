@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import larkspur.directory.RestoreCount;
 import larkspur.directory.v1.Command;
 import larkspur.directory.v1.Declaration;
 import larkspur.platform.ClusterSecret;
@@ -97,6 +98,19 @@ class LiveSettingsTest {
         }
 
         assertOnlyKey(cluster, FOUNDERS, OLD, NEW);
+    }
+
+    @Test
+    void markedCopiesFromTheMiddleOfAReplacementLetTheOldKeyInAtNoFounder() {
+        KeyedCluster cluster = new KeyedCluster(3);
+        cluster.setKeys(0, OLD, NEW);
+        FOUNDERS.forEach(cluster::stop);
+        FOUNDERS.forEach(founder -> RestoreCount.mark(cluster.disk(founder)));
+        FOUNDERS.forEach(founder -> cluster.start(founder, NEW));
+        cluster.run(15);
+
+        assertThat(cluster.statuses(FOUNDERS, OLD)).containsOnly(503);
+        assertThat(cluster.statuses(FOUNDERS, NEW)).containsOnly(200);
     }
 
     @Test

@@ -196,6 +196,11 @@ public final class Directory {
         return Math.max(ClusterVersion.in(clusterMap.settings()), self.release().getOldestVersion());
     }
 
+    /** Whether an operator marked this node's folder as a copy before this start. */
+    public boolean wasMarked() {
+        return restores.wasMarked();
+    }
+
     /** See {@link RestoreCount}. */
     public int restores() {
         return restores.count();

@@ -14,13 +14,15 @@ public final class RestoreCount {
     private static final String COUNTS = "restores";
 
     private final Disk disk;
+    private final boolean wasMarked;
     private int count;
 
     RestoreCount(Disk disk) {
         this.disk = disk;
         this.count = stored(disk, COUNTS);
         raiseTo(stored(disk, MARKS));
-        if (!disk.list(MARKS).isEmpty()) {
+        this.wasMarked = !disk.list(MARKS).isEmpty();
+        if (wasMarked) {
             disk.delete(MARKS);
         }
     }
@@ -28,6 +30,10 @@ public final class RestoreCount {
     /** Marks a folder on which no node is running. A second mark before the next start changes nothing. */
     public static void mark(Disk disk) {
         store(disk, MARKS, stored(disk, COUNTS) + 1);
+    }
+
+    boolean wasMarked() {
+        return wasMarked;
     }
 
     int count() {
