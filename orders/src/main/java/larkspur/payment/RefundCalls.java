@@ -54,9 +54,12 @@ final class RefundCalls implements SideCalls {
             return new Call(Operation.VOID, note, RefundKeys.ofNote(timeline, refund), work.replay(), false, 0);
         }
         boolean inDoubt = !refund.getParkedKey().isEmpty();
-        CallKey key = inDoubt
-                ? CallKey.parse(refund.getParkedKey(), work.order().id(), Operation.REFUND)
-                : RefundKeys.ofCall(timeline, refund);
+        CallKey key = RefundKeys.ofCall(timeline, refund);
+        if (inDoubt) {
+            CallKey parked = CallKey.parse(refund.getParkedKey(), work.order().id(), Operation.REFUND);
+            // A key of an earlier timeline is followed by the first of this one.
+            key = parked.series().equals(key.series()) ? parked : new CallKey(key.series(), 0, parked.given());
+        }
         return new Call(
                 Operation.REFUND,
                 CallRequest.toPay(refund.getAmount(), wanted.currency(), ""),

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.TreeMap;
 import larkspur.events.CallRequest;
 import larkspur.events.Decision;
@@ -324,7 +325,7 @@ class RecoveredChangesTest {
             }
         }
         rules.take(bench.intake, subject.key());
-        rules.decide(bench.intake, subject, ledger);
+        rules.decide(bench.intake, subject, ledger, Set.of());
         bench.deliverAll();
     }
 }

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -239,7 +240,8 @@ public final class Backup {
                         () -> settings.keep(),
                         segments,
                         bulk,
-                        chains);
+                        chains,
+                        ConcurrentHashMap.newKeySet());
                 forgetEndedTerms();
                 led.values().forEach(this::ship);
             }

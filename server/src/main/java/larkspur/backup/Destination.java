@@ -2,6 +2,7 @@ package larkspur.backup;
 
 import java.time.Duration;
 import java.time.InstantSource;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -9,6 +10,7 @@ import larkspur.archive.StoreWorker;
 import larkspur.backup.v1.ClusterShape;
 import larkspur.directory.v1.Settings;
 import larkspur.platform.Loop;
+import larkspur.replication.GroupId;
 
 /**
  * What a node's shippers share while the cluster's backup goes to one store.
@@ -18,6 +20,7 @@ import larkspur.platform.Loop;
  * @param settings those that a restored cluster begins with
  * @param segments for the work that a 202 may be waiting for
  * @param bulk for bases, checks and deletions
+ * @param restorable see {@link OtherGroups}
  */
 record Destination(
         Loop loop,
@@ -31,7 +34,8 @@ record Destination(
         Supplier<Duration> keep,
         StoreWorker segments,
         StoreWorker bulk,
-        AtomicInteger chains) {
+        AtomicInteger chains,
+        Set<GroupId> restorable) {
     /** Rises for as long as the node runs, since the settings may come back to a store within one term. */
     int nextChainNumber() {
         return chains.getAndIncrement();

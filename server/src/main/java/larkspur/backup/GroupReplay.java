@@ -150,8 +150,8 @@ final class GroupReplay implements AutoCloseable {
                     .formatted(point.chain().folder().path(), store.end().index()));
         }
         // A chain's first segment is empty, though entries may be waiting.
-        if (segment.getEntriesCount() > 0) {
-            segmentMillis = segment.getState().getAtMillis();
+        if (segment.getEntriesCount() > 0 && RestorePoint.completeMillis(segment.getState()) != 0) {
+            segmentMillis = RestorePoint.completeMillis(segment.getState());
         }
         for (LogSegment.Entry entry : segment.getEntriesList()) {
             if (++index > store.end().index()) {

@@ -16,6 +16,7 @@ import java.util.TreeMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -132,11 +133,17 @@ public final class Restore {
             GroupId child = new GroupId(shape.getGroups(0), map.count());
             RestorePoint parent =
                     Objects.requireNonNull(points.get(new GroupId(child.name(), map.parentOf(child.shard()))));
-            Optional<RestorePoint> point = parent.state().containsChildren(child.shard())
-                    ? RestorePoint.latest(new GroupFolder(files, lineage, child).chains(), choice)
-                    : Optional.empty();
+            String name = parent.state().getChildrenMap().get(child.shard());
+            // Another history may have made a shard of the same number.
+            Optional<RestorePoint> point = name == null
+                    ? Optional.empty()
+                    : latestWhere(
+                            new GroupFolder(files, lineage, child),
+                            state ->
+                                    state.getName().isEmpty() || state.getName().equals(name));
             if (point.isEmpty() || !splits().canTake(point.get())) {
-                if (points.values().stream().anyMatch(other -> other.state().getStoredSplit() >= child.shard())) {
+                if (points.values().stream().anyMatch(other -> other.state().getStoredSplit() >= child.shard())
+                        && !hasUndone(parent, child.shard())) {
                     choice.onDamage()
                             .accept(
                                     new DamagedBackup(
@@ -147,6 +154,24 @@ public final class Restore {
             }
             points.put(child, point.get());
         }
+    }
+
+    /** Whether an earlier restore went back to before this split. Shards that have not shipped since then still count on it. */
+    private boolean hasUndone(RestorePoint parent, int child) throws IOException {
+        return !parent.state().containsChildren(child)
+                && latestWhere(parent.chain().folder(), state -> state.containsChildren(child))
+                        .filter(split -> split.chain().fence().timeline()
+                                < parent.chain().fence().timeline())
+                        .isPresent();
+    }
+
+    /** Goes back through the ends of the group's chains. */
+    private Optional<RestorePoint> latestWhere(GroupFolder folder, Predicate<ChainState> test) throws IOException {
+        Optional<RestorePoint> point = RestorePoint.latest(folder.chains(), choice);
+        while (point.isPresent() && !test.test(point.get().state())) {
+            point = RestorePoint.latestBefore(point.get().chain(), choice);
+        }
+        return point;
     }
 
     private StoredSplits splits() {

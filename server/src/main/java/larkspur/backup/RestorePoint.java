@@ -27,7 +27,7 @@ record RestorePoint(Chain chain, long segment, ChainState state) {
                     .clearEntries()
                     .addAllEntries(whole.getEntriesList()
                             .subList(0, (int) Math.max(0, whole.getEntriesCount() - surplus)));
-            cut.getStateBuilder().getLastBuilder().setIndex(lastIndex);
+            cut.getStateBuilder().setBehindSinceMillis(0).getLastBuilder().setIndex(lastIndex);
             return cut.build();
         }
 
@@ -113,6 +113,11 @@ record RestorePoint(Chain chain, long segment, ChainState state) {
                 ? state.toBuilder().setBase(before.getBase())
                 : state.toBuilder().clearBase();
         return Optional.of(new RestorePoint(chain, segment, same.build())).filter(_ -> isRestorable(before));
+    }
+
+    /** The log up to this state has all that had committed by this time of day. It is 0 if no such time is known. */
+    static long completeMillis(ChainStateOrBuilder state) {
+        return state.hasBehindSinceMillis() ? state.getBehindSinceMillis() : state.getAtMillis();
     }
 
     static boolean isRestorable(ChainStateOrBuilder state) {

@@ -59,6 +59,13 @@ final class Shipper {
     private boolean lastWriteFailed;
     private boolean overtaken;
     private boolean seekingSplit;
+    private boolean seekingOthers;
+
+    /** See {@link ChainState#getWholeInTimeline}. */
+    private boolean whole;
+
+    /** The time of day when the log that had been cut into segments last had all committed entries, or 0. */
+    private long completeMillis;
 
     /** See {@link ChainState#getStoredSplit}. */
     private int storedSplit;
@@ -95,7 +102,7 @@ final class Shipper {
     }
 
     private boolean isRestorable(ChainStateOrBuilder state) {
-        return RestorePoint.isRestorable(state) && storedSplit >= lastSplit;
+        return RestorePoint.isRestorable(state) && storedSplit >= lastSplit && whole;
     }
 
     boolean hasBase() {
@@ -132,6 +139,7 @@ final class Shipper {
         }
         advance();
         seekSplit();
+        seekOthers();
         Chain current = chain;
         if (current != null && nextSegment > 0) {
             bases.advance(current, nextSegment, stored);
@@ -179,6 +187,29 @@ final class Shipper {
                 advance();
             } else if (!held.isEmpty()) {
                 to.loop().schedule(PERIOD.dividedBy(10), this::seekSplit);
+            }
+        });
+    }
+
+    /** In a new store or timeline, this group's base may be there long before those without which a restore would not take it. */
+    private void seekOthers() {
+        Chain sought = chain;
+        if (whole || seekingOthers || sought == null || !RestorePoint.isRestorable(stored)) {
+            return;
+        }
+        seekingOthers = true;
+        OtherGroups others = new OtherGroups(folder, to.shape().get(), to.restorable());
+        // A chain that goes on from a fork has its split sought anyway.
+        int split = stored.hasBase() ? storedSplit : 0;
+        to.segments().run(() -> others.allow(sought.fence().timeline(), split), allowed -> {
+            if (allowed.orElse(false) && sought.equals(chain)) {
+                seekingOthers = false;
+                whole = true;
+                release();
+                advance();
+            } else {
+                // Waiting orders make segments far more often than the others need to be read.
+                to.loop().schedule(PERIOD.dividedBy(4), () -> seekingOthers = false);
             }
         });
     }
@@ -256,6 +287,8 @@ final class Shipper {
         chain = folder.chain(Chain.nameOf(fence, tail.end().term(), to.nextChainNumber()));
         nextSegment = 0;
         storedSplit = first.getStoredSplit();
+        whole = first.hasWholeInTimeline() && first.getWholeInTimeline() == fence.timeline();
+        completeMillis = RestorePoint.completeMillis(first);
         write(chain, stamped(LogSegment.newBuilder(), first.setSettings(settings())), coveredNanos);
     }
 
@@ -263,6 +296,9 @@ final class Shipper {
         LogSegment.Builder segment = LogSegment.newBuilder();
         ChainState.Builder state =
                 stored.toBuilder().setStoredSplit(storedSplit).setSettings(settings());
+        if (whole) {
+            state.setWholeInTimeline(into.fence().timeline());
+        }
         List<LogTail.Entry> entries = tail.take();
         for (LogTail.Entry entry : entries) {
             segment.addEntries(LogSegment.Entry.newBuilder()
@@ -276,8 +312,11 @@ final class Shipper {
                 .findFirst()
                 .ifPresent(write -> state.setLastWrite(idOf(write.position())));
         bases.wholeAt(state.getLast().getIndex()).ifPresent(state::setBase);
-        boolean covers =
-                isRestorable(state) && state.getLast().getIndex() == tail.end().index();
+        boolean complete = state.getLast().getIndex() == tail.end().index();
+        if (complete) {
+            completeMillis = to.clock().millis();
+        }
+        boolean covers = isRestorable(state) && complete;
         long coveredThen = covers ? to.loop().nanoTime() : coveredNanos;
         if (state.build().equals(stored)) {
             coveredNanos = coveredThen;
@@ -294,6 +333,12 @@ final class Shipper {
         if (state.getLastWrite().getTerm() == tail.end().term()
                 && group.fence().isDividedAt(state.getLastWrite().getIndex())) {
             state.setName(group.fence().name()).putAllChildren(group.fence().children());
+        }
+        if (state.getLast().getIndex() < tail.end().index()) {
+            state.setBehindSinceMillis(completeMillis);
+        } else {
+            state.clearBehindSinceMillis();
+            completeMillis = to.clock().millis();
         }
         return segment.setState(state.setAtMillis(to.clock().millis())
                         .setShape(to.shape().get()))
@@ -346,6 +391,7 @@ final class Shipper {
         coveredNanos = coveredThen;
         release();
         seekSplit();
+        seekOthers();
         if (leavesEntries || !held.isEmpty()) {
             advance();
         }

@@ -17,15 +17,9 @@ record StoredSplits(int founded, Points points) {
 
     /** Reads the store as it is at each call, beside this group's folder. */
     static StoredSplits beside(GroupFolder any, int founded) {
-        return new StoredSplits(founded, shard -> {
-            GroupFolder folder = new GroupFolder(
-                    any.files(), any.lineage(), new GroupId(any.group().name(), shard));
-            Optional<RestorePoint> latest = RestorePoint.latest(folder.chains(), Restore.Choice.LATEST);
-            if (latest.isPresent()) {
-                latest.get().chain().sync(latest.get().segment());
-            }
-            return latest;
-        });
+        return new StoredSplits(
+                founded,
+                shard -> any.beside(new GroupId(any.group().name(), shard)).syncedLatest());
     }
 
     /** Whether a restore would take the split that made this shard, and all before it. */

@@ -5,6 +5,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import larkspur.events.Decision;
@@ -15,6 +16,7 @@ import larkspur.events.OrderEvent.OrderRecovered;
 import larkspur.events.OrderRef;
 import larkspur.events.OrderWork;
 import larkspur.events.PackedBasket;
+import larkspur.events.RefundKeys;
 import larkspur.events.v1.Reason;
 import larkspur.events.v1.Step;
 import larkspur.intake.backlog.Backlogs;
@@ -218,13 +220,25 @@ public final class OrderRecovery implements RecoveryRules {
     }
 
     @Override
-    public boolean decide(Transaction tx, Subject subject, List<Verdict> calls) {
+    public boolean mayStayInDoubt(List<Verdict> calls) {
+        // No ruling depends on a refund, and each refund remembers one key.
+        return calls.size()
+                == calls.stream()
+                        .filter(call -> call.getOperation().equals(Operation.REFUND.word()))
+                        .flatMap(call -> RefundKeys.refundIn(call.getKey()).stream())
+                        .map(refund -> refund.getId())
+                        .distinct()
+                        .count();
+    }
+
+    @Override
+    public boolean decide(Transaction tx, Subject subject, List<Verdict> calls, Set<String> inDoubt) {
         OrderRef ref = new OrderRef(subject.key());
         RecoveryNote note = UndecidedOrders.find(tx, ref);
         if (note == null) {
             return true;
         }
-        Ledger ledger = new Ledger(ref.id(), calls);
+        Ledger ledger = new Ledger(ref.id(), calls, inDoubt);
         Optional<StoredOrder> order = StoredOrder.find(tx, subject);
         // No list has named its key or its total, as when payment has deleted its calls.
         if (order.isEmpty() && !mayBeArchived(tx, ref) && ledger.hasAnyEffect()) {

@@ -76,7 +76,7 @@ public final class Refunds {
 
     /**
      * Takes the provider's word for the order's refunds, and starts the open ones anew. Recovery has dropped their calls and closed
-     * their keys. A wish that has no note has been shown, so it stands, unless the provider has refunds that leave no room for it.
+     * their keys, except for any that a refund names. A wish that has no note has been shown, so it stands, unless the provider has refunds that leave no room for it.
      */
     public static void recover(StoredOrder order, List<Refund> atProvider) {
         for (Refund found : atProvider) {
@@ -90,7 +90,15 @@ public final class Refunds {
         order.changeUnseen(state -> state.refunds = state.refunds.stream()
                 .map(refund -> refund.toBuilder().clearParkedKey().build())
                 .toList());
-        order.state().refunds.stream().filter(Refunds::isOpen).forEach(open -> ask(order, open));
+        order.state().refunds.stream()
+                .filter(Refunds::isOpen)
+                .forEach(open -> ask(
+                        order,
+                        open.toBuilder()
+                                .setParkedKey(find(atProvider, open.getId())
+                                        .map(Refund::getParkedKey)
+                                        .orElse(""))
+                                .build()));
     }
 
     static List<Refund> noted(List<Refund> refunds) {

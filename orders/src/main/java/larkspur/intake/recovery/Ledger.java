@@ -4,6 +4,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import larkspur.events.Decision;
@@ -24,8 +25,10 @@ import larkspur.spi.v1.Verdict;
  *
  * <p>A look-up doesn't say which call an undo was of. It need not: an order never has two holds, reservations or bookings at once, so an
  * undo that found something undid the latest one before it.
+ *
+ * @param inDoubt the keys of refunds that have no verdict and could not be closed
  */
-public record Ledger(String order, List<Verdict> calls) {
+public record Ledger(String order, List<Verdict> calls, Set<String> inDoubt) {
     /** Release 0.3.0 had no notes. It counted the tries of a decision's undos in a million of their own. */
     private static final int TRIES_OF_A_MARK = 1_000_000;
 
@@ -43,6 +46,10 @@ public record Ledger(String order, List<Verdict> calls) {
                     .filter(operation -> isAnswered(call, operation))
                     .forEach(operation -> operation.resultIn(call));
         }
+    }
+
+    public Ledger(String order, List<Verdict> calls) {
+        this(order, calls, Set.of());
     }
 
     /** The latest call that made this effect, whatever has become of it. */
@@ -138,6 +145,11 @@ public record Ledger(String order, List<Verdict> calls) {
                                     .setStatus(RefundKeys.statusAfter(call))
                                     .build(),
                             (earlier, later) -> earlier.getStatus() == Refund.Status.PENDING ? later : earlier));
+        }
+        for (String key : inDoubt) {
+            byId.computeIfPresent(
+                    RefundKeys.refundIn(key).orElseThrow().getId(),
+                    (_, refund) -> refund.toBuilder().setParkedKey(key).build());
         }
         return List.copyOf(byId.values());
     }

@@ -3,6 +3,7 @@ package larkspur.spi;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import larkspur.spi.v1.Verdict;
 
 /**
@@ -48,7 +49,11 @@ public interface RecoveryRules extends Recoverable {
     /**
      * Decides a subject from all the calls that the providers have of it. A call that was closed without a verdict has no result.
      *
+     * @param inDoubt the keys that could not be closed
      * @return false if the subject stays undecided, since it shows that the providers' lists have left calls out
      */
-    boolean decide(Transaction tx, Subject subject, List<Verdict> calls);
+    boolean decide(Transaction tx, Subject subject, List<Verdict> calls, Set<String> inDoubt);
+
+    /** Whether a subject can be decided although these calls may yet execute. Its work then goes on by closing their keys. */
+    boolean mayStayInDoubt(List<Verdict> calls);
 }

@@ -35,7 +35,7 @@ final class BackupStore implements ObjectStore {
     private final NavigableSet<String> partials = new TreeSet<>();
     private final Set<String> unsynced = new HashSet<>();
     private Trouble trouble = Trouble.NONE;
-    private boolean refusesBases;
+    private List<String> refused = List.of();
 
     BackupStore(Dice dice) {
         this.dice = dice;
@@ -55,7 +55,12 @@ final class BackupStore implements ObjectStore {
     }
 
     void refuseBases() {
-        refusesBases = true;
+        refuse("/bases/");
+    }
+
+    /** From now on it takes no file whose name has one of these parts. */
+    void refuse(String... parts) {
+        refused = List.of(parts);
     }
 
     void setTrouble(Trouble next) {
@@ -72,7 +77,7 @@ final class BackupStore implements ObjectStore {
     @Override
     public void put(String name, byte[] bytes) throws IOException {
         requireUp();
-        if (trouble == Trouble.FULL || (refusesBases && name.contains("/bases/"))) {
+        if (trouble == Trouble.FULL || refused.stream().anyMatch(name::contains)) {
             throw new IOException("No space left on device");
         }
         if (trouble == Trouble.FAILING_HALFWAY) {

@@ -441,7 +441,7 @@ class BackupTest {
         });
     }
 
-    private static Restore.Choice before(Shop shop, Restore.DamageHandler onDamage) {
+    static Restore.Choice before(Shop shop, Restore.DamageHandler onDamage) {
         return new Restore.Choice(Optional.empty(), shop.world.story.now().toEpochMilli(), onDamage);
     }
 
@@ -673,7 +673,7 @@ class BackupTest {
         shop.awaitNodes();
     }
 
-    private static void run(Layout layout, Consumer<Shop> script) {
+    static void run(Layout layout, Consumer<Shop> script) {
         List<Integer> steps = List.of(3, 4, 5);
         switch (layout) {
             case TOGETHER -> Shop.run(script);
@@ -682,7 +682,7 @@ class BackupTest {
         }
     }
 
-    private static void turnOn(Shop shop, Duration keep, boolean waits) {
+    static void turnOn(Shop shop, Duration keep, boolean waits) {
         shop.world.fleet.setBackup(new BackupSettings(StoreAddress.ofFolder("/backup"), keep, waits));
         shop.world.fleet.restartAll();
         shop.awaitNodes();
@@ -691,12 +691,12 @@ class BackupTest {
                 .allMatch(status -> status.getStore().equals("/backup") && status.getGroupsWithoutBase() == 0);
     }
 
-    private static void restore(Shop shop, Restore.Choice choice) {
+    static void restore(Shop shop, Restore.Choice choice) {
         shop.world.backups.restoreFromStore(choice);
         shop.awaitRecovery();
     }
 
-    private static void assertWhole(Shop shop, List<Exchange> placings) {
+    static void assertWhole(Shop shop, List<Exchange> placings) {
         assertThat(shop.read(placings)).hasSameSizeAs(placings).noneMatch(SeenOrder::getBasketLost);
     }
 

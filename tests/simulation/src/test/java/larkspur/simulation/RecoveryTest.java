@@ -18,6 +18,7 @@ import larkspur.load.v1.SeenOrder;
 import larkspur.platform.Loop;
 import larkspur.simulators.Provider;
 import larkspur.spi.v1.RecoveryReport;
+import larkspur.testkit.KnownFailure;
 import larkspur.testkit.SimulatedCluster;
 import larkspur.transport.HttpClient;
 import org.junit.jupiter.api.Test;
@@ -26,6 +27,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What {@code recover} brings back that no backup holds, and when a shard needs it. */
 class RecoveryTest {
@@ -382,6 +384,31 @@ class RecoveryTest {
             assertThat(shop.read(placed)).extracting(SeenOrder::getCharge).containsOnly("charged");
             assertThat(shop.read(later)).extracting(SeenOrder::getCharge).containsOnly("charged");
         });
+    }
+
+    @Test
+    @ExpectedToFail(value = "The only remedy sets intake's folders aside too", withExceptions = KnownFailure.class)
+    void anOrderThatIsAcceptedWhileOneServiceIsRolledBackOutlastsTheRemedy() {
+        int status = Shop.outcome(apart("payment"), Plant.NONE, shop -> {
+            Backups.Copy copy = shop.world.backups.take();
+            shop.place(1);
+            shop.awaitRest();
+            ALONE.forEach(shop.world.fleet.cluster()::kill);
+            SeenOrder accepted = shop.place(1).getFirst().getOrders(0);
+            shop.world.backups.rollBackAlone(copy, "payment");
+            shop.awaitNodes();
+            assertThat(shop.world.fleet.closures().closedShards()).containsExactly(0);
+
+            shop.world.recoveries.attend();
+            shop.idle(30);
+            if (shop.world.recoveries.reports().getLast().getPhase() == RecoveryReport.Phase.NEEDS_WHOLE_RESTORE) {
+                shop.restore(copy);
+            }
+            return shop.readOnce(accepted).getHttpStatus();
+        });
+
+        assertThat(status).isIn(200, 404);
+        KnownFailure.of(() -> assertThat(status).isEqualTo(200));
     }
 
     @Test

@@ -139,7 +139,7 @@ class RegionChangeTest {
                 .filter(placing -> !placing.getPlace().getPaymentToken().startsWith("tok_norefund"))
                 .toList();
         shop.read(refundable).forEach(order -> shop.refund(order, "refund", 1));
-        shop.awaitRest();
+        shop.idle(10);
         assertThat(shop.read(refundable))
                 .extracting(order -> order.getRefunds(0).getStatus())
                 .containsOnly("refunded");

@@ -1,5 +1,7 @@
 package larkspur.engine.recovery;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -14,6 +16,8 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import larkspur.engine.calls.LedgerSource;
 import larkspur.engine.calls.Provider;
 import larkspur.engine.fence.Origin;
@@ -50,6 +54,8 @@ final class Deciding {
         ALL_DECIDED,
         /** The undecided subjects got answers which can't be used, and may never get better ones. */
         SOME_UNUSABLE,
+        /** A provider lists the undecided subjects' calls, but fails to close their keys. */
+        SOME_UNCLOSED,
         SOME_UNANSWERED,
         /** A subject shows that the providers' lists have left calls out. */
         CALLS_MISSING,
@@ -77,6 +83,7 @@ final class Deciding {
         final Subject subject;
         final List<Verdict> calls = new ArrayList<>();
         final Set<String> closed = new HashSet<>();
+        final List<Verdict> inDoubt = new ArrayList<>();
 
         @Nullable
         Verdict toClose;
@@ -198,6 +205,19 @@ final class Deciding {
             case Provider.Throttled _
             when inquiry.throttles < MOST_THROTTLES ->
                 ready.get(inquiry.provider).add(inquiry);
+            case Provider.Unusable _, Provider.InDoubt _
+            when mayStayInDoubt(inquiry) -> {
+                inquiry.inDoubt.add(requireNonNull(inquiry.toClose));
+                inquiry.toClose = null;
+                ready.get(inquiry.provider).add(inquiry);
+            }
+            case Provider.InDoubt(String error)
+            when inquiry.toClose != null ->
+                giveUp(
+                        inquiry,
+                        Result.SOME_UNCLOSED,
+                        region + " does not close the key "
+                                + requireNonNull(inquiry.toClose).getKey() + ": " + error);
             case Provider.Unusable(String error) ->
                 giveUp(inquiry, Result.SOME_UNUSABLE, region + " gives no usable answer about an order: " + error);
             case Provider.Refused(String error) ->
@@ -210,6 +230,12 @@ final class Deciding {
         advance();
     }
 
+    private boolean mayStayInDoubt(Inquiry inquiry) {
+        return inquiry.toClose != null
+                && run.rules.mayStayInDoubt(Stream.concat(inquiry.inDoubt.stream(), Stream.of(inquiry.toClose))
+                        .toList());
+    }
+
     private void take(Inquiry inquiry, Provider.Listed listed) {
         if (inquiry.toClose != null) {
             inquiry.closed.add(inquiry.toClose.getKey());
@@ -217,7 +243,9 @@ final class Deciding {
         // A call takes its next key only once the last can't execute, and one that has long been failing has thousands.
         Set<String> open = CallKey.lastTries(listed.unanswered().stream().map(Verdict::getKey));
         inquiry.toClose = listed.unanswered().stream()
-                .filter(call -> open.contains(call.getKey()) && !inquiry.closed.contains(call.getKey()))
+                .filter(call -> open.contains(call.getKey())
+                        && !inquiry.closed.contains(call.getKey())
+                        && !inquiry.inDoubt.contains(call))
                 .findFirst()
                 .orElse(null);
         if (inquiry.toClose == null) {
@@ -241,7 +269,11 @@ final class Deciding {
     private void decide(Inquiry inquiry) {
         ByteString key = inquiry.subject.key();
         RuntimeException failure = run.store.attempt(tx -> {
-            if (!run.rules.decide(tx, tx.subject(key), inquiry.calls)) {
+            if (!run.rules.decide(
+                    tx,
+                    tx.subject(key),
+                    inquiry.calls,
+                    inquiry.inDoubt.stream().map(Verdict::getKey).collect(Collectors.toSet()))) {
                 note(Result.CALLS_MISSING, "a provider's list lacks calls");
             }
         });

@@ -38,6 +38,9 @@ public final class ShardRecovery {
     /** Between two passes over subjects about which a provider gives no usable answer. */
     private static final Duration AFTER_UNUSABLE = Duration.ofSeconds(5);
 
+    /** For so long a shard stays closed for keys that a provider fails to close. It outlasts a call's time-out, and {@code recover} outlasts it. */
+    private static final Duration PATIENCE_WITH_KEYS = Duration.ofSeconds(30);
+
     private static final Set<Phase> STOPPED =
             Set.of(Phase.NEEDS_TAKE_OVER, Phase.NEEDS_FORGET_LOST_ORDERS, Phase.NEEDS_WHOLE_RESTORE);
 
@@ -154,15 +157,23 @@ public final class ShardRecovery {
                                 || run.row().getReport().getFindings().getForgotLostOrders(),
                         () -> {
                             run.enter(Phase.DECIDING);
-                            decide(run, fenced);
+                            decide(run, fenced, store.elapsedMillis());
                         }));
     }
 
-    private void decide(Run run, Fencing.Fenced fenced) {
+    /** Has every subject decided. Since the given time the providers have answered all look-ups that close no key. */
+    private void decide(Run run, Fencing.Fenced fenced, long upSinceMillis) {
         new Deciding(run, fenced.groups(), _ -> true, result -> {
                     switch (result) {
                         case ALL_DECIDED, SOME_UNUSABLE -> run.whenCommitted(() -> open(run, fenced));
-                        case SOME_UNANSWERED -> run.after(Run.RETRY, () -> decide(run, fenced));
+                        case SOME_UNCLOSED -> {
+                            if (store.elapsedMillis() - upSinceMillis < PATIENCE_WITH_KEYS.toMillis()) {
+                                run.after(Run.RETRY, () -> decide(run, fenced, upSinceMillis));
+                            } else {
+                                run.whenCommitted(() -> open(run, fenced));
+                            }
+                        }
+                        case SOME_UNANSWERED -> run.after(Run.RETRY, () -> decide(run, fenced, store.elapsedMillis()));
                         case CALLS_MISSING ->
                             run.finish(
                                     Phase.NEEDS_FORGET_LOST_ORDERS,
@@ -230,7 +241,7 @@ public final class ShardRecovery {
                 groups -> new Deciding(run, groups, RecoveryReply.Caller::getHeld, result -> {
                             switch (result) {
                                 case ALL_DECIDED -> finishUpgrade(run, Duration.ZERO);
-                                case SOME_UNUSABLE -> finishUpgrade(run, AFTER_UNUSABLE);
+                                case SOME_UNUSABLE, SOME_UNCLOSED -> finishUpgrade(run, AFTER_UNUSABLE);
                                 case SOME_UNANSWERED, CALLS_MISSING, FENCED_OUT -> run.after(Run.RETRY, run::end);
                             }
                         })
