@@ -6,7 +6,7 @@ K112, found by a model tester in release 0.4.0.
 
 **Cause.** The replay stored the token and sent the capture again, so the token was used only after `no_hold`. Recovery saved the tokens of dropped `OrderPlaced` events, but not those of replays. A replay that payment had parked lost its token to the next one too.
 
-**Fix.** A new token always voids the old hold and authorizes anew. If that hold was captured after all, the void says so, and no second card is charged. Recovery carries a replay's token apart from the order's own, and never captures a hold that a replay has given up.
+**Fix.** A new token always voids the old hold and authorizes anew. If that hold was captured after all, the void says so, and no second card is charged. Recovery carries a replay's token apart from the order's own, and never captures a hold that a replay has given up. A model tester then saw that a dropped copy of the old token could overwrite the saved new one, so the two are now merged.
 
 **Test.** `NewPaymentTokenTest`, and `RecoveredChangesTest.aReplaysNewCardIsTheOneThatIsCharged`.
 

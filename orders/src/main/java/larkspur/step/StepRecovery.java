@@ -65,13 +65,14 @@ final class StepRecovery implements Recoverable {
     /** It reads nothing that could fail, since the token is in no other place. */
     private void keepToken(Transaction tx, Subject order, String token, String newToken) {
         if (!(token.isEmpty() && newToken.isEmpty()) && isPayment()) {
-            RECOVERING.put(
-                    tx,
-                    order.key(),
-                    RecoveringOrder.newBuilder()
-                            .setPaymentToken(token)
-                            .setNewPaymentToken(newToken)
-                            .build());
+            RecoveringOrder found = RecoveringOrder.newBuilder()
+                    .setPaymentToken(token)
+                    .setNewPaymentToken(newToken)
+                    .build();
+            RecoveringOrder.Builder kept = RECOVERING.lenient().getOrEmpty(tx, order.key()).toBuilder()
+                    .clearTimeline()
+                    .clearCopiesLeft();
+            RECOVERING.put(tx, order.key(), kept.mergeFrom(found).build());
         }
     }
 

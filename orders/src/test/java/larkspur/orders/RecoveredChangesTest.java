@@ -239,6 +239,42 @@ class RecoveredChangesTest {
         assertThat(bench.shipping.calls).isEmpty();
     }
 
+    @Test
+    void theRepeatOfADismissalWhoseKeyWasLostIsAccepted() {
+        refuseCapture();
+        var backup = new TreeMap<>(bench.intake.rows);
+        bench.ask(dismissal());
+        execute(bench.payment, "nothing");
+        bench.intake.rows.clear();
+        bench.intake.rows.putAll(backup);
+
+        recover();
+
+        assertThat(bench.ask(dismissal()).hasOrder()).isTrue();
+    }
+
+    @Test
+    void aNewTokenThatPaymentHasSetAsideOutlastsALaterDroppedCopyOfTheOldOne() {
+        bench.deliverAll();
+        Sent authorization = bench.payment.calls.getFirst();
+        refuseCapture();
+        bench.ask(Request.newBuilder().setReplay(name).setPaymentToken("tok_new"));
+        var payment = bench.payment.service.recovery().orElseThrow();
+        payment.onDropped(
+                bench.payment,
+                new Message(
+                        authorization.subject(),
+                        bench.payment.waitingSenders().getFirst().remove()));
+        payment.onDropped(bench.payment, authorization.subject(), authorization.call());
+
+        recover();
+
+        assertThat(bench.payment.calls).map(Sent::operation).containsExactly("void");
+        bench.payment.answer("voided");
+        assertThat(CallRequest.in(bench.payment.calls.getFirst().call()).paymentToken())
+                .isEqualTo("tok_new");
+    }
+
     private void reserve() {
         answer(bench.payment, "authorized");
         answer(bench.stock, "reserved");

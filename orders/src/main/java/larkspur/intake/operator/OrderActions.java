@@ -21,8 +21,8 @@ public final class OrderActions {
 
     public static Reply.Builder answer(Transaction tx, Verb verb, OrderName name, Request request) {
         Action keyed = ActionKeys.request(verb, name, request.getActionKey());
-        boolean repeated = ActionKeys.has(tx, keyed);
         Optional<StoredOrder> order = StoredOrder.find(tx, name);
+        boolean repeated = ActionKeys.has(tx, keyed) || mayHaveLostItsKey(tx, keyed, order);
         if (order.isEmpty()) {
             Reply.Builder elsewhere = Storefront.notHere(tx, name);
             // An archived order accepts a plain replay, and refuses all else.
@@ -52,6 +52,14 @@ public final class OrderActions {
                     tx, Action.newBuilder().setVerb(verb).setOrder(name).setSequence(request.getAfterAction()));
         }
         return outcome(verb, order.get());
+    }
+
+    /** Recovery brings a dismissal back without its key. One that finds nothing more to dismiss is taken for its repeat. */
+    private static boolean mayHaveLostItsKey(Transaction tx, Action keyed, Optional<StoredOrder> order) {
+        return keyed.getVerb() == Verb.DISMISS
+                && keyed.getKey() != 0
+                && tx.timeline() > 0
+                && order.map(StoredOrder::letterCount).orElse(0) == 0;
     }
 
     /** A request that has made its wish only waits for the note. Made again, it could dismiss a dead letter that nobody has seen. */
