@@ -29,7 +29,7 @@ To tell stale from unknown, each change records a digest of every former key by 
 Our first version counted the options of all nodes as known, so a node that had joined with the same file would have explained the founders' key away.
 
 The same rule covers copies of all folders from before a replacement, where the founders' files are the only witness. It covers them less well than the vote did: the operator must repeat the change,
-and until then a node that had joined accepts the old key. Letting the founders write in that case would bring the second writer back, since such copies look just like a power cut after an edit.
+and a node that had joined accepts the old key until it has heard most founders dispute it (`Disputes`). Letting the founders write in that case would bring the second writer back, since such copies look just like a power cut after an edit.
 
 The price is that a power cut between putting a new key in the files and running the command leaves the old key at 503 until the command is run. The manual's order is the other way round.
 

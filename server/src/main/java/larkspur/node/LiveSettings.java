@@ -100,6 +100,8 @@ public final class LiveSettings {
         }
         tuning = read();
         directory.onSettings(this::review);
+        directory.announceDisputes(
+                () -> disputed.keySet().stream().map(option -> option.flag).toList());
     }
 
     /** Keeps the API's keys and rules current from now on. */
@@ -208,7 +210,12 @@ public final class LiveSettings {
                             .formatted(flagsOf(unreadable())));
         }
         return disputed.isEmpty()
-                ? Optional.empty()
+                ? ClusterOption.API_KEYS.stream()
+                        .filter(option -> directory.isDisputedByMostFounders(option.flag))
+                        .findFirst()
+                        .map(option ->
+                                "Most founders were started with a key in %s that the cluster has never had. Set it with `larkspur settings --use-cluster-secret`."
+                                        .formatted(option.flag))
                 : Optional.of(
                         ("Node %d was started with a key in %s that the cluster has never had, and a restart replaces no key."
                                         + " Set the key with `larkspur settings --use-cluster-secret`, or correct the option and restart this node.")
@@ -314,7 +321,7 @@ public final class LiveSettings {
                     .filter(ClusterOption.keysIn(option.textIn(own.cluster()))::contains)
                     .toList();
         }
-        return caughtUp ? clusters : List.of();
+        return caughtUp && !directory.isDisputedByMostFounders(option.flag) ? clusters : List.of();
     }
 
     private void log() {

@@ -184,7 +184,7 @@ class LiveSettingsTest {
 
     /** Only the founders' options tell of the change. */
     @Test
-    void aRestoreOfAllNodesFromBeforeAChangeLetsTheOldKeyInAtNoFounder() {
+    void aRestoreOfAllNodesFromBeforeAChangeShutsTheOldKeyOutUntilTheChangeIsRepeated() {
         KeyedCluster cluster = new KeyedCluster(3);
         cluster.join(3);
         List<Integer> all = List.of(0, 1, 2, 3);
@@ -197,7 +197,10 @@ class LiveSettingsTest {
         cluster.start(3);
 
         assertThat(cluster.watch(15, FOUNDERS, OLD).get(OLD)).doesNotContain(200);
+        assertThat(cluster.statuses(all, OLD)).containsOnly(503);
+        assertThat(cluster.statuses(all, NEW)).containsOnly(503);
         cluster.setKeys(0, NEW);
+        cluster.run(5);
         assertOnlyKey(cluster, all, NEW, OLD);
     }
 

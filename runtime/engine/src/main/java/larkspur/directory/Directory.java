@@ -62,6 +62,7 @@ public final class Directory {
     private final ColdStarts coldStarts;
     private final RestoreCount restores;
     private final MapCatchUp catchUp;
+    private final Disputes disputes;
     private final MapSaver saver;
     private final Worker planner;
     /** Nodes of a younger history, which are dismissed once this one's directory has answered. */
@@ -76,6 +77,7 @@ public final class Directory {
     private Function<GroupId, String> splitter = _ -> "";
     private Supplier<String> splitHold = () -> "";
 
+    private Supplier<List<String>> disputed = List::of;
     private Runnable settingsListener = () -> {};
     private @Nullable DirectoryLeader keeper;
 
@@ -102,6 +104,7 @@ public final class Directory {
         this.saver = new MapSaver(self.disk(), clusterMap, stores.newWorker("map"));
         this.planner = stores.newWorker("planner");
         this.restores = new RestoreCount(self.disk());
+        this.disputes = new Disputes(self, clusterMap, heartbeatSender::ask, () -> settingsListener.run());
         this.catchUp = new MapCatchUp(self, clusterMap, heartbeatSender, stores, () -> settingsListener.run());
     }
 
@@ -110,6 +113,7 @@ public final class Directory {
                 .setOnHold(inquiry.isHolding())
                 .setRestores(restores.count())
                 .setCaughtUp(catchUp.isDone())
+                .addAllDisputed(disputed.get())
                 .build();
     }
 
@@ -159,6 +163,15 @@ public final class Directory {
     /** Sets the one listener that hears when the map has new settings, and when this node {@linkplain #hasCaughtUp has caught up}. */
     public void onSettings(Runnable listener) {
         settingsListener = listener;
+    }
+
+    /** Sets what this founder tells its peers of its {@link Disputes}. */
+    public void announceDisputes(Supplier<List<String>> names) {
+        disputed = names;
+    }
+
+    public boolean isDisputedByMostFounders(String name) {
+        return disputes.isByMost(name);
     }
 
     /** Whether this node has had a map as late as its peers' since it started. Until then its settings may be those of an old disk. */
@@ -469,7 +482,7 @@ public final class Directory {
             }
         } else if (takeNews(from, stamp, newsOf(message))) {
             Runnable rest = () -> {
-                confirmBy(stamp);
+                confirmBy(from, stamp);
                 inquiry.hear(from, stamp);
                 act(from, stamp.getVersion(), message);
             };
@@ -481,7 +494,8 @@ public final class Directory {
         }
     }
 
-    private void confirmBy(Stamp stamp) {
+    private void confirmBy(int from, Stamp stamp) {
+        disputes.hear(from, stamp);
         restores.raiseTo(stamp.getRestores());
         vetting.confirmBy(stamp);
         catchUp.hear(stamp);
@@ -494,7 +508,7 @@ public final class Directory {
         if (refuses(from, stamp)) {
             return false;
         }
-        confirmBy(stamp);
+        confirmBy(from, stamp);
         boolean admitted = vetting.admitsToGates(stamp);
         if (!admitted) {
             heartbeatSender.ask(from);

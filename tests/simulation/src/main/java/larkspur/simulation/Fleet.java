@@ -363,8 +363,8 @@ final class Fleet {
         ClusterSettings options = options(FeedSettings.NONE);
         Stream.of(ClusterOption.values())
                 .filter(option -> !option.textIn(options).equals(option.textIn(lastOptions)))
-                .forEach(changed::add);
-        unsent.addAll(changed);
+                .forEach(unsent::add);
+        changed.addAll(unsent);
         lastOptions = options;
         inService().forEach(cluster::kill);
         inService().forEach(cluster::start);
