@@ -26,6 +26,10 @@ and [refunds after one](bugs/bug-refund-after-a-new-region.md).
 - A restored shard that finds none of its fences under one of its names, after a change, stops too. A rehearsal's simulators have none, so `--detached` is exempt.
   My first rule took "no fence anywhere" for a rehearsal. That is also what a shard sees whose only region was left out by mistake.
 
+At first a group stored the list only when a term began at cluster version 5. A model tester found that a new or newly raised cluster then had none. From three regions to four, a shard
+that kept the same two stayed open, and after a restore 12 of 120 orders read `charge: failed` and were charged again by their replay. The list is now stored at any version, since 0.4.0 ignores it.
+A cluster that goes back to 0.4.0 and changes its regions there needs one more `recover` when it upgrades again.
+
 The Spin models have one region for each provider, and were not extended. The rules at each region are unchanged.
 
 ## What is left

@@ -24,7 +24,6 @@ import larkspur.engine.transactions.GroupStore;
 import larkspur.engine.transactions.Header;
 import larkspur.engine.transactions.NodeContext;
 import larkspur.engine.transactions.StoreId;
-import larkspur.platform.Releases;
 import larkspur.replication.GroupId;
 import larkspur.replication.Store;
 
@@ -68,10 +67,7 @@ final class GroupRuntime implements Store.Leader {
                 world.loop(),
                 world.random(),
                 world.lineage(),
-                new RegionList(
-                        regionsOf(providers, Provider::regions),
-                        regionsOf(providers, Provider::allRegions),
-                        world.clusterVersion().getAsInt() >= Releases.VERSION_5),
+                new RegionList(regionsOf(providers, Provider::regions), regionsOf(providers, Provider::allRegions)),
                 hasData);
         this.group =
                 new GroupStore(store, fence, () -> setups.getFirst().share().stores(), local::drain);

@@ -12,6 +12,7 @@ import larkspur.load.v1.Exchange;
 import larkspur.load.v1.SeenOrder;
 import larkspur.spi.v1.RecoveryReport;
 import larkspur.testkit.SimulatedCluster;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -120,6 +121,19 @@ class RegionChangeTest {
         });
     }
 
+    /** Shard 0 calls the first two regions under both lists, but the boundary between them moves. */
+    @Test
+    void aShardThatKeepsItsRegionsNoticesAFourthThoughItHasHadOnlyItsFirstLeader() {
+        run(Layout.TWO_SHARDS, 3, shop -> {
+            List<Exchange> placed = new ArrayList<>(finished(shop));
+            placed.addAll(finished(shop));
+            change(shop, 0, 1, 2, 3);
+
+            assertThat(shop.world.story.counts().get("shards recovered")).isEqualTo(2);
+            assertChargedOnceAndRefundable(shop, placed);
+        });
+    }
+
     private static void assertStaysClosed(Shop shop, Backups.Copy copy) {
         shop.world.backups.restore(copy);
         shop.idle(30);
@@ -160,6 +174,10 @@ class RegionChangeTest {
     }
 
     private static void run(Layout layout, Consumer<Shop> script) {
+        run(layout, 2, script);
+    }
+
+    private static void run(Layout layout, int regions, Consumer<Shop> script) {
         boolean apart = layout == Layout.SERVICES_APART;
         Plan plan = Plan.scripted(
                         Collections.nCopies(apart ? 6 : 3, ""),
@@ -170,7 +188,7 @@ class RegionChangeTest {
                         SimulatedCluster.SMALL,
                         41)
                 .with(apart ? Map.of("intake", List.of(0, 1, 2), "payment", List.of(3, 4, 5)) : Map.of(), List.of())
-                .with(new Plan.Regions(2, 2));
+                .with(new Plan.Regions(regions, regions));
         Shop.run(plan, Plant.NONE, script);
     }
 }

@@ -6,9 +6,8 @@ import java.util.List;
  * The regions of a group's providers, as this node lists them.
  *
  * @param called those that have the group's customers now
- * @param mayStore whether the cluster's version lets the group store the list
  */
-public record RegionList(List<Region> called, List<Region> all, boolean mayStore) {
+public record RegionList(List<Region> called, List<Region> all) {
     List<String> names() {
         return all.stream().map(Region::name).toList();
     }
@@ -19,6 +18,6 @@ public record RegionList(List<Region> called, List<Region> all, boolean mayStore
 
     /** While each provider has one region, a customer can't move without a change in the regions that the group calls. */
     List<String> toStore() {
-        return mayStore && all.stream().anyMatch(region -> region.number() > 0) ? names() : List.of();
+        return all.stream().anyMatch(region -> region.number() > 0) ? names() : List.of();
     }
 }

@@ -65,7 +65,7 @@ class OutageTimerTest {
                 loop,
                 world.random(),
                 world.lineage(),
-                new RegionList(List.of(), List.of(), true),
+                new RegionList(List.of(), List.of()),
                 false);
         Caller caller = answering(Caller.class, Map.of("number", () -> 0, "layout", Optional::empty));
         ServiceStore store = new ServiceStore(
