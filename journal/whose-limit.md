@@ -26,6 +26,17 @@ All figures are from the gate's test model.
 Starting apart raised the peak that 3 to 24 nodes offer a returning provider by about 5%. Of 80 such runs, 4 collapsed the provider, against 8 with the old gate.
 Nearly all of those had 6 nodes and a provider that takes 30 calls a second, which is less than the gates' first rate. That is open.
 
+## Strays
+
+A model tester broke the first fix. Beside 600 throttled refunds, 2% of the other calls got a 429 at random. Each such stray tied its operation to the refunds' rate, and 1,348 of 1,600 orders were left pending.
+
+| Try | Result |
+|---|---|
+| An operation joins only if it loses half as much as the worst, counted over 30 calls | Ten cases of `CapacityTest` failed. 429s come in bursts, so under one shared limit the parts differ widely for a moment |
+| The same, counted over three seconds | A provider that counts by the calendar second was only 71% used |
+| **An operation has a limit of its own once it has lost over a quarter of its calls for 3 s.** The 429s of an operation that loses under a fifth as much then lower no rate | Built. The longest wait of an authorization at 40 orders a second fell from 45 s to 0.6 s |
+| The same, but those 429s lower the operation's own rate | A rate that had just branched off had no traffic to go by, and fell to almost nothing |
+
 ## What is left
 
-Two operations that each have a limit of their own share one rate, so the tighter limit slows the other operation too. In a fleet of over 50 nodes all operations share the rate after an outage, until each has shown that it is spared.
+Two operations that each have a limit of their own share one rate, so the tighter limit slows the other operation too. In a fleet of over 50 nodes all operations share the rate after an outage, until each has shown that it is spared, and strays are not told apart.

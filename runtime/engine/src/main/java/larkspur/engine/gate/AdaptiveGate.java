@@ -1,7 +1,9 @@
 package larkspur.engine.gate;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -43,6 +45,7 @@ public final class AdaptiveGate implements Gate {
     private final LongSupplier clock;
     private final Probes probes;
     private final Rate shared;
+    private final List<Pace> paces = new ArrayList<>();
     private final Turns turns = new Turns();
     private final Turns urgentTurns = new Turns();
     private final Turns priorities = new Turns();
@@ -91,7 +94,7 @@ public final class AdaptiveGate implements Gate {
         private final Throttling throttling = new Throttling();
         private final FailingKind failingKind = new FailingKind();
         private final ThrottledKind throttledKind = new ThrottledKind();
-        private final Pace pace = new Pace(shared);
+        private final Pace pace = new Pace(shared, paces);
         private final Room.Holder holder = new Room.Holder();
         private final RetryShare otherRetries = new RetryShare();
         private final RetryShare failingKindsRetries = new RetryShare();
@@ -112,6 +115,7 @@ public final class AdaptiveGate implements Gate {
         private int scouts;
 
         Operation(String name) {
+            paces.add(pace);
             this.health = new HealthCheck(then -> endpoint.checkHealth(name, then), clock, this::passedCheck);
             this.silence = new OutageDetector(health::vouches, probes::hurry);
         }
@@ -331,7 +335,7 @@ public final class AdaptiveGate implements Gate {
                 switch (result) {
                     case ANSWERED -> {
                         answeredAt = now;
-                        pace.answered();
+                        pace.answered(now);
                         throttling.answered(throttles, sentAt, now);
                         failingKind.answered(traits, now);
                         throttledKind.answered(traits, now);
@@ -367,8 +371,10 @@ public final class AdaptiveGate implements Gate {
             private void slowDown(long now) {
                 Rate kinds = throttledKind.throttled(traits, pace.rate(now), now);
                 if (!isThrottledByItself(now)) {
-                    Rate exceeded = kinds == null ? pace.join(now) : kinds;
-                    exceeded.throttled(slot, requests, throttling.isUndecided(now), now);
+                    Rate exceeded = kinds == null ? pace.throttled(now) : kinds;
+                    if (exceeded != null) {
+                        exceeded.throttled(slot, requests, throttling.isUndecided(now), now);
+                    }
                     if (kinds != null) {
                         pace.rate(now).refund(slot, requests);
                     }

@@ -1,5 +1,6 @@
 package larkspur.engine.gate;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,20 +15,24 @@ final class Pace {
     private static final long NANOS_TO_LEAVE = 3_000_000_000L;
 
     private final Rate shared;
+    private final List<Pace> all;
+    private final ThrottledPart part = new ThrottledPart();
     private @Nullable Rate own;
     private long joinedAt = -1;
 
     /** The chance that all its calls since the last 429 would have passed the limit that the others meet. */
     private double chance = 1;
 
-    Pace(Rate shared) {
+    /** @param all those of the provider's operations */
+    Pace(Rate shared, List<Pace> all) {
+        this.all = all;
         this.shared = shared;
     }
 
     Rate rate(long now) {
         if (own == null && shared.wasOpenAfter(joinedAt, now)) {
             own = shared.branch(Double.POSITIVE_INFINITY, now);
-        } else if (own == null && isSpared()) {
+        } else if (own == null && (isSpared() || meetsOnlyStrays(now))) {
             own = shared.branch(shared.limit(now), now);
         }
         if (own != null && shared.wasThrottledAfter(now - NANOS_TO_LEAVE)) {
@@ -52,7 +57,20 @@ final class Pace {
         return shared;
     }
 
-    void answered() {
+    /** Returns the rate that the caller is to lower, or null if the 429 is a stray. */
+    @Nullable
+    Rate throttled(long now) {
+        part.throttled(now);
+        return meetsOnlyStrays(now) ? null : join(now);
+    }
+
+    /** A node with a call or two a second has too few to compare. */
+    private boolean meetsOnlyStrays(long now) {
+        return !shared.restartsSparse() && all.stream().anyMatch(other -> other.part.isLimitedApartFrom(part, now));
+    }
+
+    void answered(long now) {
+        part.answered(now);
         if (own == null && chance >= UNLIKELY) {
             chance *= 1 - shared.throttledPart();
         }

@@ -54,6 +54,9 @@ final class ModelProvider implements Gate.Endpoint {
     int collapses;
     long requests;
 
+    /** The part of all calls that get a 429 whatever the rate. */
+    double strays;
+
     /** Calls a second, for operations that are limited apart from the others. */
     final Map<Op, Double> ownLimits = new EnumMap<>(Op.class);
 
@@ -111,7 +114,7 @@ final class ModelProvider implements Gate.Endpoint {
         offered[time.second()]++;
         Fault fault = time.second() < collapsedUntil ? Fault.REFUSE : faults.of(op, luck);
         offeredOf.merge(op, 1, Integer::sum);
-        if (tokens < 1 || ownTokens.getOrDefault(op, 1.0) < 1) {
+        if (tokens < 1 || ownTokens.getOrDefault(op, 1.0) < 1 || (strays > 0 && random.nextDouble() < strays)) {
             time.after(refusalMillis, () -> reply.accept(Result.THROTTLED));
             return;
         }

@@ -78,6 +78,21 @@ class StarvationTest {
     }
 
     @ParameterizedTest
+    @CsvSource({"40, 0.02", "100, 0.003", "1000, 0.02"})
+    void aStray429DoesNotTieAnOperationToAnothersLimit(int ordersPerSecond, double strays) {
+        Model model = Model.payment(3, ordersPerSecond).run(5);
+        model.provider.strays = strays;
+        model.provider.ownLimits.put(Op.VOID, 5.0);
+        addVoids(model, 1000);
+        model.run(20).takeLongestWaitMillis(model.stations());
+
+        model.run(60);
+
+        assertThat(model.takeLongestWaitMillis(model.stations(Op.AUTHORIZE))).isLessThan(2000);
+        assertThat(model.takeLongestWaitMillis(model.stations(Op.CAPTURE))).isLessThan(2000);
+    }
+
+    @ParameterizedTest
     @ValueSource(ints = {30, 2000})
     void followUpsNeverTakeAllOfASharedLimit(int capacity) {
         Model model = Model.payment(3, capacity);
