@@ -12,4 +12,7 @@
 **Tests.** `StripeAdapterTest.aConfirmationThatIsStillRunningAtItsLookUpKeepsItsHold`. Two tests had demanded the cancellation. Each is now a pair, with the old demand made of a void:
 `aConfirmationInDoubtIsFinishedByItsLookUp` and `aConfirmationInDoubtThatIsVoidedCanNeverHold`, and `aCallThatALookUpOvertakesHoldsOnlyWhatThatLookUpReported` and `aCallThatAVoidOvertakesHoldsNothing`.
 
+**What the fix broke.** A model tester had every confirmation of one card get 500. Its look-up then failed for good, and kept a restored shard closed. Such an intent is now cancelled too, as `aKeyIsClosedThoughEveryConfirmationOfItsCardFails` shows.
+A confirmation that is never answered at all still keeps its key open.
+
 **Cost.** If a confirmation never reached Stripe and its order is cancelled meanwhile, the look-up can make the hold that the void then releases.

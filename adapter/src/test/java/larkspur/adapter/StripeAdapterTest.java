@@ -282,6 +282,14 @@ class StripeAdapterTest {
     }
 
     @Test
+    void aKeyIsClosedThoughEveryConfirmationOfItsCardFails() {
+        stripe.refuse("confirm", 500);
+        authorize();
+        assertThat(adapter.closeKey("hold")).isEqualTo("closed");
+        assertThat(money()).isEqualTo(NONE);
+    }
+
+    @Test
     void aSlowLookUpDoesNotCancelTheHoldThatAnotherProcessHasReported() {
         stripe.failNext("confirm", Fault.LATE_REQUEST);
         authorize();

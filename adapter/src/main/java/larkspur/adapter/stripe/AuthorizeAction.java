@@ -86,7 +86,21 @@ record AuthorizeAction(Intents intents, Account account, Refusals refusals) impl
     public Optional<Verdict> settle(Plan plan) throws ProviderFailure {
         PaymentIntent intent = intents.read(plan);
         return verdictOf(
-                intent.getStatus().equals("requires_confirmation") ? intents.change(plan, this::confirm) : intent);
+                intent.getStatus().equals("requires_confirmation")
+                        ? intents.change(plan, _ -> confirmAgain(intent))
+                        : intent);
+    }
+
+    /** An intent on which Stripe errs is left as it was, to be called off. Otherwise one such card could keep its key open for good. */
+    private PaymentIntent confirmAgain(PaymentIntent intent) throws StripeException {
+        try {
+            return confirm(intent.getId());
+        } catch (StripeException e) {
+            if (Failures.statusOf(e) < 500) {
+                throw e;
+            }
+            return intent;
+        }
     }
 
     @Override
