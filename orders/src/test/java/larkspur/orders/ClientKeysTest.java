@@ -32,9 +32,11 @@ import larkspur.spi.Bytes;
 import larkspur.spi.Cell;
 import larkspur.spi.Message;
 import larkspur.spi.Table;
+import larkspur.testkit.KnownFailure;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** How long a client's idempotency key lasts. */
 class ClientKeysTest {
@@ -139,6 +141,32 @@ class ClientKeysTest {
         assertThat(bench.place("key").getId()).isEqualTo(order.getId());
         assertThat(ORDERS.get(bench.intake, keyOf(order)).getKeyDigest().size()).isEqualTo(14);
         assertThat(rowsOf('f')).isZero();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A key is forgotten a window after its order was archived",
+            withExceptions = KnownFailure.class)
+    void aKeyLastsForAsLongAsItsOrderCanBeRead() {
+        Order order = finish("key");
+        archive(order);
+        assertLeadsToArchive("key", order);
+        passWindows(3);
+
+        KnownFailure.of(() -> assertLeadsToArchive("key", order));
+    }
+
+    @Test
+    @ExpectedToFail(value = "Its first bytes are read as a time", withExceptions = KnownFailure.class)
+    void aNewKeyIsTakenThoughItIsAHashThatLooksLikeAnOldDatedKey() {
+        archive(finish("dropped"));
+        passDays(3);
+
+        // The first half of the SHA-256 of "basket-21473".
+        Reply reply = bench.place("ada", "01393d2d-1bdf-7baf-b4c3-56af7cf303ac", "tok");
+
+        KnownFailure.of(() -> assertThat(reply.getRefusal()).isNotEqualTo(Refusal.KEY_EXPIRED));
+        assertThat(reply.hasOrder()).isTrue();
     }
 
     @Test

@@ -203,6 +203,16 @@ class IdentityTest {
         assertThat(town.directory(0).doubt()).isEmpty();
     }
 
+    @Test
+    @ExpectedToFail(
+            value = "It knows only the founders, and the others can't tell it from another cluster's empty founder",
+            withExceptions = KnownFailure.class)
+    void aDrainedFounderOnAnEmptyDiskLearnsItsClusterWhileNoOtherFounderRuns() {
+        Town town = drainedFounderOnAnEmptyDiskWithout(List.of(1, 2));
+        KnownFailure.of(() -> assertThat(clusterOf(town, 0)).isEqualTo(clusterOf(town, 3)));
+        assertThat(town.directory(0).doubt()).isEmpty();
+    }
+
     /** The others can't tell it from another cluster's empty founder. They need nothing of it, not even to change the settings. */
     @Test
     void whileNoOtherFounderRunsItStaysOutUntilItJoins() {

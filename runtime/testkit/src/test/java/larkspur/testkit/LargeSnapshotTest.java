@@ -13,6 +13,7 @@ import larkspur.replication.v1.Envelope;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A snapshot's work grows with the store, so none of it may run against a fixed time. Slow threads stand in for size. */
 class LargeSnapshotTest {
@@ -23,6 +24,9 @@ class LargeSnapshotTest {
 
     /** What the link into node 2 carries in a second, if that is limited. */
     private long linkBytes;
+
+    /** For a link so slow that the clerks' writes alone would fill it. */
+    private boolean onlyChunksCount;
 
     private long chunkBytes;
 
@@ -55,12 +59,13 @@ class LargeSnapshotTest {
         Loop loop = machine.loop();
         long[] freeAtNanos = {loop.nanoTime()};
         return (to, topic, message) -> {
-            chunkBytes +=
+            int chunk =
                     message instanceof Envelope sent ? sent.getChunk().getData().size() : 0;
+            chunkBytes += chunk;
             if (linkBytes == 0 || to != 2) {
                 return message;
             }
-            long crossingNanos = message.getSerializedSize() * 1_000_000_000L / linkBytes;
+            long crossingNanos = (onlyChunksCount ? chunk : message.getSerializedSize()) * 1_000_000_000L / linkBytes;
             freeAtNanos[0] = Math.max(freeAtNanos[0], loop.nanoTime()) + crossingNanos;
             loop.schedule(
                     Duration.ofNanos(freeAtNanos[0] - loop.nanoTime()),
@@ -118,6 +123,31 @@ class LargeSnapshotTest {
         linkBytes = 150 << 10;
         wipeAndAwaitHalf(office);
         assertNothingIsFetchedTwice(office, () -> {});
+    }
+
+    @Test
+    void aVerySlowLinkCarriesASnapshotInSmallChunks() {
+        assertThat(isRebuiltOverAVerySlowLink(8 << 10)).isTrue();
+    }
+
+    @Test
+    @ExpectedToFail(value = "A chunk takes this link longer than the reader waits", withExceptions = KnownFailure.class)
+    void aVerySlowLinkCarriesASnapshotInChunksOfTheUsualSize() {
+        boolean rebuilt = isRebuiltOverAVerySlowLink(Limits.PRODUCTION.chunkBytes());
+
+        KnownFailure.of(() -> assertThat(rebuilt).isTrue());
+    }
+
+    /** It has four times as long as the rows take to cross. */
+    private boolean isRebuiltOverAVerySlowLink(int chunkSize) {
+        Office office = running(new Limits(1 << 20, 32, 64 << 20, Duration.ofSeconds(60), chunkSize, 48 << 20), 70);
+        linkBytes = 8 << 10;
+        onlyChunksCount = true;
+        office.cluster.kill(2);
+        office.cluster.disk(2).wipe();
+        office.cluster.start(2);
+        office.run(4.0 * rowBytes(office) / linkBytes);
+        return office.isReady(2);
     }
 
     private void assertNothingIsFetchedTwice(Office office, Runnable mend) {

@@ -674,7 +674,7 @@ class ArchiveTest {
         assertThat(run.failures()).singleElement().asString().endsWith("was looked up with no call in doubt");
     }
 
-    private static Exchange archiveAnOrder(Shop shop) {
+    static Exchange archiveAnOrder(Shop shop) {
         archiveAfter(shop, Optional.of(AGE));
         Exchange old = placeOrders(shop, 1).getFirst();
         awaitOrdersOnNodes(shop, 0);

@@ -7,10 +7,13 @@ import java.time.Duration;
 import java.time.temporal.ChronoUnit;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import larkspur.api.Topology;
 import larkspur.archive.StoreAddress;
 import larkspur.backup.BackupSettings;
 import larkspur.backup.Restore;
@@ -18,10 +21,12 @@ import larkspur.directory.Directory;
 import larkspur.directory.GroupPlacements;
 import larkspur.load.v1.Exchange;
 import larkspur.platform.Buckets;
+import larkspur.testkit.KnownFailure;
 import larkspur.testkit.SimulatedNetwork.Conditions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Both bounds of the limit, on 24 shards with payment down. {@link Closing} holds every run to the upper one. */
 class BacklogLimitTest {
@@ -122,6 +127,24 @@ class BacklogLimitTest {
     }
 
     @Test
+    @ExpectedToFail(value = "Only the borrower can hand a loan back", withExceptions = KnownFailure.class)
+    void aBorrowerThatGoesDownInTheOutageLeavesTheOtherShardsTheirShares() {
+        AtomicLong accepted = new AtomicLong();
+        run(6, world -> {
+            sell(world, SECONDS_TO_FILL / 2, 1);
+            int borrower = Buckets.shardOf(Buckets.of(world.shoppers.customers().getFirst()), SHARDS);
+            List<Integer> down = GroupPlacements.nodesOf(
+                    world.fleet.newestMap().groupPlacement(world.plan.groupOf("intake", borrower)));
+            down.forEach(world.fleet.cluster()::kill);
+
+            accepted.set(beforeTheFirstRefusal(sell(world, 4 * SECONDS_TO_FILL, 0)));
+            down.forEach(world.fleet::startIfDead);
+        });
+
+        KnownFailure.of(() -> assertThat(accepted).hasValueGreaterThan(LIMIT / 2 * 9 / 10));
+    }
+
+    @Test
     void lostAndRepeatedLoansNeitherMakeNorLoseAllowance() {
         run(3, world -> {
             world.simulation.network().set(Conditions.ROUGH);
@@ -206,6 +229,24 @@ class BacklogLimitTest {
     }
 
     @Test
+    @ExpectedToFail(
+            value = "The other shards keep some allowance until they are asked for it",
+            withExceptions = KnownFailure.class)
+    void aLimitThatIsLoweredToTheBacklogHoldsAtOnce() {
+        long backlog = BeyondARestoreTest.outcome(plan(3, 100 * LIMIT), Plant.NONE, shop -> {
+            shop.takeDown(PAYMENT);
+            sell(shop.world, SECONDS_TO_FILL, 1);
+            assertThat(FeedTest.change(shop, Map.of("backlog_limit", Integer.toString(LIMIT))))
+                    .isEqualTo(new Topology.Done());
+
+            sell(shop.world, 1, 0);
+            return moving(shop.world);
+        });
+
+        KnownFailure.of(() -> assertThat(backlog).isLessThanOrEqualTo(LIMIT));
+    }
+
+    @Test
     void aLimitThatIsLoweredUnderTheBacklogTakesNoOrderAndShowsWhatIsStillInForce() {
         run(3, 100 * LIMIT, world -> {
             sell(world, SECONDS_TO_FILL + 5, 0.5);
@@ -284,8 +325,8 @@ class BacklogLimitTest {
         run(nodes, LIMIT, script);
     }
 
-    private static void run(int nodes, int limit, Consumer<World> script) {
-        Plan plan = Plan.scripted(
+    private static Plan plan(int nodes, int limit) {
+        return Plan.scripted(
                 Collections.nCopies(nodes, ""),
                 SHARDS,
                 limit,
@@ -293,7 +334,10 @@ class BacklogLimitTest {
                 Duration.ofSeconds(1),
                 Plan.SMALL_LOG,
                 500);
-        SeedsTest.assertPassed(Run.of(1, plan, Plant.NONE, world -> {
+    }
+
+    private static void run(int nodes, int limit, Consumer<World> script) {
+        SeedsTest.assertPassed(Run.of(1, plan(nodes, limit), Plant.NONE, world -> {
             world.providers.put(PAYMENT, "faults", "[{'fault':'refuse'}]");
             world.simulation.runFor(Duration.ofSeconds(5));
             script.accept(world);

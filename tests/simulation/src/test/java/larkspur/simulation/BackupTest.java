@@ -27,6 +27,7 @@ import larkspur.load.v1.SeenOrder;
 import larkspur.replication.Stores;
 import larkspur.simulation.BackupStore.Trouble;
 import larkspur.simulators.Provider;
+import larkspur.testkit.KnownFailure;
 import larkspur.testkit.SimulatedDisk;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -34,10 +35,12 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The continuous backup, in clusters that lose every disk. Each run ends with a judgement of every promise. */
 class BackupTest {
     private static final Duration WEEK = Duration.ofDays(7);
+    private static final Plan ONE_SHARD = Shop.small(Duration.ofSeconds(5), Duration.ofSeconds(1), 2000);
 
     enum Layout {
         TOGETHER,
@@ -251,6 +254,37 @@ class BackupTest {
             assertThat(files).containsOnlyKeys(old.keySet());
             files.putAll(mounted);
         });
+    }
+
+    @Test
+    @ExpectedToFail(value = "A shard commits only the start of each chain", withExceptions = KnownFailure.class)
+    void aRecentCopyOfTheStoreUnderItsMountPointIsNotWrittenTo() {
+        List<Exchange> placings = BeyondARestoreTest.outcome(ONE_SHARD, Plant.NONE, shop -> {
+            loseTheNewestFiles(shop);
+            return shop.sell(8);
+        });
+
+        assertThat(placings).isNotEmpty();
+        KnownFailure.of(() -> assertThat(placings).map(Exchange::getHttpStatus).doesNotContain(202));
+    }
+
+    @Test
+    @ExpectedToFail(value = "Nothing names a chain's last segment", withExceptions = KnownFailure.class)
+    void aBackupThatHasLostItsNewestFilesIsRefused() {
+        Shop shop = new Shop(new World(1, ONE_SHARD, Plant.NONE));
+        shop.awaitNodes();
+        loseTheNewestFiles(shop);
+
+        KnownFailure.of(() -> assertThatThrownBy(() -> shop.world.backups.fromStore(Restore.Choice.LATEST)));
+    }
+
+    /** They held orders whose 202 had waited for them. */
+    private static void loseTheNewestFiles(Shop shop) {
+        turnOn(shop, WEEK, true);
+        Set<String> earlier = Set.copyOf(shop.world.backupStore.files().keySet());
+        shop.place(5);
+        shop.idle(5);
+        assertThat(shop.world.backupStore.files().keySet().retainAll(earlier)).isTrue();
     }
 
     @Test

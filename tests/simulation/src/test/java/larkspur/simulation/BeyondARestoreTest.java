@@ -97,6 +97,23 @@ class BeyondARestoreTest {
         });
     }
 
+    @Test
+    @ExpectedToFail(
+            value = "The providers can't tell which of the two is the copy",
+            withExceptions = KnownFailure.class)
+    void aTwinDoesNotShutOutAClusterThatHasBeenIdleSinceTheCopy() {
+        int closed = outcome(SMALL, Plant.NONE, shop -> {
+            shop.world.recoveries.stayAway();
+            shop.world.clients.shareWith(shop.world.backups.startTwin(shop.world.backups.take(), false), 0);
+            shop.idle(10);
+            shop.place(1);
+            shop.idle(5);
+            return shop.world.fleet.closures().closedShards().size();
+        });
+
+        KnownFailure.of(() -> assertThat(closed).isZero());
+    }
+
     /** Payment is down for the twin, so it never learns of the decline. */
     @Test
     void aRecoveryRaisesASettledOrdersVersionAboveWhatATwinHasShown() {
@@ -125,10 +142,22 @@ class BeyondARestoreTest {
         });
     }
 
-    /** The twin has payment's fence, and the cluster still has the warehouse's. */
     @Test
     void theClusterMayBookWhatItsTwinHasCancelledButCannotChargeForIt() {
-        run(shop -> {
+        assertThat(executedAfterATwinsCancellation()).contains("book", "unbook").doesNotContain("capture");
+    }
+
+    @Test
+    @ExpectedToFail(value = "Each provider has a fence of its own", withExceptions = KnownFailure.class)
+    void theClusterBooksNothingThatItsTwinHasCancelled() {
+        List<String> executed = executedAfterATwinsCancellation();
+
+        KnownFailure.of(() -> assertThat(executed).doesNotContain("book"));
+    }
+
+    /** The twin has payment's fence, and the cluster still has the warehouse's. */
+    private static List<String> executedAfterATwinsCancellation() {
+        return Shop.outcome(SMALL, Plant.NONE, shop -> {
             SeenOrder order = shop.placeHeldUpBy("refuse reserve");
             RestoreTest.awaitStuck(shop, order);
             shop.fail("refuse void");
@@ -147,8 +176,8 @@ class BeyondARestoreTest {
             shop.awaitRecovery();
             shop.awaitRest();
 
-            assertThat(shop.executed()).contains("book", "unbook").doesNotContain("capture");
             assertThat(shop.read(order).getStatus()).isEqualTo("cancelled");
+            return shop.executed();
         });
     }
 

@@ -14,6 +14,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -24,10 +25,12 @@ import larkspur.load.v1.Exchange;
 import larkspur.load.v1.SeenOrder;
 import larkspur.platform.Disk;
 import larkspur.simulators.Provider;
+import larkspur.testkit.KnownFailure;
 import larkspur.testkit.SimulatedDisk;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
 /** Erasure in the API, the logs and the archive. The simulated rows have no files, so {@code ErasureIT} reads those. */
@@ -106,6 +109,39 @@ class ErasureTest {
         });
     }
 
+    /** A check's retry comes at a random time, so this takes several orders. */
+    @Test
+    @ExpectedToFail(value = "A check has its own copy of the basket", withExceptions = KnownFailure.class)
+    void noStockCheckSendsMetadataAfterTheErasure() {
+        List<String> sentAfterwards = new ArrayList<>();
+        run(shop -> {
+            Providers providers = shop.world.providers;
+            providers.put(Provider.WAREHOUSE, "stock/GONE", "{'units':0}");
+            buyWhatIsGone(shop, KEPT);
+            shop.awaitRest();
+            shop.fail("refuse check");
+            for (int round = 0; round < 20; round++) {
+                shop.intervene("cancel", buyWhatIsGone(shop, ERASED));
+                shop.world.simulation.runFor(Duration.ofMillis(50));
+                assertThat(erase(shop, ERASED).getHttpStatus()).isEqualTo(202);
+                int before = providers.get(Provider.WAREHOUSE, "ledger").size();
+                shop.idle(1);
+                providers.get(Provider.WAREHOUSE, "ledger").stream()
+                        .skip(before)
+                        .forEach(sentAfterwards::add);
+            }
+            shop.heal();
+        });
+
+        KnownFailure.of(() -> assertThat(sentAfterwards).noneMatch(call -> call.contains(secretOf(ERASED))));
+    }
+
+    private static SeenOrder buyWhatIsGone(Shop shop, String customer) {
+        Exchange.Builder order = orderWithSecrets(shop, customer);
+        order.getPlaceBuilder().getContentsBuilder().getLinesBuilder(0).setSku("GONE");
+        return shop.ask(order).getOrders(0);
+    }
+
     @Test
     void newsOfAnUndoThatOutlastedTheErasureBringsNothingBack() {
         run(shop -> {
@@ -130,6 +166,30 @@ class ErasureTest {
             assertThat(shop.executed()).contains("release");
             assertThat(shop.world.fleet.leaders().rowsWith(secretOf(ERASED))).isEmpty();
         });
+    }
+
+    @Test
+    @ExpectedToFail(value = "It stays until payment is back", withExceptions = KnownFailure.class)
+    void anOrderThatWasCancelledInAnOutageLeavesTheLogsWhilePaymentIsStillDown() {
+        AtomicBoolean inALog = new AtomicBoolean();
+        run(shop -> {
+            shop.takeDown(Provider.PAYMENT);
+            SeenOrder order = place(shop, ERASED, 1).getFirst().getOrders(0);
+            shop.idle(3);
+            shop.intervene("cancel", order);
+            shop.idle(10);
+            assertThat(erase(shop, ERASED).getHttpStatus()).isEqualTo(202);
+            shop.idle(2 * WITHIN_SECONDS);
+            inALog.set(logText(shop).contains(secretOf(ERASED)));
+
+            shop.heal();
+            shop.idle(3 * WITHIN_SECONDS);
+            assertThat(logText(shop).contains(secretOf(ERASED)))
+                    .as("once payment is back")
+                    .isFalse();
+        });
+
+        KnownFailure.of(() -> assertThat(inALog).isFalse());
     }
 
     @Test

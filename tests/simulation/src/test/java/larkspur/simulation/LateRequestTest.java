@@ -3,15 +3,22 @@ package larkspur.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.List;
+import java.util.function.Function;
+import java.util.stream.IntStream;
 import larkspur.api.HttpApi;
 import larkspur.client.ApiRequests;
 import larkspur.client.FencingTokens;
 import larkspur.load.Requests;
+import larkspur.load.v1.Exchange;
+import larkspur.load.v1.SeenOrder;
+import larkspur.testkit.KnownFailure;
 import larkspur.testkit.SimulatedProcess;
 import larkspur.transport.HttpRequest;
 import larkspur.transport.HttpResponse;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.json.JsonMapper;
 
 /** Tries that outlive their callers. Node 0 leads the one shard. */
@@ -58,6 +65,34 @@ class LateRequestTest {
         refuse(order);
 
         assertThat(send(1, order).status()).isEqualTo(202);
+    }
+
+    @Test
+    void refundsThatArriveTogetherAreAccepted() {
+        assertThat(statusesOfRefundsAfterRefusals(0)).containsOnly(202);
+    }
+
+    @Test
+    @ExpectedToFail(value = "Keys share the rows that record their refusals", withExceptions = KnownFailure.class)
+    void refundsAreAcceptedJustAfterThoseOfOtherKeysWereRefused() {
+        List<Integer> statuses = statusesOfRefundsAfterRefusals(1000);
+
+        assertThat(statuses).isSubsetOf(202, 503);
+        KnownFailure.of(() -> assertThat(statuses).containsOnly(202));
+    }
+
+    private List<Integer> statusesOfRefundsAfterRefusals(int refusals) {
+        SeenOrder charged = new Shop(world).placeHeldUpBy();
+        assertThat(refundTogether(charged, refusals, charged.getTotal() + 1)).allMatch(status -> status == 409);
+        return refundTogether(charged, 20, 1);
+    }
+
+    private List<Integer> refundTogether(SeenOrder charged, int refunds, long amount) {
+        List<HeldRequest> sent = IntStream.range(0, refunds)
+                .mapToObj(number -> Clients.refunding(charged, amount + "-" + number, amount))
+                .map(refund -> new HeldRequest(world, 0, Requests.toHttp(refund, api)).arrive())
+                .toList();
+        return sent.stream().map(refund -> refund.awaitResponse(LONG).status()).toList();
     }
 
     @Test
@@ -180,6 +215,65 @@ class LateRequestTest {
         FencingTokens tokens = new FencingTokens();
         assertThat(tokens.renewFrom(send(1, tokens.addTo(order, 0)), 0)).isTrue();
         assertThat(send(1, tokens.addTo(order, 0)).status()).isEqualTo(202);
+    }
+
+    @Test
+    @ExpectedToFail(value = "Tokens are optional, and it looks like a new try", withExceptions = KnownFailure.class)
+    void aTryWithoutATokenThatAProxyHeldUpMakesNoOrderAfterARefusal() {
+        HeldRequest inTheProxy = new HeldRequest(world, 1, order);
+        refuse(order);
+        inTheProxy.arrive();
+
+        int orders = orders();
+        KnownFailure.of(() -> assertThat(orders).isZero());
+    }
+
+    @Test
+    @ExpectedToFail(value = "The restored shard has forgotten the refusal", withExceptions = KnownFailure.class)
+    void aTryWithATokenMakesNoOrderAfterARefusalAndARestore() {
+        Shop shop = new Shop(world);
+        HttpRequest held = new FencingTokens().addTo(order, 0);
+        Backups.Copy copy = world.backups.take();
+        refuse(held);
+        assertThat(send(1, held).text()).contains("stale_token");
+
+        shop.restore(copy);
+        send(1, held);
+
+        int orders = orders();
+        KnownFailure.of(() -> assertThat(orders).isZero());
+    }
+
+    @Test
+    @ExpectedToFail(value = "A refund carries no token of its caller", withExceptions = KnownFailure.class)
+    void aRefundThatAProxyHeldUpPaysNothingAfterARefusal() {
+        SeenOrder seen = afterALateTry(placed -> Clients.refunding(placed, "return", 1));
+
+        KnownFailure.of(() -> assertThat(seen.getAmountRefunded()).isZero());
+    }
+
+    @Test
+    @ExpectedToFail(value = "A shipment carries no token of its caller", withExceptions = KnownFailure.class)
+    void aShipmentThatAProxyHeldUpIsNotAddedAfterARefusal() {
+        SeenOrder seen = afterALateTry(placed -> Clients.shipping(placed, "parcel"));
+
+        KnownFailure.of(() -> assertThat(seen.getShipmentsList()).isEmpty());
+    }
+
+    /** The resend is refused while the order waits for its booking, and the first try arrives once it is charged. */
+    private SeenOrder afterALateTry(Function<SeenOrder, Exchange.Builder> change) {
+        Shop shop = new Shop(world);
+        SeenOrder placed = shop.placeHeldUpBy("refuse book");
+        HttpRequest request = Requests.toHttp(change.apply(placed), api);
+        HeldRequest inTheProxy = new HeldRequest(world, 1, request);
+        assertThat(send(0, request).status()).isEqualTo(409);
+        shop.heal();
+        shop.awaitRest();
+        shop.idle(2);
+
+        inTheProxy.arrive().awaitResponse(LONG);
+        shop.idle(5);
+        return shop.read(placed);
     }
 
     private void awaitNodes() {

@@ -12,12 +12,14 @@ import java.util.stream.IntStream;
 import larkspur.client.ApiRequests;
 import larkspur.load.Requests;
 import larkspur.platform.Buckets;
+import larkspur.testkit.KnownFailure;
 import larkspur.testkit.SimulatedCluster;
 import larkspur.testkit.SimulatedProcess;
 import larkspur.transport.HttpRequest;
 import larkspur.transport.HttpResponse;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -76,6 +78,24 @@ class OperatorActionsTest {
     }
 
     @Test
+    @ExpectedToFail(
+            value = "The shard compares its own clock with the job's start",
+            withExceptions = KnownFailure.class)
+    void aShardThatStartsAJobLateLeavesWhatWasParkedMeanwhileThoughItsClockIsBehind() {
+        stickOneInEachShard();
+        startWithoutShardZero();
+        setClocksBack();
+        List<String> later = stickOneInEachShard();
+
+        post("/v1/cancellations", "{}", "k");
+        idle(5);
+
+        List<String> statuses = later.stream().map(this::statusOf).toList();
+        assertThat(statuses).contains("stuck").isSubsetOf("stuck", "cancelled");
+        KnownFailure.of(() -> assertThat(statuses).containsOnly("stuck"));
+    }
+
+    @Test
     void aJobIsWholeThoughSomeShardsHaveHadAHundredSince() {
         stickOneInEachShard();
         String job = String.valueOf(
@@ -126,6 +146,15 @@ class OperatorActionsTest {
         post(order + "/replay", "", "second");
 
         assertThat(get("/v1/actions").findValuesAsString("verb")).containsExactly("cancel");
+    }
+
+    @Test
+    @ExpectedToFail(value = "Nothing records it as an action", withExceptions = KnownFailure.class)
+    void aRecoveryIsListed() {
+        new Shop(world).restore(world.backups.take());
+
+        List<String> verbs = get("/v1/actions").required("actions").findValuesAsString("verb");
+        KnownFailure.of(() -> assertThat(verbs).contains("recover"));
     }
 
     @Test

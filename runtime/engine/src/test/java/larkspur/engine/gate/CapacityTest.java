@@ -6,10 +6,12 @@ import java.util.List;
 import larkspur.engine.gate.ModelProvider.Fault;
 import larkspur.engine.gate.ModelProvider.Limiter;
 import larkspur.engine.gate.ModelProvider.Op;
+import larkspur.testkit.KnownFailure;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class CapacityTest {
     private static Model returnsAfterOutage(Model model, double capacity) {
@@ -50,6 +52,16 @@ class CapacityTest {
         assertFullButStanding(model, 10);
         assertThat(model.provider.peakOffered(20)).isLessThan(1.6);
         assertThat(model.provider.peakOffered(10)).isLessThan(1.35);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "The gates' first rates add up to several times what it takes",
+            withExceptions = KnownFailure.class)
+    void isNotOverrunThoughItIsTiny() {
+        Model model = returnsAfterOutage(Model.payment(6, 30), 20).run(20);
+
+        KnownFailure.of(() -> assertThat(model.provider.collapses).isZero());
     }
 
     @ParameterizedTest

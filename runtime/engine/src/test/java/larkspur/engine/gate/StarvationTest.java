@@ -8,10 +8,12 @@ import java.util.stream.IntStream;
 import larkspur.engine.gate.Gate.Lane;
 import larkspur.engine.gate.ModelProvider.Fault;
 import larkspur.engine.gate.ModelProvider.Op;
+import larkspur.testkit.KnownFailure;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A batch of one operation's calls must not keep the other operations' calls from the provider. */
 class StarvationTest {
@@ -44,6 +46,22 @@ class StarvationTest {
                 .isLessThan(2 * limit + nodes);
         assertThat((model.provider.servedOf.getOrDefault(Op.VOID, 0) - servedBefore) / 30.0)
                 .isGreaterThanOrEqualTo(0.7 * limit);
+    }
+
+    @Test
+    @ExpectedToFail(value = "All operations that meet 429s share one rate", withExceptions = KnownFailure.class)
+    void aTightLimitOnOneOperationDoesNotSlowAnotherThatHasALooseOne() {
+        Model model = Model.payment(3, 300);
+        model.provider.ownLimits.put(Op.VOID, 5.0);
+        model.provider.ownLimits.put(Op.AUTHORIZE, 200.0);
+        addVoids(model, 1000);
+        model.run(30);
+        long before = model.provider.servedOf.getOrDefault(Op.AUTHORIZE, 0);
+
+        model.run(60);
+
+        double rate = (model.provider.servedOf.getOrDefault(Op.AUTHORIZE, 0) - before) / 60.0;
+        KnownFailure.of(() -> assertThat(rate).isGreaterThan(0.7 * 200));
     }
 
     @ParameterizedTest

@@ -1,0 +1,125 @@
+package larkspur.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.List;
+import larkspur.intake.v1.FeedEvent;
+import larkspur.load.v1.SeenOrder;
+import larkspur.testkit.KnownFailure;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** What no provider hears of, and so no recovery brings back. */
+class UnwitnessedTest {
+    private static final Plan PLAN = Shop.small(Duration.ofMinutes(2), Duration.ofSeconds(1), 4);
+
+    @Test
+    @ExpectedToFail(value = "No provider stores a call that it refuses", withExceptions = KnownFailure.class)
+    void aStuckOrderIsNotPendingAgainAfterARestore() {
+        SeenOrder seen = Shop.outcome(PLAN, Plant.NONE, shop -> {
+            SeenOrder order = shop.read(restoreToBeforeItStuck(shop));
+            shop.heal();
+            return order;
+        });
+
+        KnownFailure.of(() -> assertThat(seen.getStatus()).isNotEqualTo("pending"));
+    }
+
+    @Test
+    @ExpectedToFail(value = "The time comes from its id, which never falls", withExceptions = KnownFailure.class)
+    void aRecoveredOrderKeepsItsTimeThoughTheClocksHadBeenSetBack() {
+        List<String> beforeAndAfter = BeyondARestoreTest.outcome(PLAN, Plant.NONE, shop -> {
+            PLAN.founders().forEach(node -> shop.world.fleet.stepClock(node, 1));
+            shop.place(1);
+            PLAN.founders().forEach(node -> shop.world.fleet.stepClock(node, -1));
+            shop.awaitRest();
+            Backups.Copy copy = shop.world.backups.take();
+            SeenOrder order = shop.placeHeldUpBy();
+            // The simulated shoppers take the clocks' steps out of the times that they read.
+            String path = "/v1/customers/" + order.getCustomer() + "/orders/" + order.getId();
+            String before = shop.get(path).required("accepted_at").asString();
+
+            shop.restore(copy);
+            return List.of(before, shop.get(path).required("accepted_at").asString());
+        });
+
+        KnownFailure.of(() -> assertThat(Instant.parse(beforeAndAfter.getLast()))
+                .isCloseTo(Instant.parse(beforeAndAfter.getFirst()), within(1, ChronoUnit.SECONDS)));
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "The shard doesn't know what it has told since the backup",
+            withExceptions = KnownFailure.class)
+    void aConsumerHearsOnceThatAnOrderIsStuck() {
+        Topic topic = new Topic(1);
+        topic.allowsJumps = true;
+        List<FeedEvent.Kind> heard = Shop.outcome(PLAN, topic, shop -> {
+            topic.standIn(shop.world);
+            SeenOrder order = restoreToBeforeItStuck(shop);
+            shop.idle(200);
+            List<FeedEvent.Kind> kinds = kindsOf(topic, order);
+            shop.heal();
+            return kinds;
+        });
+
+        assertThat(heard).contains(FeedEvent.Kind.ORDER_STUCK);
+        KnownFailure.of(() -> assertThat(heard).containsOnlyOnce(FeedEvent.Kind.ORDER_STUCK));
+    }
+
+    @Test
+    @ExpectedToFail(value = "The event was lost with the basket", withExceptions = KnownFailure.class)
+    void aConsumerHearsThatARecoveredOrderWasPlaced() {
+        Topic topic = new Topic(1);
+        topic.allowsJumps = true;
+        List<FeedEvent.Kind> heard = Shop.outcome(PLAN, topic, shop -> {
+            topic.standIn(shop.world);
+            Backups.Copy copy = shop.world.backups.take();
+            topic.failingShare = 1;
+            SeenOrder order = shop.placeHeldUpBy();
+
+            shop.restore(copy);
+            topic.failingShare = 0;
+            shop.idle(30);
+            return kindsOf(topic, order);
+        });
+
+        assertThat(heard).contains(FeedEvent.Kind.PAYMENT_CAPTURED);
+        KnownFailure.of(() -> assertThat(heard).contains(FeedEvent.Kind.ORDER_PLACED));
+    }
+
+    @Test
+    @ExpectedToFail(value = "No provider is told of an erasure", withExceptions = KnownFailure.class)
+    void anErasureOutlastsARestore() {
+        SeenOrder seen = BeyondARestoreTest.outcome(PLAN, Plant.NONE, shop -> {
+            SeenOrder order = shop.placeHeldUpBy();
+            Backups.Copy copy = shop.world.backups.take();
+            shop.decide(Clients.erasing(order.getCustomer()));
+            assertThat(shop.read(order).getErased()).isTrue();
+
+            shop.restore(copy);
+            return shop.read(order);
+        });
+
+        KnownFailure.of(() -> assertThat(seen.getErased()).isTrue());
+    }
+
+    /** Payment still refuses the order afterwards. */
+    private static SeenOrder restoreToBeforeItStuck(Shop shop) {
+        SeenOrder order = shop.placeHeldUpBy("refuse authorize");
+        Backups.Copy copy = shop.world.backups.take();
+        shop.idle(200);
+        assertThat(shop.read(order).getStatus()).isEqualTo("stuck");
+        shop.world.backups.restore(copy);
+        shop.awaitRecovery();
+        return order;
+    }
+
+    private static List<FeedEvent.Kind> kindsOf(Topic topic, SeenOrder order) {
+        return topic.eventsOf(order).stream().map(FeedEvent::getKind).toList();
+    }
+}
