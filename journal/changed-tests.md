@@ -395,3 +395,20 @@ The same reader checked these later replacements.
 | `verify`: a `check` may lack its metadata after an erasure (3184e732) | Accepted | Five cases show that no other call, time or metadata passes |
 | `NodeOptionsTest`'s number with commas became two tests | Accepted | A number that is not the default now shows that the value is read |
 | `LoadMonitorTest`: a backlog may grow while the loop's delays are long | Accepted | The limit that it asserted was removed on purpose. No fault test's limit changed with it |
+
+## After 0.4.0
+
+Model testers who wrote none of these changes read them, and ran none.
+
+| Change | Verdict | What followed |
+|---|---|---|
+| `check.sh` replaced the passing search with a twin and two lost disks by one with four nodes | Weaker | Both are run now |
+| `StarvationTest` skipped its first 5 s | Weaker | It bounds the waits of those seconds too |
+| `AbsentVoterTest` became `ThirdMemberTest`, where a restart beside a lost node is expected to fail. The benchmark's `absent` fault went | Weaker, by design | [The price of three members](third-member.md#the-price) |
+| `HoldTest.aSurvivorThatLosesPower…` has a learner, since no voter is removed without one | Doubtful | Its author had run it with the record of the commit taken out, and it failed |
+| `logic.test.js` demands an alarm where it demanded an all-clear | As strict | |
+| `LiveSettingsTest` lost the founders' vote, and a test of a joined node | Weaker | A joined node accepts an old key after folders were copied back. The README lists that |
+| The simulation's `Fleet` sent its settings again at every restart of all nodes | Weaker | It sends changed ones once, and again only after copies were put back |
+| `verify` lets a refund that no provider had noted vanish across a recovery | Looser, but sound | |
+| `ArchiveTest.withLookUpWhileOpen` accepts one complaint of the judge | It excuses a look-up that a tester showed to be harmful | Not settled |
+| `ErasedContents`, `ErasureTest`, `CancelAndRefundTest`, `LifecycleIT`, `ArchiveRestoreTest` | Stricter | |

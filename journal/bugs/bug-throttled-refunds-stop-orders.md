@@ -13,4 +13,4 @@ Once calls other than new orders' hold 60% of the connections, an operation that
 
 **Tests.** `StarvationTest`. Nine of its cases were run on the old gate, and all nine failed.
 
-**Cost.** A batch of follow-ups drains up to a quarter slower at a provider that is full. Each call makes a few more comparisons.
+**Cost.** A batch of follow-ups drains up to a quarter slower at a provider that is full. While one operation is throttled, a jump from no orders to 3,000 a second waits up to 2 s in the test model. Each call makes a few more comparisons.

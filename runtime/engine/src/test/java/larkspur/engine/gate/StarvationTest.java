@@ -37,7 +37,9 @@ class StarvationTest {
         model.run(15);
 
         model.ordersPerSecond = ordersPerSecond;
-        model.run(5);
+        // Beside a throttled operation, traffic that begins all at once is let in gradually.
+        assertThat(model.run(5).takeLongestWaitMillis(model.stations(Op.AUTHORIZE)))
+                .isLessThan(ordersPerSecond < 100 ? 100 : 2000);
         long offeredBefore = model.provider.offeredOf.getOrDefault(Op.VOID, 0);
         long servedBefore = model.provider.servedOf.getOrDefault(Op.VOID, 0);
         assertOrdersDoNotWait(model);
