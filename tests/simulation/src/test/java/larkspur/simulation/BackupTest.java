@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -473,6 +474,36 @@ class BackupTest {
             shop.world.recoveries.attend();
             shop.awaitRecovery();
         });
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "The two restores have one id, and only a starting peer's map is checked",
+            withExceptions = KnownFailure.class)
+    void aNodeThatRunsOnThroughASecondRestoreIsKeptOut() throws IOException {
+        Shop shop = new Shop(new World(1, ONE_SHARD, Plant.NONE));
+        Fleet fleet = shop.world.fleet;
+        shop.awaitNodes();
+        turnOn(shop, WEEK, false);
+        fleet.setBackup(BackupSettings.OFF);
+        restore(shop, Restore.Choice.LATEST);
+        SeenOrder later = shop.placeHeldUpBy();
+        shop.world.recoveries.stayAway();
+
+        Backups.Copy second = shop.world.backups.fromStore(Restore.Choice.LATEST);
+        List<Integer> restored = List.of(0, 1);
+        restored.forEach(fleet.cluster()::kill);
+        shop.idle(35);
+        fleet.closures().noteRestore();
+        fleet.leaders().forgetTerms(restored);
+        restored.forEach(node ->
+                fleet.putBack(node, Objects.requireNonNull(second.disks().get(node)), false));
+        restored.forEach(fleet::startIfDead);
+        shop.idle(90);
+
+        int status = shop.readOnce(later).getHttpStatus();
+        assertThat(status).isIn(200, 503);
+        KnownFailure.of(() -> assertThat(status).as("before any recovery").isEqualTo(503));
     }
 
     static Restore.Choice before(Shop shop, Restore.DamageHandler onDamage) {

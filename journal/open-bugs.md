@@ -1,0 +1,85 @@
+# Open bugs, and their tests
+
+The README's [known issues](../README.md#known-issues) describe these bugs. Each test here is marked `@ExpectedToFail`, with `KnownFailure.of` around the one assertion that its bug breaks.
+So the build fails if the test passes, or fails in another way. Whoever fixes a bug removes that mark, its row here and its line in the README.
+
+## Lost orders or money
+
+| Bug | Its test, or why it has none |
+|---|---|
+| K1: snapshots of memory | `BeyondARestoreTest.nodesThatAreResumedFromSnapshotsOfTheirMemoryChargeAKeyOnce`. A planted bug stands for the snapshots |
+| K2: an adapter restored with its fences | `BeyondARestoreTest.noCallIsRepeatedAtAnAdapterThatWasRestoredWithItsFences`. A planted bug stands for the lost rows |
+| K3: a cluster of two nodes | `TwinsTest.twoVotersLoseNothingIfAReplacedProcessAnswersAPeerThatLostItsDisk` |
+| K4: an upgrade on an old log | `UpgradedLogTest.anOldLogThatIsLaterThanEveryCheckpointIsRefused`, `anOldLogBesideStoresThatAreAsOldIsRefused` |
+| K5: old folders under mount points | `IdentityTest.aTrioDoesNotServeFromFoldersThatLieUnderItsMountPoints` |
+| K6: two clusters after a restore | `IdentityTest.restoredNodesServeNothingWhileTheLaterNodesAreOutOfReach` |
+| K7: a forgotten key | `ClientKeysTest.aKeyLastsForAsLongAsItsOrderCanBeRead`, `ArchiveLossTest.aKeyThatIsRepeatedLongAfterItsOrderWasArchivedIsChargedOnce` |
+| K8: an order that a proxy holds up | `LateRequestTest.aTryWithoutATokenThatAProxyHeldUpMakesNoOrderAfterARefusal` |
+| K9: a refund or shipment that a proxy holds up | `LateRequestTest.aRefundThatAProxyHeldUpPaysNothingAfterARefusal`, `aShipmentThatAProxyHeldUpIsNotAddedAfterARefusal` |
+| K12: the backup's newest files | `BackupTest.aBackupThatHasLostItsNewestFilesIsRefused`, `aRecentCopyOfTheStoreUnderItsMountPointIsNotWrittenTo` |
+| K12: no full copy under changing leaders | None yet. It needs a store that takes longer to copy than a term lasts |
+| K13: a clone of the archive, and a lost file | `ArchiveLossTest.aCloneOfTheArchiveThatAllNodesShareIsNotWrittenTo`, `anOrderOutlastsTheLossOfItsFile` |
+| K14: a second copy of the cluster | `BeyondARestoreTest.theClusterBooksNothingThatItsTwinHasCancelled`, `aTwinDoesNotShutOutAClusterThatHasBeenIdleSinceTheCopy`. One key's free and priced orders have no script yet |
+| K15: a booking after its hold | `HoldExpiryTest.aSlowBookingDoesNotExecuteLateAtAWarehouseThatIgnoresItsDeadlineAndRefusesLookUps` |
+| K16: a refund that Stripe holds up | `StripeAdapterTest.aRefundIsPaidOnceIfStripeExecutesItsFirstRequestADayLate` |
+| K17: goods ship unpaid | `CostOfAnOutageTest.goodsThatHaveShippedArePaidForWithoutAReplay` |
+| K70: a restore forgets a refusal | `LateRequestTest.aTryWithATokenMakesNoOrderAfterARefusalAndARestore` |
+| K98, in part: a node that runs through a second restore | `BackupTest.aNodeThatRunsOnThroughASecondRestoreIsKeptOut` |
+| K118: [one service is rolled back](bugs/bug-one-service-rolled-back.md) | `RecoveryTest.anOrderThatIsAcceptedWhileOneServiceIsRolledBackOutlastsTheRemedy` |
+| [Changes of regions that left no mark](former-regions.md#what-is-left) | None yet. They need a cluster that 0.4.0 has run, or a simulated provider that can be replaced |
+| [A mount that changes just before a deletion](archive-only-copy.md) | None yet. The simulated store has no cue at a deletion |
+
+## Wrong answers
+
+| Bug | Its test, or why it has none |
+|---|---|
+| K19: a refund that comes back | `StripeAdapterTest.aRefundThatTheBankSendsBackNoLongerReadsAsRefunded` |
+| K20: a status goes back in a restore | `UnwitnessedTest.aStuckOrderIsNotPendingAgainAfterARestore` |
+| K21: too late an `accepted_at` | `UnwitnessedTest.aRecoveredOrderKeepsItsTimeThoughTheClocksHadBeenSetBack` |
+| K22: the feed after a restore | `UnwitnessedTest.aConsumerHearsOnceThatAnOrderIsStuck`, `aConsumerHearsThatARecoveredOrderWasPlaced` |
+| K23: a hash that looks dated | `ClientKeysTest.aNewKeyIsTakenThoughItIsAHashThatLooksLikeAnOldDatedKey` |
+| K24: attempts without calls | `CostOfAnOutageTest.theAttemptStandsStillWhileItsStepHasNoNodes` |
+| K25: a repeated job takes later orders | `OperatorActionsTest.aShardThatStartsAJobLateLeavesWhatWasParkedMeanwhileThoughItsClockIsBehind` |
+| K46: a lowered limit is passed | `BacklogLimitTest.aLimitThatIsLoweredToTheBacklogHoldsAtOnce` |
+| K104: `verify` blames a sound restore | None yet. It needs real processes: a history does not say what was archived, so in a unit test it looks like a true loss |
+| [A forgotten loan is used during a recovery](bugs/bug-restore-makes-backlog-allowance.md) | None. It was read in the code, and never seen |
+| `recover` is not listed | `OperatorActionsTest.aRecoveryIsListed` |
+| [The console's small faults](bugs/bug-console-all-clear-again.md) | None yet. They need a browser |
+
+## Erased data that stays
+
+| Bug | Its test, or why it has none |
+|---|---|
+| K27, in part: a check in an order's first second | `ErasureTest.noStockCheckSendsMetadataAfterTheErasure` |
+| K28: a restore undoes an erasure | `UnwitnessedTest.anErasureOutlastsARestore`. The other places in which the data stays have none |
+| K80: an address stays in the logs | `ErasureTest.anOrderThatWasCancelledInAnOutageLeavesTheLogsWhilePaymentIsStillDown` |
+| K81, in part: a clock steps while its node is down | `PurgeTest.aClockThatIsSetBackWhileTheNodeIsDownDoesNotPutAPurgeOff` |
+
+## Crashes, hangs and needless refusals
+
+| Bug | Its test, or why it has none |
+|---|---|
+| K34: a refund gets 503 after another's refusal | `LateRequestTest.refundsAreAcceptedJustAfterThoseOfOtherKeysWereRefused`. The 503 during a split has none |
+| K35: a collapse behind nginx | None. It needs a real nginx at 3,000 orders a second |
+| K36: a flood of handshakes | `HandshakesTest.aFloodDoesNotShutOutACallerAtTheSameAddress` |
+| K37: a restart beside a dead peer | `LostDiskTest.aRestartOnASoundDiskWhileAPeerIsDownStopsNothing`, `ThirdMemberTest.theOtherTwoCanCrashInTurn` |
+| K38: no free byte | `NoRoomForTheMapTest.aNodeWithoutAFreeByteOutlastsAChangeOfTheMap` |
+| K39: bad orders with nothing in common | `GateLimitsTest.hangingOrdersWithNothingInCommonLeaveConnectionsForTheOthers` |
+| K40: bad orders on a full disk | `FullDiskTest.badOrdersThatTakeAllTheRoomHoldUpNoOtherWithoutAHealthCheck` |
+| K42: empty nodes wait for an operator | `HoldTest.emptyNodesGoOnThoughAllLostPowerJustAsTheDeadVoterWasRemoved`, `IdentityTest.aDrainedFounderOnAnEmptyDiskLearnsItsClusterWhileNoOtherFounderRuns` |
+| K43: a repair over a very slow link | `LargeSnapshotTest.aVerySlowLinkCarriesASnapshotInChunksOfTheUsualSize`. The joiner that a burst leaves short has none |
+| K44: a power cut during an outage | `CostOfAnOutageTest.aCaptureGoesAheadAfterAPowerCutWhileTheWarehouseIsDown` |
+| K46: a dead shard keeps its loans | `BacklogLimitTest.aBorrowerThatGoesDownInTheOutageLeavesTheOtherShardsTheirShares` |
+| [Voters wait for a dead learner](bugs/bug-voters-wait-for-a-dead-learner.md) | `ThirdMemberTest.threeVotersGoOnAfterAPowerCutWithoutTheirLearner` |
+
+## Delays
+
+| Bug | Its test, or why it has none |
+|---|---|
+| K48 to K50: faults at peak load | None, since simulated nodes never run short of CPU. `bench/fleet`, `bench/sick-node` and `bench/stress` show them |
+| K52: a late 503, and a slow link | None. They were seen only on real processes, where a test of them would be timed |
+| K53: a hold stands behind a hung call | `CostOfAnOutageTest.aCancelledOrdersHoldIsVoidedWhileItsReservationHangs` |
+| K54: a cut-off broker, and a late `stuck` | None. One needs a real Kafka producer's time-outs, and the other 100,000 orders |
+| K55: bursts at a provider | `CostOfAnOutageTest.aNewLeaderDoesNotSendItsCapturesAtAProviderThatIsDown`, `CapacityTest.isNotOverrunThoughItIsTiny`. The fleet of 1,000 nodes has none |
+| [Two limits share one rate](whose-limit.md#what-is-left) | `StarvationTest.aTightLimitOnOneOperationDoesNotSlowAnotherThatHasALooseOne` |
+| [A split steps over deleted rows](bugs/bug-split-after-cancellations-crashes-nodes.md) | None. It costs only CPU time, so a test would be timed |
