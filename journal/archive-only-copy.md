@@ -35,16 +35,18 @@ One gap is left: a mount that changes between the last check of the label and th
 | Fall back to older index files | Nothing says which of them belong together, and a copy may have an index without its orders |
 | Bring the unnamed files' orders back to the nodes | One lost index can name half a million orders |
 | Rebuild whenever an index is missing | An operator who is halfway through copying files back would get short lists in place of 503 |
-| **Rebuild from the files of orders, once for each announcement** | The announcement is the operator's word that these are all the files. It now also works in the same place |
+| Rebuild from the files of orders, once for each announcement | It was built and then undone, as told below |
+| Rebuild, but refuse each order that may be outdated | That is every order up to the loss, so the rebuilt index would serve nothing |
+| Keep a row for each order that was ever recalled, and serve the others from a rebuilt index | It is the way forward for single orders, but needs a new table that grows for ever, and can't cover recalls by 0.4.0. Lists would still fail. There was no time to try it |
+| **Keep a lost index in its place, and archive in front of it** | A reader that reaches the lost index fails, so no outdated copy is shown. A read of one order stops at the first index that has it, so later orders are served. It needs no new format |
 
-A replacement tells its blocks' original offsets and not their lengths. So a rebuilt index may have a length of zero, and an original that is put back is then read whole.
-
-The nodes can't know which orders the lost files held. Their idempotency keys would tell the buckets, but an hour's loss touches every bucket, and every list would fail for good. So lists answer without those orders.
-Nor can they know which copies are outdated, short of a row for each order that was ever recalled. So such a copy is shown, and the providers are asked before it changes.
+The nodes can't know which orders the lost files held, nor which copies are outdated. The rebuild showed such copies all the same, and asked the providers before one changed. I had taken that for safe.
+But a changed copy began a second history of the order, and when the lost files came back, the higher version won. A tester [had 4,998 refunded on a total of 3,998](bugs/bug-outdated-archive-copy-is-changed.md).
+So the orders in a copy that is behind get 503 again, as in 0.4.0, and K110 stays open.
 
 ## On real stores
 
-Three nodes archived 320 orders, split one shard into four, and erased 30 of 40 customers with `erase-within=1m`. The files of 20 later orders were then taken out of the bucket.
+Three nodes archived 320 orders, split one shard into four, and erased 30 of 40 customers with `erase-within=1m`. The files of 20 later orders were then taken out of the bucket. The last two rows were measured with the rebuild that has since been undone.
 
 | | SeaweedFS | MinIO 2024-12-18 |
 |---|---|---|

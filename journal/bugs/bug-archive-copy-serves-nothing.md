@@ -6,8 +6,10 @@
 
 **Cause.** A slice names its newest index, which no scheduled copy has, and nothing could rebuild one. A reader that had seen a replacement never tried the original again.
 
-**Fix.** After an announced move each shard looks for all its files, and rebuilds missing indexes from the files of orders. The slice keeps a note of what is lost, so a lost order gets 503, an order that returns to the nodes is looked up at the providers, and files that turn up are taken in. Readers try every version of a file. See [the decision](../archive-only-copy.md).
+**Fix.** It is only partly fixed. After an announced move each shard checks all its files, and archives in front of the indexes that are lost. Readers try every version of a file.
+The copy's own orders still get 503 until the missing files are back. Rebuilding the indexes served them, but [gave wrong answers](bug-outdated-archive-copy-is-changed.md), and was undone. See [the decision](../archive-only-copy.md).
 
-**Test.** `ArchiveMoveTest.aCopyThatIsBehindServesWhatItHoldsAndTheRestOnceItsFilesTurnUp`, `aRebuiltIndexHasEachOrdersLatestCopy` and `anOrderWhoseLatestCopyIsLostIsLookedUpAndNotRefundedAgain`, and `FileEraserTest.aReaderGoesBackToAnOriginalThatHasBeenPutBack`. Both cases pass on real processes.
+**Test.** `ArchiveMoveTest.archivingGoesOnInACopyThatIsBehindAndAllIsServedOnceItsFilesTurnUp` and `FileEraserTest.aReaderGoesBackToAnOriginalThatHasBeenPutBack`.
+`ArchiveMoveTest.aCopyThatIsBehindServesTheOrdersThatHaveNotChangedSince` is expected to fail.
 
-**Cost.** It needs cluster version 5. A move reads every index once, and a rebuild reads the files of the shard's family once. While files are lost, a list leaves their orders out, and an order whose latest copy is lost reads as its earlier one.
+**Still open.** A second model tester showed two more cases. The orders of a newer copy that is still incomplete get 503 too. At cluster version 4 no move is checked and archiving stops, because 0.4.0 doesn't know the request that records a check.

@@ -169,8 +169,9 @@ public final class Archive {
         trouble = () -> Stream.of(writes, reads, checks, erasures)
                 .flatMap(worker -> worker.recentTrouble().stream())
                 .findFirst()
-                .map(cause ->
-                        labels.usable().map(home -> home.withAdvice(cause)).orElse(cause))
+                .map(cause -> labels.usable()
+                        .map(home -> home.withAdvice(cause, archivist.lackingFiles()))
+                        .orElse(cause))
                 .or(archivist::lackingFiles);
         status = () -> new Status(
                 labels.usable().isPresent(),

@@ -8,8 +8,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import larkspur.archive.v1.Run;
 import larkspur.events.OrderRef;
 import larkspur.intake.v1.ArchiveRequest;
 import larkspur.intake.v1.ArchiveResult;
@@ -73,7 +75,7 @@ final class Archivist {
         this.sizes = sizes;
         this.labels = labels;
         this.shelver = new Shelver(intakes, labels, witnesses, archiveWorker);
-        this.moves = new MoveCheck(loop, random, intakes, sizes, shelver, archiveWorker);
+        this.moves = new MoveCheck(loop, intakes, archiveWorker, this::searchAgain);
         this.archiveWorker = archiveWorker;
         loop.execute(this::takeTurn);
     }
@@ -84,6 +86,10 @@ final class Archivist {
 
     Optional<String> lackingFiles() {
         return moves.trouble();
+    }
+
+    private void searchAgain(int shard) {
+        sweeps.computeIfAbsent(shard, Sweep::new).search = null;
     }
 
     private void takeTurn() {
@@ -209,10 +215,11 @@ final class Archivist {
                     home.indexes(first.getArchive(), intakes.folderOf(sweep.shard)),
                     sizes,
                     Bytes.of(random.nextLong(), random.nextLong()));
+            Predicate<Run> lost = moves.lostIndexes(home, sweep.shard);
             archiveWorker.run(
                     () -> {
                         home.require();
-                        return packer.begin(first.getSlice(), copies);
+                        return packer.begin(first.getSlice(), copies, lost);
                     },
                     begun -> begun.ifPresentOrElse(upload -> askToWrite(packer, upload), this::giveUp));
         }

@@ -127,11 +127,16 @@ final class Finder {
             throws IOException {
         ByteString from = Collections.max(List.of(slice.getFrom(), lookup.getFrom()), Bytes::compare);
         ByteString to = Collections.min(List.of(slice.getTo(), lookup.getTo()), Bytes::compare);
+        boolean oneOrder = lookup.getTo().equals(Bytes.next(lookup.getFrom()));
         List<Walk> walks = new ArrayList<>();
         for (Run run : Index.parseFrom(slice.getIndex()).getRunsList()) {
             ShardFiles.Source file = block -> indexes.read(
                     block.toBuilder().setFile(run.getRoot().getFile()).build());
             walks.add(new Walk(file.read(run.getRoot()), file, from, to, skipped));
+            if (oneOrder && walks.getLast().hasNext()) {
+                // The older indexes can't have a later copy, and may be lost.
+                break;
+            }
         }
         return walks;
     }

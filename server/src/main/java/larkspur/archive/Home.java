@@ -74,11 +74,16 @@ record Home(StoreAddress address, ObjectStore store, Label label) {
         return ShardFiles.indexes(store, idFor(archive), folder);
     }
 
-    /** A copy that is put back into the same bucket needs no announcement to pass for the home, but does to have its indexes rebuilt. */
-    String withAdvice(String trouble) {
+    /**
+     * A copy that is put back into the same bucket needs no announcement to pass for the home, but does for archiving to go on without an index.
+     *
+     * @param lacking what the check after an announcement has to say, since another announcement would not help
+     */
+    String withAdvice(String trouble, Optional<String> lacking) {
         return LOST_INDEX.matcher(trouble).find()
-                ? "%s. Put it back. If no copy has it, create the empty file %s to have it rebuilt"
-                        .formatted(trouble, announcementOf(label, label.getHome()))
+                ? lacking.orElse(
+                        "%s. Put it back. If no copy has it, create the empty file %s to have archiving go on without it"
+                                .formatted(trouble, announcementOf(label, label.getHome())))
                 : trouble;
     }
 

@@ -5,14 +5,14 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
-import java.util.random.RandomGenerator;
+import java.util.function.IntConsumer;
+import java.util.function.Predicate;
+import larkspur.archive.v1.Run;
 import larkspur.intake.orders.OrderKeys;
 import larkspur.intake.v1.ArchiveRequest;
 import larkspur.intake.v1.Lookup;
 import larkspur.intake.v1.Reply;
-import larkspur.intake.v1.Shelve;
 import larkspur.platform.Loop;
 import larkspur.platform.Releases;
 import larkspur.platform.ShardRange;
@@ -22,31 +22,34 @@ import org.slf4j.LoggerFactory;
 
 /**
  * After each announced move, has every shard look for all its files in the new home, which may be a copy that is behind. It goes on looking for those
- * that are missing. It takes turns with the {@link Archivist}, since each would make the other's work out of date.
+ * that are missing. It takes turns with the {@link Archivist}.
  */
 final class MoveCheck {
     private static final Logger LOG = LoggerFactory.getLogger(MoveCheck.class);
     private static final Duration WHILE_LACKING = Duration.ofSeconds(30);
     private static final Duration AFTER_FAILURE = Duration.ofSeconds(1);
 
-    /** The home is checked before and after this many steps of a repair. */
+    /** The home is checked before and after this many steps. */
     private static final int STEPS_AT_ONCE = 8;
 
     private final Loop loop;
-    private final RandomGenerator random;
     private final Intakes intakes;
-    private final Sizes sizes;
-    private final Shelver shelver;
     private final StoreWorker worker;
+    private final IntConsumer onWhole;
     private final Map<Integer, Pass> passes = new HashMap<>();
 
-    MoveCheck(Loop loop, RandomGenerator random, Intakes intakes, Sizes sizes, Shelver shelver, StoreWorker worker) {
+    /** @param onWhole told of each shard that has found all its files */
+    MoveCheck(Loop loop, Intakes intakes, StoreWorker worker, IntConsumer onWhole) {
         this.loop = loop;
-        this.random = random;
         this.intakes = intakes;
-        this.sizes = sizes;
-        this.shelver = shelver;
         this.worker = worker;
+        this.onWhole = onWhole;
+    }
+
+    /** The shard's indexes that the home has lacked since it was announced. Any thread may use the answer. */
+    Predicate<Run> lostIndexes(Home home, int shard) {
+        Pass pass = passes.get(shard);
+        return pass != null && pass.home.equals(home) ? pass.findings::isLost : _ -> false;
     }
 
     /** What the home lacks of the shards that this node leads. */
@@ -71,11 +74,11 @@ final class MoveCheck {
         return true;
     }
 
-    /** One shard's slices, in order. The shard records only that a pass has ended, so the next leader starts over. */
+    /** One shard's slices, in order. The shard records only that a pass has found every file, so the next leader starts over. */
     private final class Pass {
         final Home home;
         final int shard;
-        final Map<ByteString, SliceRepair.Span> spans = new ConcurrentHashMap<>();
+        SliceCheck.Findings findings = new SliceCheck.Findings();
         ByteString next;
         boolean due = true;
         boolean wholeSoFar = true;
@@ -105,57 +108,41 @@ final class MoveCheck {
         }
 
         private void check(Lookup lookup) {
-            boolean announced = lookup.getCheckedHome() < home.label().getHomes();
-            if (announced || lookup.getSlices(0).hasLost()) {
+            if (lookup.getCheckedHome() < home.label().getHomes()) {
                 int folder = intakes.folderOf(shard);
                 run(
                         lookup,
-                        new SliceRepair(
+                        new SliceCheck(
                                 home.orders(lookup.getArchive(), folder),
                                 home.indexes(lookup.getArchive(), folder),
-                                lookup,
+                                lookup.getSlices(0),
                                 range(),
-                                announced,
-                                spans));
+                                findings));
             } else {
                 pass(lookup);
             }
         }
 
-        private void run(Lookup lookup, SliceRepair repair) {
-            work(() -> repair.advance(STEPS_AT_ONCE), more -> {
+        private void run(Lookup lookup, SliceCheck check) {
+            work(() -> check.advance(STEPS_AT_ONCE), more -> {
                 if (more) {
-                    run(lookup, repair);
+                    run(lookup, check);
                 } else {
-                    finish(lookup, repair);
-                }
-            });
-        }
-
-        private void finish(Lookup lookup, SliceRepair repair) {
-            Optional<String> trouble = repair.lacking()
-                    .map(path -> ("%s has lacked %s since it became the archive, and serves the orders that it has."
-                                    + " Copy the missing files there if any place still has them")
-                            .formatted(home.address(), path));
-            wholeSoFar &= trouble.isEmpty();
-            lacking = trouble.isPresent() ? trouble : lacking;
-            ByteString nonce = Bytes.of(random.nextLong(), random.nextLong());
-            work(() -> repair.finish(sizes.fanOut(), nonce), repaired -> {
-                if (repaired.isPresent()) {
-                    trouble.ifPresent(worker::complain);
-                    shelve(lookup, repaired.get());
-                } else {
+                    check.lacking().ifPresent(this::noteLacking);
                     pass(lookup);
                 }
             });
         }
 
-        private void shelve(Lookup lookup, SliceRepair.Repaired repaired) {
-            Shelve.Builder shelve = Shelve.newBuilder()
-                    .setArchive(lookup.getArchive())
-                    .setEdition(lookup.getEdition())
-                    .addSlices(repaired.slice());
-            shelver.shelve(home, shard, shelve, repaired.index(), () -> pass(lookup), this::giveUp);
+        private void noteLacking(String path) {
+            String trouble = ("%s has lacked an intact %s since it became the archive, so older orders may get 503."
+                            + " Copy the missing files there, and replace the damaged ones")
+                    .formatted(home.address(), path);
+            if (lacking.isEmpty()) {
+                worker.complain(trouble);
+            }
+            wholeSoFar = false;
+            lacking = Optional.of(trouble);
         }
 
         private void pass(Lookup lookup) {
@@ -173,16 +160,19 @@ final class MoveCheck {
 
         private void end() {
             next = OrderKeys.startOf(range().first());
-            ask(ArchiveRequest.newBuilder().setCheckedHome(home.label().getHomes()), _ -> {
-                spans.clear();
-                lacking = lacking.filter(_ -> !wholeSoFar);
+            if (!wholeSoFar) {
                 wholeSoFar = true;
                 due = false;
-                if (lacking.isPresent()) {
-                    loop.schedule(WHILE_LACKING, () -> due = true);
-                } else {
-                    LOG.info("Shard {} has all its files in {}", shard, home.address());
-                }
+                loop.schedule(WHILE_LACKING, () -> due = true);
+                then.run();
+                return;
+            }
+            ask(ArchiveRequest.newBuilder().setCheckedHome(home.label().getHomes()), _ -> {
+                findings = new SliceCheck.Findings();
+                lacking = Optional.empty();
+                due = false;
+                LOG.info("Shard {} has all its files in {}", shard, home.address());
+                onWhole.accept(shard);
                 then.run();
             });
         }

@@ -61,32 +61,24 @@ final class OrderFiles {
         }
     }
 
-    /** The blocks of orders that a file has now, by their places in the original. */
-    static Map<Place, List<Entry>> readAll(ShardFiles orders, ByteString file) throws IOException {
+    /** The blocks of orders that a file has now, by their offsets in the original. */
+    static Map<Integer, List<Entry>> readAll(ShardFiles orders, ByteString file) throws IOException {
         return withAnyVersion(
-                orders, file, (folder, version) -> placedBlocksIn(folder.pathOf(version), folder.readIntact(version)));
+                orders, file, (folder, version) -> blocksIn(folder.pathOf(version), folder.readIntact(version)));
     }
 
     /** One version's blocks of orders, by their offsets in the original. */
     static Map<Integer, List<Entry>> blocksIn(String path, byte[] file) throws IOException {
         Map<Integer, List<Entry>> blocks = new LinkedHashMap<>();
-        placedBlocksIn(path, file).forEach((place, block) -> blocks.put(place.getOffset(), block));
-        return blocks;
-    }
-
-    /** A replacement doesn't tell the blocks' lengths in the original, which are then zero. */
-    private static Map<Place, List<Entry>> placedBlocksIn(String path, byte[] file) throws IOException {
-        Map<Place, List<Entry>> blocks = new LinkedHashMap<>();
         List<Move> moves = new ArrayList<>();
         for (int offset = 0; offset < file.length; ) {
             byte[] frame = Blocks.frameAt(path, file, offset);
             Block block = Blocks.parse(path, frame);
             moves.addAll(block.getMovesList());
             if (block.getEntriesCount() > 0) {
-                Place.Builder place = moves.isEmpty()
-                        ? Place.newBuilder().setOffset(offset).setLength(frame.length)
-                        : Place.newBuilder().setOffset(moves.get(blocks.size()).getOriginalOffset());
-                blocks.put(place.build(), block.getEntriesList());
+                blocks.put(
+                        moves.isEmpty() ? offset : moves.get(blocks.size()).getOriginalOffset(),
+                        block.getEntriesList());
             }
             offset += frame.length;
         }
@@ -111,10 +103,7 @@ final class OrderFiles {
         }
         return withAnyVersion(orders, block.getFile(), (folder, version) -> {
             if (version.equals(block.getFile())) {
-                return block.getLength() > 0
-                        ? sources.apply(folder).read(block)
-                        : blocksIn(folder.pathOf(version), folder.readIntact(version))
-                                .getOrDefault(block.getOffset(), List.of());
+                return sources.apply(folder).read(block);
             }
             Map<Integer, Place> places = placesIn(folder, version);
             List<Entry> entries = sources.apply(folder).read(moved(places, block));

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import larkspur.archive.v1.Entry;
 import larkspur.archive.v1.Index;
 import larkspur.archive.v1.Place;
@@ -35,12 +36,15 @@ record Packer(ShardFiles orders, ShardFiles indexes, Sizes sizes, ByteString non
      * Writes nothing of any order.
      *
      * @param batch not empty, in the order of its keys, and all in the slice
+     * @param lost indexes that can't be taken in. They keep their place, so that no reader passes over them to an outdated copy
      */
-    Begun begin(Slice slice, List<Copy> batch) throws IOException {
+    Begun begin(Slice slice, List<Copy> batch, Predicate<Run> lost) throws IOException {
         List<Run> runs = Index.parseFrom(slice.getIndex()).getRunsList();
         List<Walk> older = new ArrayList<>();
         for (long keys = batch.size();
-                older.size() < runs.size() && runs.get(older.size()).getKeys() < 2 * keys; ) {
+                older.size() < runs.size()
+                        && runs.get(older.size()).getKeys() < 2 * keys
+                        && !lost.test(runs.get(older.size())); ) {
             Run run = runs.get(older.size());
             older.add(Walk.whole(indexes, slice, run));
             keys += run.getKeys();
@@ -65,7 +69,7 @@ record Packer(ShardFiles orders, ShardFiles indexes, Sizes sizes, ByteString non
             }
             Place.Builder root = index.finish().toBuilder();
             Run.Builder run = Run.newBuilder().setRoot(root.setFile(indexes.store(file.bytes())));
-            if (!kept.isEmpty() || index.keys() <= sizes.sliceKeys()) {
+            if (index.keys() <= sizes.sliceKeys()) {
                 return List.of(indexed(slice.toBuilder(), run.setKeys(index.keys()), kept));
             }
             // The halves share the file until each has merged its part into another.

@@ -70,6 +70,10 @@ final class Walk {
         return named;
     }
 
+    boolean hasNext() throws IOException {
+        return peek() != null;
+    }
+
     private @Nullable Entry peek() throws IOException {
         while (head == null && !path.isEmpty()) {
             if (path.getFirst().hasNext()) {

@@ -160,14 +160,11 @@ class FileEraserTest {
         byte[] original = orders.readIntact(file);
         erase("ada", () -> {});
         Entry before = read("bob");
-        Place rebuilt = List.copyOf(OrderFiles.readAll(orders, file).keySet()).get(1);
 
         orders.objectStore().delete(orders.objectStore().list(orders.folder()));
         orders.store(original);
 
         assertThat(read("bob")).isEqualTo(before);
-        assertThat(reader.read(orders, rebuilt.toBuilder().setFile(file).build()))
-                .containsExactly(before);
     }
 
     private void erase(String customer, int moment, StoreWorker.Task meanwhile) throws IOException {

@@ -162,7 +162,7 @@ class PackerTest {
                     SMALL,
                     Bytes.of(random.nextLong()));
             packer.finish(packer.begin(
-                            batch.getKey(), new ArrayList<>(batch.getValue().values())))
+                            batch.getKey(), new ArrayList<>(batch.getValue().values()), _ -> false))
                     .forEach(slice -> slices.put(slice.getTo(), slice));
         }
     }

@@ -75,7 +75,10 @@ final class ArchiveCatalog {
     static void noteChecked(Transaction tx, int home) {
         Catalog catalog = Tables.CATALOG.get(tx);
         if (home > catalog.getCheckedHome()) {
-            Tables.CATALOG.set(tx, catalog.toBuilder().setCheckedHome(home).build());
+            // Files of a lost history may have been copied in since the last search.
+            Tables.CATALOG.set(
+                    tx,
+                    catalog.toBuilder().setCheckedHome(home).clearSearchedHome().build());
             ErasureQueue.sweepAgain(tx);
         }
     }

@@ -9,7 +9,6 @@ import larkspur.intake.orders.ArchiveLookups;
 import larkspur.intake.orders.ArchivedChanges;
 import larkspur.intake.orders.ClientKeys;
 import larkspur.intake.orders.ListedOrders;
-import larkspur.intake.recovery.UndecidedOrders;
 import larkspur.intake.tables.Tables;
 import larkspur.intake.v1.Copy;
 import larkspur.intake.v1.LateEvents;
@@ -100,9 +99,5 @@ public final class ArchivedOrderEvents {
         ByteString digest = ClientKeys.recall(tx, order, row.getKeyDigest());
         Tables.ORDERS.put(
                 tx, copy.getKey(), row.toBuilder().setKeyDigest(digest).build());
-        if (ArchiveLookups.lookup(tx, order).filter(ArchiveLookups::mayBeLost).isPresent()) {
-            // The providers know the refunds and shipments that a later copy had.
-            UndecidedOrders.takeForChanges(tx, order);
-        }
     }
 }

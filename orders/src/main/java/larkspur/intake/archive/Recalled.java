@@ -4,7 +4,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import larkspur.events.OrderRef;
-import larkspur.intake.orders.ArchiveLookups;
 import larkspur.intake.orders.OrderSearches;
 import larkspur.intake.orders.PageRoom;
 import larkspur.intake.orders.StoredOrder;
@@ -85,10 +84,7 @@ public final class Recalled {
         }
         if (found.isEmpty()) {
             // A key's order exists, so its absence is the archive's fault.
-            return Storefront.refuse(
-                            request.hasPlace() || ArchiveLookups.mayBeLost(reply.getLookup())
-                                    ? Refusal.ARCHIVE_UNAVAILABLE
-                                    : Refusal.NOT_FOUND)
+            return Storefront.refuse(request.hasPlace() ? Refusal.ARCHIVE_UNAVAILABLE : Refusal.NOT_FOUND)
                     .build();
         }
         Order order = StoredOrder.view(found.getFirst(), reply.getLookup().getVersionRange());

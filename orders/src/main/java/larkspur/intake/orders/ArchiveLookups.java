@@ -37,14 +37,6 @@ public final class ArchiveLookups {
                 : Optional.empty();
     }
 
-    /** Whether the latest copy of the one order that a lookup asks for may have been in a file that the archive has lost. */
-    public static boolean mayBeLost(Lookup one) {
-        return one.getSlicesList().stream()
-                .anyMatch(slice -> slice.hasLost()
-                        && new OrderRef(one.getFrom()).stamp()
-                                <= slice.getLost().getThroughStamp());
-    }
-
     /** An archived order changes only by coming back, so a reader who has its latest copy can wait for that. */
     static void awaitReturn(Transaction tx, ReadOrder request) {
         long edition = request.getArchiveEdition();

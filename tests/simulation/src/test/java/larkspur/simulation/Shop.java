@@ -176,10 +176,14 @@ final class Shop {
 
     /** The first answer to a read, which may be a 503. */
     Exchange readOnce(SeenOrder order) {
+        return askOnce(Clients.reading(order));
+    }
+
+    Exchange askOnce(Exchange.Builder request) {
         return world.insist(
-                "a reader",
+                "a shopper",
                 then -> world.clients.shop(
-                        Clients.reading(order), answer -> then.accept(answer.getHttpStatus() == 0 ? null : answer)));
+                        request, answer -> then.accept(answer.getHttpStatus() == 0 ? null : answer)));
     }
 
     /** Places these many orders, one after another. */
