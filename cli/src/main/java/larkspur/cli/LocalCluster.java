@@ -358,7 +358,7 @@ final class LocalCluster {
         Path folder = node(id).dataDir();
         if (Files.exists(folder)) {
             Path aside = Files.createTempDirectory(folder.getParent(), "left-out-" + folder.getFileName() + "-");
-            Files.move(folder, aside, StandardCopyOption.REPLACE_EXISTING);
+            Folders.makeDurable(Files.move(folder, aside, StandardCopyOption.REPLACE_EXISTING));
             out.printf("Its folder is now %s. Delete that once you have no use for it.%n", aside);
         }
     }

@@ -243,7 +243,7 @@ final class RestoreFromBackup {
 
     private static void moveNodeFolders(Path from, Path to) throws IOException {
         for (Path folder : nodeFoldersIn(from)) {
-            Files.move(folder, to.resolve(folder.getFileName()));
+            Folders.makeDurable(Files.move(folder, to.resolve(folder.getFileName())));
         }
     }
 

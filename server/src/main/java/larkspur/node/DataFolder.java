@@ -92,6 +92,11 @@ public final class DataFolder {
      * and stays closed until it is recovered. Marking several of a backup's folders, or one of them twice, closes the shards only once.
      */
     public static void markRestored(Path folder) {
+        try {
+            Folders.makeDurableWithContents(folder);
+        } catch (IOException e) {
+            throw new StorageFailure("The copy in " + folder + " may not be on its disk", e);
+        }
         try (FileDisk disk = new FileDisk(folder)) {
             RestoreCount.mark(disk);
         }

@@ -73,7 +73,7 @@ final class NodeProcess {
                 settings.secret());
         // Release 0.3.0 kept a founder's keys there.
         Files.deleteIfExists(settings.dataDir().resolve("revoked-keys"));
-        Folders.makeDurable(settings.dataDir());
+        Folders.makeDurableWithContents(settings.dataDir());
     }
 
     /**

@@ -1,5 +1,6 @@
 package larkspur.archive;
 
+import static larkspur.archive.Syncs.syncedBy;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -12,8 +13,6 @@ import java.nio.file.StandardCopyOption;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
-import jdk.jfr.Recording;
-import jdk.jfr.consumer.RecordingFile;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfEnvironmentVariable;
 import org.junit.jupiter.api.io.TempDir;
@@ -74,20 +73,6 @@ class ObjectStoreTest {
         assertThat(syncedBy(() -> store.cancelUploads("a"), scratch)).contains(leaf);
         assertThat(syncedBy(() -> store.sync("a/b/kept"), scratch))
                 .contains(leaf.resolve("kept"), leaf, folder.resolve("a"), folder);
-    }
-
-    private static List<Path> syncedBy(StoreWorker.Task task, Path scratch) throws IOException {
-        Path events = scratch.resolve("syncs.jfr");
-        try (Recording recording = new Recording()) {
-            recording.enable("jdk.FileForce").withoutThreshold();
-            recording.start();
-            task.run();
-            recording.dump(events);
-        }
-        return RecordingFile.readAllEvents(events).stream()
-                .filter(event -> event.hasField("path"))
-                .map(event -> Path.of(String.valueOf(event.getString("path"))))
-                .toList();
     }
 
     /** {@code server/with-seaweedfs} starts the store and sets the variables. */

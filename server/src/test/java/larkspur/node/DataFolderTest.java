@@ -1,5 +1,6 @@
 package larkspur.node;
 
+import static larkspur.archive.Syncs.syncedBy;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -150,5 +151,16 @@ class DataFolderTest {
                 .hasMessageContainingAll("0123456789abcdef", "backup", "empty folder or prefix");
         assertThatThrownBy(() -> InitCommand.requireUnused(new FolderObjectStore(folder.resolve("unmounted"))))
                 .hasMessageContaining("can't be listed");
+    }
+
+    @Test
+    void aCopyIsMadeDurableWhenItIsMarked(@TempDir Path copy, @TempDir Path otherDisk) throws IOException {
+        Path rows = Files.createDirectories(copy.resolve("stores/orders-0/rows"));
+        Path file = Files.write(rows.resolve("000000000001.sst"), new byte[1]);
+        Path log = Files.createSymbolicLink(copy.resolve("log"), Files.createDirectory(otherDisk.resolve("log")));
+        Path segment = Files.write(log.resolve("000000000001.log"), new byte[1]);
+
+        assertThat(syncedBy(() -> DataFolder.markRestored(copy), otherDisk))
+                .contains(file, rows, copy.resolve("stores"), segment, log, copy);
     }
 }

@@ -6,6 +6,8 @@ import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
 import java.util.function.LongPredicate;
 import java.util.random.RandomGenerator;
 import larkspur.platform.Disk;
@@ -13,6 +15,7 @@ import larkspur.platform.Loop;
 import larkspur.platform.Network;
 import larkspur.platform.Ticker;
 import larkspur.storage.FileDisk;
+import larkspur.storage.HungDiskGuard;
 import larkspur.storage.Merges;
 import larkspur.storage.SortedEngine;
 
@@ -23,6 +26,9 @@ public final class DiskStores implements AutoCloseable {
     private final ExecutorService usualMerges = newThread("merges");
 
     private final ExecutorService reliefMerges = newThread("relief-merges");
+    private final ScheduledExecutorService guardThread = Executors.newSingleThreadScheduledExecutor(
+            Thread.ofPlatform().name("disk-guard").daemon().factory());
+
     private final Merges merges;
     private final FileDisk disk;
 
@@ -60,6 +66,8 @@ public final class DiskStores implements AutoCloseable {
         merges = new Merges(usualMerges, reliefMerges, shortWith);
         SortedEngine engine = new SortedEngine(disk, merges);
         stores = new RaftStores(new Machine(node, loop, ticker, network, random, disk, engine, this::thread), limits);
+        var _ = guardThread.scheduleWithFixedDelay(
+                new HungDiskGuard(disk, loop::execute)::look, 0, HungDiskGuard.PAUSE.toMillis(), TimeUnit.MILLISECONDS);
     }
 
     public Stores stores() {
@@ -90,6 +98,7 @@ public final class DiskStores implements AutoCloseable {
     /** Frees the folder, once the loop has stopped. A process that is about to exit need not: nothing is written here. */
     @Override
     public void close() {
+        guardThread.close();
         threads.forEach(ExecutorService::close);
         stores.closeFiles();
         usualMerges.close();

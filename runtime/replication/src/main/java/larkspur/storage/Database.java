@@ -37,7 +37,7 @@ public interface Database extends AutoCloseable {
         return 0;
     }
 
-    /** Starts a merge that had to be put off, if it can be done now. It does not block. */
+    /** Starts a merge that had to be put off, if it can be done now. It does not block, and throws if a merge has left its files in doubt. */
     void retryMerges();
 
     /**

@@ -35,6 +35,7 @@ public final class FileDisk implements Disk, AutoCloseable {
 
     private static final int PARTS_OF_A_SMALL_DISK = 16;
 
+    final DiskCalls calls = new DiskCalls();
     private final Path root;
     private final Predicate<java.io.File> isFull;
     private final OpenFile lock;
@@ -48,7 +49,7 @@ public final class FileDisk implements Disk, AutoCloseable {
         this.isFull = isFull;
         root = folder.toAbsolutePath();
         lock = openFile(root.resolve("storage.lock"));
-        if (!attempt("lock", root, this::tryLock)) {
+        if (!calls.attempt("lock", root, this::tryLock)) {
             lock.close();
             throw new StorageFailure("The data folder " + root + " is in use by another node");
         }
@@ -56,11 +57,12 @@ public final class FileDisk implements Disk, AutoCloseable {
 
     /** Writes a small file, and makes its folders, durably. A crash leaves the old contents or the new. */
     public static void replace(Path file, byte[] bytes) {
+        DiskCalls calls = new DiskCalls();
         Path target = file.toAbsolutePath();
         Path draft = Path.of(target + ".new");
-        makeFolder(target.getParent(), FileDisk::isFull);
-        attempt("write", draft, () -> Files.write(draft, bytes, CREATE, TRUNCATE_EXISTING, SYNC));
-        move(draft, target);
+        makeFolder(calls, target.getParent(), FileDisk::isFull);
+        calls.attempt("write", draft, () -> Files.write(draft, bytes, CREATE, TRUNCATE_EXISTING, SYNC));
+        move(calls, draft, target);
     }
 
     private boolean tryLock() throws IOException {
@@ -85,30 +87,30 @@ public final class FileDisk implements Disk, AutoCloseable {
 
     @Override
     public void rename(String from, String to) {
-        move(root.resolve(from), locate(to));
+        move(calls, root.resolve(from), locate(to));
     }
 
-    private static void move(Path source, Path target) {
-        attempt("rename", source, () -> Files.move(source, target, StandardCopyOption.ATOMIC_MOVE));
-        syncName(target);
+    private static void move(DiskCalls calls, Path source, Path target) {
+        calls.attempt("rename", source, () -> Files.move(source, target, StandardCopyOption.ATOMIC_MOVE));
+        syncName(calls, target);
         if (!source.resolveSibling(target.getFileName()).equals(target)) {
             // Or a crash could leave the file under both names.
-            syncName(source);
+            syncName(calls, source);
         }
     }
 
     @Override
     public void link(String from, String to) {
         Path name = locate(to);
-        grow("link", name, isFull, () -> Files.createLink(name, root.resolve(from)));
-        syncName(name);
+        grow(calls, "link", name, isFull, () -> Files.createLink(name, root.resolve(from)));
+        syncName(calls, name);
     }
 
     @Override
     public void delete(String path) {
         Path target = root.resolve(path);
         if (deleteTree(target)) {
-            syncName(target);
+            syncName(calls, target);
         }
     }
 
@@ -137,30 +139,30 @@ public final class FileDisk implements Disk, AutoCloseable {
     /** Where a path really is, for a library that does its own I/O. Its parent exists on return. */
     Path locate(String path) {
         Path located = root.resolve(path);
-        makeFolder(located.getParent(), isFull);
+        makeFolder(calls, located.getParent(), isFull);
         return located;
     }
 
     private OpenFile openFile(Path path) {
-        makeFolder(path.getParent(), isFull);
-        boolean existed = Files.exists(path);
-        FileChannel channel = grow("open", path, isFull, () -> FileChannel.open(path, CREATE, READ, WRITE));
+        makeFolder(calls, path.getParent(), isFull);
+        boolean existed = calls.attempt("find", path, () -> Files.exists(path));
+        FileChannel channel = grow(calls, "open", path, isFull, () -> FileChannel.open(path, CREATE, READ, WRITE));
         if (!existed) {
-            syncName(path);
+            syncName(calls, path);
         }
         return new OpenFile(path, channel);
     }
 
-    private static void makeFolder(@Nullable Path folder, Predicate<java.io.File> isFull) {
-        if (folder != null && !Files.isDirectory(folder)) {
-            makeFolder(folder.getParent(), isFull);
-            grow("create", folder, isFull, () -> Files.createDirectories(folder));
-            syncName(folder);
+    private static void makeFolder(DiskCalls calls, @Nullable Path folder, Predicate<java.io.File> isFull) {
+        if (folder != null && !calls.attempt("find", folder, () -> Files.isDirectory(folder))) {
+            makeFolder(calls, folder.getParent(), isFull);
+            grow(calls, "create", folder, isFull, () -> Files.createDirectories(folder));
+            syncName(calls, folder);
         }
     }
 
-    private static void syncName(Path path) {
-        attempt("sync the folder of", path, () -> {
+    private static void syncName(DiskCalls calls, Path path) {
+        calls.attempt("sync the folder of", path, () -> {
             try (FileChannel folder = FileChannel.open(path.getParent(), READ)) {
                 folder.force(true);
                 return path;
@@ -168,13 +170,13 @@ public final class FileDisk implements Disk, AutoCloseable {
         });
     }
 
-    private static boolean deleteTree(Path path) {
-        children(path).forEach(FileDisk::deleteTree);
-        return attempt("delete", path, () -> Files.deleteIfExists(path));
+    private boolean deleteTree(Path path) {
+        children(path).forEach(this::deleteTree);
+        return calls.attempt("delete", path, () -> Files.deleteIfExists(path));
     }
 
-    private static List<Path> children(Path folder) {
-        return attempt("list", folder, () -> {
+    private List<Path> children(Path folder) {
+        return calls.attempt("list", folder, () -> {
             try (Stream<Path> children = Files.list(folder)) {
                 return children.sorted().toList();
             } catch (NoSuchFileException | NotDirectoryException _) {
@@ -184,18 +186,11 @@ public final class FileDisk implements Disk, AutoCloseable {
         });
     }
 
-    private static <T> T attempt(String verb, Path path, Call<T> call) {
+    /** For a call that takes room. The error's text depends on the locale, so the disk is asked whether it is full. */
+    private static <T> T grow(
+            DiskCalls calls, String verb, Path path, Predicate<java.io.File> isFull, DiskCalls.Call<T> call) {
         try {
-            return call.run();
-        } catch (IOException e) {
-            throw new StorageFailure("Could not " + verb + " " + path, e);
-        }
-    }
-
-    /** The same for a call that takes room. The error's text depends on the locale, so the disk is asked whether it is full. */
-    private static <T> T grow(String verb, Path path, Predicate<java.io.File> isFull, Call<T> call) {
-        try {
-            return attempt(verb, path, call);
+            return calls.attempt(verb, path, call);
         } catch (StorageFailure failure) {
             boolean full = isFull.test(path.resolveSibling(".").toFile());
             throw full ? new DiskFull(String.valueOf(failure.getMessage())) : failure;
@@ -204,10 +199,6 @@ public final class FileDisk implements Disk, AutoCloseable {
 
     private static boolean isFull(java.io.File folder) {
         return folder.getUsableSpace() < lastResortBytes(folder) / 2;
-    }
-
-    private interface Call<T> {
-        T run() throws IOException;
     }
 
     private final class OpenFile implements File {
@@ -232,7 +223,7 @@ public final class FileDisk implements Disk, AutoCloseable {
                 var lifetime = java.lang.foreign.Arena.ofShared();
                 mapped = new Mapping(
                         lifetime,
-                        attempt(
+                        calls.attempt(
                                 "map",
                                 path,
                                 () -> channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), lifetime)));
@@ -245,7 +236,7 @@ public final class FileDisk implements Disk, AutoCloseable {
 
         @Override
         public long size() {
-            return attempt("measure", path, channel::size);
+            return calls.attempt("measure", path, channel::size);
         }
 
         @Override
@@ -260,7 +251,7 @@ public final class FileDisk implements Disk, AutoCloseable {
             try {
                 for (int done = 0; done < length; ) {
                     ByteBuffer part = ByteBuffer.wrap(bytes, done, Math.min(length - done, LARGEST_READ_BYTES));
-                    if (channel.read(part, offset + done) < 0) {
+                    if (calls.make("read", path, () -> channel.read(part, offset + part.position())) < 0) {
                         throw new EOFException();
                     }
                     done = part.position();
@@ -275,7 +266,7 @@ public final class FileDisk implements Disk, AutoCloseable {
 
         @Override
         public void write(long offset, ByteBuffer bytes) {
-            grow("write", path, isFull, () -> {
+            grow(calls, "write", path, isFull, () -> {
                 for (long at = offset; bytes.hasRemaining(); ) {
                     at += channel.write(bytes, at);
                 }
@@ -285,7 +276,7 @@ public final class FileDisk implements Disk, AutoCloseable {
 
         @Override
         public void sync() {
-            attempt("sync", path, () -> {
+            calls.attempt("sync", path, () -> {
                 channel.force(false);
                 return this;
             });
@@ -298,7 +289,7 @@ public final class FileDisk implements Disk, AutoCloseable {
             if (mapped != null) {
                 mapped.lifetime.close();
             }
-            attempt("close", path, () -> {
+            calls.attempt("close", path, () -> {
                 channel.close();
                 return this;
             });

@@ -103,6 +103,14 @@ final class Merger {
         }
     }
 
+    /** The same, but damage is left to the repair that it has set off. */
+    void requireNoFailedWrite() {
+        StorageFailure found = failure;
+        if (found != null && !(found instanceof Corruption)) {
+            throw found;
+        }
+    }
+
     /** Ends any merge, so that the files can be closed. Returns false if it had been stopped before. */
     boolean stop() {
         boolean wasRunning = !stopped;

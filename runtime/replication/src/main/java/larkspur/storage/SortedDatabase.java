@@ -115,6 +115,8 @@ final class SortedDatabase implements Database {
 
     @Override
     public void retryMerges() {
+        // An idle store has no next checkpoint to throw it.
+        merger.requireNoFailedWrite();
         merger.consider();
     }
 

@@ -193,6 +193,23 @@ class SortedDatabaseTest {
                 .matches(file -> file.fingerprint().isPresent());
     }
 
+    @Test
+    void aMergeThatCouldNotWriteItsManifestIsThrownThoughNoCheckpointFollows() throws IOException {
+        List<Runnable> merges = new ArrayList<>();
+        database.close();
+        database = new SortedEngine(disk, merges::add).open(ROWS, () -> {});
+        write(List.of(new Effect(Kind.INSERT, key("a1"), text("1"))));
+        write(List.of(new Effect(Kind.INSERT, key("a2"), text("2"))));
+        database.mergeAll();
+        // The merged file takes the next number, and its manifest the one after.
+        long number = Manifest.read(disk, ROWS).orElseThrow().number() + 2;
+        Files.createDirectory(root.resolve(ROWS).resolve(Manifest.nameOf(number, ".manifest")));
+
+        merges.forEach(Runnable::run);
+
+        assertThatThrownBy(database::retryMerges).hasMessageContaining("Could not rename");
+    }
+
     private String hexOf(String name) throws IOException {
         return HexFormat.of().formatHex(Files.readAllBytes(root.resolve(ROWS).resolve(name)));
     }
