@@ -18,6 +18,8 @@ So the build fails if the test passes, or fails in another way. Whoever fixes a 
 | K9: a refund or shipment that a proxy holds up | `LateRequestTest.aRefundThatAProxyHeldUpPaysNothingAfterARefusal`, `aShipmentThatAProxyHeldUpIsNotAddedAfterARefusal` |
 | K12: the backup's newest files | `BackupTest.aBackupThatHasLostItsNewestFilesIsRefused`, `aRecentCopyOfTheStoreUnderItsMountPointIsNotWrittenTo` |
 | K12: no full copy under changing leaders | None yet. It needs a store that takes longer to copy than a term lasts |
+| K64, in part: [a shard with no sound full copy](bugs/bug-damaged-full-copy-passes.md) | `BackupTest.aShardWithoutASoundBaseDoesNotStopTheRestoreOfTheOthers` |
+| K11, in part: [what a stop can't ship](bugs/bug-clean-stop-leaves-orders-unshipped.md) | None. A stop must end though the store is down, and the leader that runs on was only read in the code |
 | K13: a clone of the archive, and a lost file | `ArchiveLossTest.aCloneOfTheArchiveThatAllNodesShareIsNotWrittenTo`, `anOrderOutlastsTheLossOfItsFile` |
 | K14: a second copy of the cluster | `BeyondARestoreTest.theClusterBooksNothingThatItsTwinHasCancelled`, `aTwinDoesNotShutOutAClusterThatHasBeenIdleSinceTheCopy`. One key's free and priced orders have no script yet |
 | K15: a booking after its hold | `HoldExpiryTest.aSlowBookingDoesNotExecuteLateAtAWarehouseThatIgnoresItsDeadlineAndRefusesLookUps` |

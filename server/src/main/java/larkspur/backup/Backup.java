@@ -3,6 +3,7 @@ package larkspur.backup;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
+import java.nio.file.FileSystemException;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -21,6 +22,7 @@ import java.util.function.Supplier;
 import larkspur.api.v1.NodeReport;
 import larkspur.archive.ObjectStore;
 import larkspur.archive.StoreAddress;
+import larkspur.archive.StoreProbe;
 import larkspur.archive.StoreWorker;
 import larkspur.backup.v1.ClusterShape;
 import larkspur.directory.v1.Settings;
@@ -40,7 +42,7 @@ import org.slf4j.LoggerFactory;
 public final class Backup {
     private static final Logger LOG = LoggerFactory.getLogger(Backup.class);
 
-    /** How long a node that is stopping waits for its last segments. */
+    /** How long a node that is stopping waits for its segments before it hands its groups over. */
     private static final Duration LONGEST_FLUSH = Duration.ofMillis(500);
 
     private static final int SEGMENT_THREADS = 32;
@@ -154,13 +156,17 @@ public final class Backup {
         }
     }
 
-    /** Lists a store that is about to be used, and calls back with why that failed, if it did. */
+    /** Tries out a store that is about to be used, and calls back with why that failed, if it did. */
     public void probe(StoreAddress address, Consumer<Optional<String>> then) {
+        long nonce = world.random().nextLong();
         segments.<Optional<String>>run(
                 () -> {
                     try {
-                        var _ = setup.open().apply(address).children("");
+                        StoreProbe.check(setup.open().apply(address), nonce);
                         return Optional.empty();
+                    } catch (FileSystemException e) {
+                        // Its message may be a bare path.
+                        return Optional.of("the node can't write there: " + e);
                     } catch (IOException e) {
                         return Optional.of(String.valueOf(e.getMessage()));
                     }
@@ -188,6 +194,14 @@ public final class Backup {
                 }
             });
         }
+    }
+
+    /** Call it before the node hands its groups over. */
+    public LastFlush beginStop() {
+        return new LastFlush(world.loop(), () -> {
+            forgetEndedTerms();
+            return shippers.values();
+        });
     }
 
     /** What splits must wait for, or "". A new shard's backup rests on its parent's at first. */

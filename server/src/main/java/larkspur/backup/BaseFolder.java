@@ -26,8 +26,22 @@ record BaseFolder(BackupFiles files, String path) {
         return files.read(partPath(number));
     }
 
-    void requirePart(int number) throws IOException {
-        files.requirePresent(partPath(number));
+    /**
+     * Reads parts in a circle until it has read all, or that many bytes, and throws if one is damaged.
+     *
+     * @return the part to go on from
+     */
+    int check(int from, long enoughBytes) throws IOException {
+        int parts = readManifest().getFilesList().stream()
+                .mapToInt(BaseManifest.File::getParts)
+                .sum();
+        int next = from;
+        long bytes = 0;
+        for (int read = 0; read < parts && bytes < enoughBytes; read++) {
+            next %= parts;
+            bytes += readPart(next++).length;
+        }
+        return next;
     }
 
     void writeManifest(BaseManifest manifest) throws IOException {

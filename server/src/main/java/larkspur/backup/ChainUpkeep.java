@@ -6,7 +6,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import larkspur.backup.v1.BaseManifest;
 import larkspur.backup.v1.BaseRef;
 import larkspur.backup.v1.ChainState;
 import larkspur.backup.v1.ClusterShape;
@@ -21,6 +20,9 @@ final class ChainUpkeep {
     /** Listing every chain's bases costs more than a check does. */
     private static final Duration LONGEST_BETWEEN_DELETIONS = Duration.ofHours(1);
 
+    /** Of a base, at each check. A small one is read whole, and a large one in turns, so that the store's traffic stays low. */
+    private static final long CHECKED_BYTES = 4 << 20;
+
     private final Destination to;
     private final GroupFolder folder;
     private final AbandonedFolders abandoned;
@@ -28,6 +30,9 @@ final class ChainUpkeep {
     private long deletedNanos;
     private boolean busy;
     private @Nullable Chain damaged;
+
+    /** Only the check that is running uses it. A term's first starts anywhere, so that short terms don't all read the same parts. */
+    private int nextPart = -1;
 
     ChainUpkeep(Destination to, GroupFolder folder, ShardRange range) {
         this.to = to;
@@ -62,11 +67,8 @@ final class ChainUpkeep {
 
     private Optional<String> findDamage(RestorePoint point, double where) throws IOException {
         try {
-            BaseFolder base = BaseFolder.of(folder, point.base());
-            int parts = base.readManifest().getFilesList().stream()
-                    .mapToInt(BaseManifest.File::getParts)
-                    .sum();
-            base.requirePart((int) (where * parts));
+            nextPart = BaseFolder.of(folder, point.base())
+                    .check(nextPart < 0 ? (int) (where * Integer.MAX_VALUE) : nextPart, CHECKED_BYTES);
             List<RestorePoint.Span> spans = point.spans();
             long skipped = (long)
                     (where * spans.stream().mapToLong(RestorePoint.Span::count).sum());
@@ -103,7 +105,7 @@ final class ChainUpkeep {
         }
     }
 
-    /** Keeps the latest base from before that time, and all that follows it. Whatever a clock says, that is no later than the current base. */
+    /** Keeps the latest sound base from before that time, and all that follows it. Whatever a clock says, that is no later than the current base. */
     private void deleteBefore(long millis, BaseFolder current) throws IOException {
         List<Chain> chains = folder.chains();
         List<BaseFolder> bases = new ArrayList<>();
@@ -112,7 +114,7 @@ final class ChainUpkeep {
         }
         for (int index = bases.indexOf(current); index >= 0; index--) {
             Optional<BaseRef> oldestKept = finished(bases.get(index)).filter(base -> base.getAtMillis() <= millis);
-            if (oldestKept.isPresent()) {
+            if (oldestKept.isPresent() && mayReplaceOlderFiles(oldestKept.get(), index > 0)) {
                 for (BaseFolder older : bases.subList(0, index)) {
                     older.delete();
                 }
@@ -126,6 +128,19 @@ final class ChainUpkeep {
                 abandoned.deleteBefore(folder.chain(keptChain));
                 return;
             }
+        }
+    }
+
+    /** Reads the base whole, unless what came before it has been deleted already. */
+    private boolean mayReplaceOlderFiles(BaseRef base, boolean hasOlderBases) throws IOException {
+        try {
+            if (hasOlderBases || folder.chain(base.getChain()).firstSegment() < base.getFirstSegment()) {
+                var _ = BaseFolder.of(folder, base).check(0, Long.MAX_VALUE);
+            }
+            return true;
+        } catch (DamagedBackup e) {
+            to.loop().execute(() -> to.bulk().complain(e.getMessage() + ". The files before that base are kept"));
+            return false;
         }
     }
 

@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Queue;
 import larkspur.archive.StoreWorker;
 import larkspur.backup.v1.ChainState;
@@ -72,6 +73,12 @@ final class Shipper {
 
     private boolean stopped;
 
+    /** What had committed at the first flush after the term, which later leaders must ship. */
+    private OptionalLong leftToHeir = OptionalLong.empty();
+
+    private boolean seekingHeir;
+    private boolean heirHasShipped;
+
     Shipper(Destination to, LedGroup group, LogTail tail) {
         this.to = to;
         this.group = group;
@@ -116,6 +123,32 @@ final class Shipper {
         // The tick's other replies join the same segment.
         if (held.size() == 1 && chain != null) {
             to.loop().execute(this::advance);
+        }
+    }
+
+    /** Whether a node that stops has nothing of this group to wait for. A closed group ships nothing. */
+    boolean isFlushed() {
+        if (!isLive()) {
+            return heirHasShipped;
+        }
+        return !group.fence().isOpen()
+                || (isRestorable() && stored.getLast().getIndex() >= tail.end().index());
+    }
+
+    /** Ships at once, or if the term is over, looks at how far later leaders have shipped. */
+    void flush() {
+        if (isLive()) {
+            advance();
+        } else if (!seekingHeir && !heirHasShipped) {
+            seekingHeir = true;
+            long index = leftToHeir.orElse(tail.end().index());
+            leftToHeir = OptionalLong.of(index);
+            to.segments().run(folder::syncedLatest, outcome -> {
+                seekingHeir = false;
+                heirHasShipped = outcome.flatMap(latest -> latest)
+                        .filter(latest -> latest.state().getLast().getIndex() >= index)
+                        .isPresent();
+            });
         }
     }
 

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiFunction;
+import java.util.function.Consumer;
 import java.util.function.DoubleSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -14,6 +15,7 @@ import java.util.stream.Stream;
 import larkspur.api.Cluster;
 import larkspur.archive.Archive;
 import larkspur.backup.Backup;
+import larkspur.backup.LastFlush;
 import larkspur.backup.LedGroup;
 import larkspur.backup.Restore;
 import larkspur.backup.v1.ClusterShape;
@@ -67,6 +69,12 @@ public record Node(
             requests.stopWaiting();
             done.run();
         }));
+    }
+
+    /** Leaves, has the port closed, and flushes the backup last, since a group that finds no heir takes orders until then. */
+    public void stop(Consumer<Runnable> closePort, Runnable done) {
+        LastFlush flush = backup.beginStop();
+        leave(() -> closePort.accept(() -> flush.run(done)));
     }
 
     /** Whether each of its groups is led by the node that the map prefers. */

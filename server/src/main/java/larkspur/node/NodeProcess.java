@@ -297,13 +297,16 @@ final class NodeProcess {
         CountDownLatch drained = new CountDownLatch(1);
         loop.execute(() -> {
             long closeAt = loop.nanoTime() + running.api.announceStop().toNanos();
-            Runnable close = () -> Optional.ofNullable(running.server.get())
-                    .ifPresentOrElse(server -> server.drain(drained::countDown), drained::countDown);
-            running.node.leave(() -> loop.schedule(Duration.ofNanos(closeAt - loop.nanoTime()), close));
+            running.node.stop(
+                    closed -> loop.schedule(
+                            Duration.ofNanos(closeAt - loop.nanoTime()),
+                            () -> Optional.ofNullable(running.server.get())
+                                    .ifPresentOrElse(server -> server.drain(closed), closed)),
+                    drained::countDown);
         });
         try {
             boolean orderly = drained.await(LONGEST_STOP.toMillis(), TimeUnit.MILLISECONDS);
-            LOG.info(orderly ? "Stopped" : "Stopped with requests still open");
+            LOG.info(orderly ? "Stopped" : "Stopped with requests still open, or the backup behind");
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
         }

@@ -731,6 +731,132 @@ class BackupTest {
         });
     }
 
+    @Test
+    void thePeriodicCheckNamesADamagedPartAndANewBaseIsWritten() {
+        Shop.run(shop -> {
+            turnOn(shop, WEEK, false);
+            List<Exchange> sold = shop.sell(1);
+            String part = named(shop, "/part-").getLast();
+            shop.world.backupStore.files().get(part)[20] ^= 1;
+            shop.idle(65);
+
+            assertThat(statuses(shop)).anyMatch(status -> status.getTrouble().contains(part + " is damaged"));
+            restore(shop, Restore.Choice.LATEST);
+            assertWhole(shop, sold);
+        });
+    }
+
+    @Test
+    @ExpectedToFail(value = "A restore needs a base of every group", withExceptions = KnownFailure.class)
+    void aShardWithoutASoundBaseDoesNotStopTheRestoreOfTheOthers() {
+        List<Throwable> refusals = new ArrayList<>();
+        Shop.run(shop -> {
+            turnOn(shop, WEEK, false);
+            shop.world.backupStore.files().get(named(shop, "/part-").getLast())[20] ^= 1;
+            Restore.Choice skipping = new Restore.Choice(Optional.empty(), Long.MAX_VALUE, _ -> {});
+            try {
+                shop.world.backups.fromStore(skipping);
+            } catch (IOException e) {
+                refusals.add(e);
+            }
+        });
+
+        KnownFailure.of(() -> assertThat(refusals).isEmpty());
+    }
+
+    @Test
+    void aBaseIsDeletedOnlyOnceALaterOneHasBeenReadWhole() {
+        Shop.run(shop -> {
+            turnOn(shop, Duration.ofSeconds(100), false);
+            List<Exchange> sold = shop.sell(1);
+            // Bases are 100 s apart, and deletions 120 s. The third is now the one that is checked.
+            shop.idle(205);
+            List<String> parts = named(shop, "/orders-1/").stream()
+                    .filter(name -> name.endsWith("/part-0"))
+                    .toList();
+            assertThat(parts).hasSize(3);
+            shop.world.backupStore.files().get(parts.get(1))[20] ^= 1;
+            // A new leader deletes after its first check.
+            shop.world.fleet.restartAll();
+            shop.idle(75);
+
+            assertThat(named(shop, "/part-")).containsAll(parts);
+            assertThat(statuses(shop)).anyMatch(status -> status.getTrouble().contains(parts.get(1) + " is damaged"));
+
+            shop.idle(150);
+            assertThat(named(shop, "/part-")).doesNotContain(parts.get(0), parts.get(1));
+            restore(shop, Restore.Choice.LATEST);
+            assertWhole(shop, sold);
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 20, 200})
+    void aCleanStopOfEveryNodeLeavesNothingUnshipped(int millisApart) {
+        Shop.run(shop -> {
+            turnOn(shop, WEEK, false);
+            Fleet fleet = shop.world.fleet;
+            List<Runnable> closings = new ArrayList<>();
+            List<Integer> stopped = new ArrayList<>();
+            List<Exchange> sold = new ArrayList<>(shop.place(10));
+            for (int node : shop.world.plan.founders()) {
+                fleet.node(node).stop(closings::add, () -> {
+                    stopped.add(node);
+                    fleet.cluster().kill(node);
+                });
+                shop.world.simulation.runFor(Duration.ofMillis(millisApart));
+            }
+            shop.idle(4);
+            sold.addAll(shop.place(10));
+
+            closings.forEach(Runnable::run);
+            shop.idle(4);
+
+            assertThat(stopped).hasSameElementsAs(shop.world.plan.founders());
+            restore(shop, Restore.Choice.LATEST);
+            assertWhole(shop, sold);
+        });
+    }
+
+    @Test
+    void aNodeStaysUntilItsHeirHasShippedSinceThatNeedsItsVote() {
+        Shop.run(shop -> {
+            turnOn(shop, WEEK, false);
+            Fleet fleet = shop.world.fleet;
+            fleet.cluster().kill(0);
+            shop.idle(10);
+            shop.world.backupStore.refuse("/log/");
+            List<Exchange> sold = shop.place(20);
+
+            fleet.node(1).stop(Runnable::run, () -> fleet.cluster().kill(1));
+            shop.idle(1);
+            shop.world.backupStore.refuse();
+            shop.idle(5);
+
+            restore(shop, Restore.Choice.LATEST);
+            assertWhole(shop, sold);
+        });
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"NONE", "DOWN", "FULL"})
+    void aNewPlaceMustTakeAWrite(Trouble trouble) {
+        Shop.run(shop -> {
+            shop.world.backupStore.setTrouble(trouble);
+            List<Boolean> accepted = new ArrayList<>();
+
+            shop.world
+                    .fleet
+                    .node(0)
+                    .backup()
+                    .probe(StoreAddress.ofFolder("/backup"), cause -> accepted.add(cause.isEmpty()));
+            shop.idle(1);
+
+            assertThat(accepted).containsExactly(trouble == Trouble.NONE);
+            assertThat(shop.world.backupStore.files()).isEmpty();
+        });
+    }
+
     private static void restart(Shop shop, int node) {
         shop.world.fleet.cluster().kill(node);
         shop.idle(3);

@@ -1,0 +1,15 @@
+# A damaged full copy passed the nodes' check
+
+**Found by** a model tester (K64).
+
+**How it showed.** A bit was flipped in each part of a shard's only base. The nodes noticed nothing in 130 s, and `restore --skip-damaged` then restored no shard.
+
+**Cause.** The check of each minute asked only whether one part was present. Deletion had the same mistake: a readable manifest was enough for a base to replace all before it.
+
+**Fix.** Each check reads parts in turn until it has 4 MB, so a small base is read whole. Reading every base whole each minute was turned down, since a large one has gigabytes. Before a deletion, the oldest base that will be kept is read whole. If it is damaged, `status` names the file and the base before it stays.
+
+**Test.** `BackupTest.thePeriodicCheckNamesADamagedPartAndANewBaseIsWritten` and `aBaseIsDeletedOnlyOnceALaterOneHasBeenReadWhole`. The tester's case passes on real nodes.
+
+**Cost.** Up to 8 MB of reads a minute for each group, and one more read of each base.
+
+**What is left.** Damage to one part of a 1 GB base can take four hours to find. A restore still gives up on all shards if one has no sound base. Restoring that shard empty was not tried.
