@@ -30,6 +30,7 @@ So the build fails if the test passes, or fails in another way. Whoever fixes a 
 | K118: [one service is rolled back](bugs/bug-one-service-rolled-back.md) | `RecoveryTest.anOrderThatIsAcceptedWhileOneServiceIsRolledBackOutlastsTheRemedy` |
 | [Changes of regions that left no mark](former-regions.md#what-is-left) | None yet. They need a cluster that 0.4.0 has run, or a simulated provider that can be replaced |
 | [A mount that changes just before a deletion](archive-only-copy.md) | None yet. The simulated store has no cue at a deletion |
+| [Late archive files give no baskets](bugs/bug-late-files-give-no-baskets.md) | `ArchiveMoveTest.filesThatAreCopiedInAfterTheAllClearGiveLostOrdersTheirBaskets` |
 
 ## Wrong answers
 
@@ -47,8 +48,10 @@ So the build fails if the test passes, or fails in another way. Whoever fixes a 
 | [A forgotten loan is used during a recovery](bugs/bug-restore-makes-backlog-allowance.md) | None. It was read in the code, and never seen |
 | `recover` is not listed | `OperatorActionsTest.aRecoveryIsListed` |
 | [The console's small faults](bugs/bug-console-all-clear-again.md) | None yet. They need a browser |
+| Founders whose options differ, and an edit of `feed-properties` | None yet, for want of time |
+| The feed returns to a topic that has gained partitions | None yet. The simulated topic has one partition |
 
-## Erased data that stays
+## Keys and erased data that stay
 
 | Bug | Its test, or why it has none |
 |---|---|
@@ -56,6 +59,8 @@ So the build fails if the test passes, or fails in another way. Whoever fixes a 
 | K28: a restore undoes an erasure | `UnwitnessedTest.anErasureOutlastsARestore`. The other places in which the data stays have none |
 | K80: an address stays in the logs | `ErasureTest.anOrderThatWasCancelledInAnOutageLeavesTheLogsWhilePaymentIsStillDown` |
 | K81, in part: a clock steps while its node is down | `PurgeTest.aClockThatIsSetBackWhileTheNodeIsDownDoesNotPutAPurgeOff` |
+| A restore brings back earlier keys and settings | None yet, for want of time |
+| A founder of 0.4.0 undoes a setting | None yet. It needs that release's processes |
 
 ## Crashes, hangs and needless refusals
 
@@ -73,6 +78,9 @@ So the build fails if the test passes, or fails in another way. Whoever fixes a 
 | K44: a power cut during an outage | `CostOfAnOutageTest.aCaptureGoesAheadAfterAPowerCutWhileTheWarehouseIsDown` |
 | K46: a dead shard keeps its loans | `BacklogLimitTest.aBorrowerThatGoesDownInTheOutageLeavesTheOtherShardsTheirShares` |
 | [Voters wait for a dead learner](bugs/bug-voters-wait-for-a-dead-learner.md) | `ThirdMemberTest.threeVotersGoOnAfterAPowerCutWithoutTheirLearner` |
+| K89: a silent OAuth server, and dead brokers | None yet. It needs a real Kafka producer |
+| K110: a copy of the archive that is behind | `ArchiveMoveTest.aCopyThatIsBehindServesTheOrdersThatHaveNotChangedSince` |
+| An election starts `--repair-after` anew | None yet, for want of time |
 
 ## Delays
 
@@ -83,5 +91,5 @@ So the build fails if the test passes, or fails in another way. Whoever fixes a 
 | K53: a hold stands behind a hung call | `CostOfAnOutageTest.aCancelledOrdersHoldIsVoidedWhileItsReservationHangs` |
 | K54: a cut-off broker, and a late `stuck` | None. One needs a real Kafka producer's time-outs, and the other 100,000 orders |
 | K55: bursts at a provider | `CostOfAnOutageTest.aNewLeaderDoesNotSendItsCapturesAtAProviderThatIsDown`, `CapacityTest.isNotOverrunThoughItIsTiny`. The fleet of 1,000 nodes has none |
-| [Two limits share one rate](whose-limit.md#what-is-left) | `StarvationTest.aTightLimitOnOneOperationDoesNotSlowAnotherThatHasALooseOne` |
+| [Two limits share one rate](whose-limit.md#what-is-left) | None yet. Limits of 5 and 200 a second showed it until stray 429s were told apart, and are now an ordinary case of `StarvationTest` |
 | [A split steps over deleted rows](bugs/bug-split-after-cancellations-crashes-nodes.md) | None. It costs only CPU time, so a test would be timed |

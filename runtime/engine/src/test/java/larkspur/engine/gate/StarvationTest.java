@@ -8,12 +8,10 @@ import java.util.stream.IntStream;
 import larkspur.engine.gate.Gate.Lane;
 import larkspur.engine.gate.ModelProvider.Fault;
 import larkspur.engine.gate.ModelProvider.Op;
-import larkspur.testkit.KnownFailure;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A batch of one operation's calls must not keep the other operations' calls from the provider. */
 class StarvationTest {
@@ -51,7 +49,6 @@ class StarvationTest {
     }
 
     @Test
-    @ExpectedToFail(value = "All operations that meet 429s share one rate", withExceptions = KnownFailure.class)
     void aTightLimitOnOneOperationDoesNotSlowAnotherThatHasALooseOne() {
         Model model = Model.payment(3, 300);
         model.provider.ownLimits.put(Op.VOID, 5.0);
@@ -63,7 +60,7 @@ class StarvationTest {
         model.run(60);
 
         double rate = (model.provider.servedOf.getOrDefault(Op.AUTHORIZE, 0) - before) / 60.0;
-        KnownFailure.of(() -> assertThat(rate).isGreaterThan(0.7 * 200));
+        assertThat(rate).isGreaterThan(0.7 * 200);
     }
 
     @ParameterizedTest
