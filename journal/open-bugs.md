@@ -31,6 +31,8 @@ So the build fails if the test passes, or fails in another way. Whoever fixes a 
 | [Changes of regions that left no mark](former-regions.md#what-is-left) | None yet. They need a cluster that 0.4.0 has run, or a simulated provider that can be replaced |
 | [A mount that changes just before a deletion](archive-only-copy.md) | None yet. The simulated store has no cue at a deletion |
 | [Late archive files give no baskets](bugs/bug-late-files-give-no-baskets.md) | `ArchiveMoveTest.filesThatAreCopiedInAfterTheAllClearGiveLostOrdersTheirBaskets` |
+| K11, in part: [a stop's wait for the backup](bugs/bug-clean-stop-leaves-orders-unshipped.md) | None yet, for want of time |
+| K64, in part: [a damaged full copy](bugs/bug-damaged-full-copy-passes.md) | None yet, for want of time |
 
 ## Wrong answers
 
