@@ -11,3 +11,6 @@
 **Tests.** `DatabaseFaultsTest.ofTwoServersThePrimaryIsUsed` and `aReadOnlyDatabaseFailsTheHealthCheckAndItsConnectionsAreGivenUp`.
 
 **Cost.** None is known.
+
+**What the fix broke.** A model tester promoted the standby and let the old primary run on. The new time-out cancelled each commit there but kept its connection, which the socket's time-out used to drop, so 30 of 30 orders became stuck.
+An unreplicated commit now empties the pool too, and all 30 were confirmed. The test is `DatabaseFaultsTest.aConnectionIsGivenUpOnceItsServerHasLostItsStandby`.

@@ -6,6 +6,7 @@ import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.sql.SQLWarning;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -174,6 +175,10 @@ public final class Database implements AutoCloseable {
             T result = work.apply(tx);
             tx.commit();
             return result;
+        } catch (SQLWarning unreplicated) {
+            // The standby may be missing because it has become the primary.
+            pool.getHikariPoolMXBean().softEvictConnections();
+            throw new Failure(unreplicated);
         } catch (SQLException e) {
             throw new Failure(e);
         } catch (Failure failure) {

@@ -1,11 +1,14 @@
 package larkspur.adapter;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import java.io.IOException;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -58,6 +61,22 @@ class DatabaseFaultsTest {
             assertThat(adapter.health()).isEqualTo(503);
             await().atMost(PATIENCE)
                     .until(() -> postgres.sql("SELECT pid" + WAITING).isEmpty());
+        }
+    }
+
+    @Test
+    void aConnectionIsGivenUpOnceItsServerHasLostItsStandby() throws SQLException {
+        try (var database = new Database(postgres.urlOf("postgres"))) {
+            loseTheStandby();
+            List<String> sessions = new ArrayList<>();
+
+            assertThatThrownBy(() -> database.transact(
+                            tx -> sessions.addAll(tx.query("SELECT pg_backend_pid()", row -> row.getString(1)))))
+                    .isInstanceOf(Database.Failure.class);
+
+            await().atMost(PATIENCE)
+                    .until(() -> postgres.sql("SELECT pid FROM pg_stat_activity WHERE pid = " + sessions.getFirst())
+                            .isEmpty());
         }
     }
 
@@ -134,10 +153,14 @@ class DatabaseFaultsTest {
 
     private TestAdapter adapterWithoutItsStandby() throws SQLException {
         TestAdapter adapter = adapter();
+        loseTheStandby();
+        return adapter;
+    }
+
+    private void loseTheStandby() throws SQLException {
         postgres.set("synchronous_standby_names", "absent");
         // Commits wait only once the checkpointer has read the setting too, which it does before a checkpoint.
         postgres.sql("CHECKPOINT");
-        return adapter;
     }
 
     private String cancellingWaits(Supplier<String> request) {
