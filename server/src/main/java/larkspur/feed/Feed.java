@@ -15,6 +15,7 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -48,6 +49,9 @@ public final class Feed {
 
     /** Kafka's clients take half a minute or more to give up on a broker that hangs. */
     private static final Duration LONGEST_SILENCE = Duration.ofSeconds(10);
+
+    /** Longer than a login or a look-up may take by default, since their own failures say more. */
+    private static final Duration LONGEST_PROBE = Duration.ofSeconds(15);
 
     /** How often events that the topic has refused are offered again, and the brokers' cluster is looked at. */
     private static final Duration RECHECK = Duration.ofSeconds(5);
@@ -92,6 +96,7 @@ public final class Feed {
             sink.close();
         }
         sink = null;
+        lanes.replaceAll((_, lane) -> lane.successor());
         troubles.clear();
         unreachable = "";
         destination = Destination.unknown(next.topic());
@@ -110,10 +115,16 @@ public final class Feed {
     /** Looks the topic up with settings that are about to be used, and calls back with why that failed, if it did. */
     public void probe(FeedSettings next, Consumer<Optional<String>> then) {
         Sink trial = open.apply(next);
-        trial.locate(
-                _ -> loop.execute(() -> then.accept(Optional.empty())),
-                cause -> loop.execute(() -> then.accept(Optional.of(cause))));
-        trial.close();
+        AtomicBoolean ended = new AtomicBoolean();
+        Consumer<Optional<String>> end = trouble -> loop.execute(() -> {
+            if (!ended.getAndSet(true)) {
+                trial.close();
+                then.accept(trouble);
+            }
+        });
+        String silence = "the brokers or their login server did not answer in " + LONGEST_PROBE.toSeconds() + " s";
+        loop.schedule(LONGEST_PROBE, () -> end.accept(Optional.of(silence)));
+        trial.locate(_ -> end.accept(Optional.empty()), cause -> end.accept(Optional.of(cause)));
     }
 
     /** Why this node can't send the events of the shards that it leads, or empty. */
@@ -231,7 +242,7 @@ public final class Feed {
         }
     }
 
-    /** One shard's way to the sink, with one page under way at most. */
+    /** One shard's way to one sink, with one page under way at most. */
     private final class Lane {
         private final int shard;
         /** What became of the last page. It goes with each read until another page has been sent. */
@@ -245,6 +256,23 @@ public final class Feed {
 
         Lane(int shard) {
             this.shard = shard;
+        }
+
+        /** It waits for nothing that this lane has begun, and keeps the report so that a page that was sent is not repeated. */
+        Lane successor() {
+            Lane next = new Lane(shard);
+            next.report = report;
+            return next;
+        }
+
+        private void unlessReplaced(Runnable step) {
+            if (equals(lanes.get(shard))) {
+                step.run();
+            }
+        }
+
+        private Loop.Timer after(Duration delay, Runnable step) {
+            return loop.schedule(delay, () -> unlessReplaced(step));
         }
 
         void wake() {
@@ -270,12 +298,12 @@ public final class Feed {
             outboxes.read(
                     shard,
                     request.build(),
-                    answer -> answer.ifPresentOrElse(
+                    answer -> unlessReplaced(() -> answer.ifPresentOrElse(
                             page -> {
                                 anyAside = page.getAnyAside();
                                 proceed(new Delivery(page, to, aside));
                             },
-                            this::rest));
+                            this::rest)));
         }
 
         private void proceed(Delivery delivery) {
@@ -298,7 +326,7 @@ public final class Feed {
             }
             if (page.getMore() || delivery.wasAside) {
                 Duration share = Duration.ofSeconds((long) page.getEventsCount() * shardsLed);
-                loop.schedule(share.dividedBy(CATCH_UP_EVENTS_PER_SECOND), this::read);
+                after(share.dividedBy(CATCH_UP_EVENTS_PER_SECOND), this::read);
             } else {
                 rest();
             }
@@ -315,7 +343,7 @@ public final class Feed {
                                 events,
                                 outcome -> loop.execute(() -> {
                                     silence.cancel();
-                                    take(delivery, events, outcome);
+                                    unlessReplaced(() -> take(delivery, events, outcome));
                                 }));
             }
         }
@@ -330,7 +358,7 @@ public final class Feed {
 
             if (!outcome.unsent().isEmpty()) {
                 complain(outcome.cause());
-                loop.schedule(AFTER_FAILURE, () -> send(delivery, outcome.unsent()));
+                after(AFTER_FAILURE, () -> send(delivery, outcome.unsent()));
                 return;
             }
             if (!outcome.refused().isEmpty()) {
@@ -355,7 +383,7 @@ public final class Feed {
         }
 
         private Loop.Timer complainOfSilence() {
-            return loop.schedule(
+            return after(
                     LONGEST_SILENCE,
                     () -> complain("a broker has not answered in " + LONGEST_SILENCE.toSeconds() + " s"));
         }

@@ -35,6 +35,7 @@ public final class KafkaSink implements Sink {
     private final String topic;
     private @Nullable CheckedProducer producer;
     private volatile int partitions;
+    private volatile boolean closed;
 
     /** Why the producer last refused to connect to an address. Its own failure would only say that it timed out. */
     private volatile @Nullable String refusal;
@@ -71,6 +72,7 @@ public final class KafkaSink implements Sink {
 
     @Override
     public void close() {
+        closed = true;
         // The producer fails its open sends as it closes, and those still need the thread.
         thread.execute(() -> {
             retire(producer);
@@ -80,6 +82,10 @@ public final class KafkaSink implements Sink {
 
     /** A producer that knows the topic. */
     private CheckedProducer connected() {
+        if (closed) {
+            // Each queued send would wait for dead brokers in turn, or log in under a lock that all producers share.
+            throw new IllegalStateException("the feed has left these brokers");
+        }
         if (producer == null) {
             refusal = null;
             producer = CheckedProducer.open(ProducerSettings.of(settings), why -> refusal = why);

@@ -32,6 +32,11 @@ public final class ProducerSettings {
             // So that every node soon hears of a topic that was created again.
             ProducerConfig.METADATA_MAX_AGE_CONFIG,
             5000,
+            // Kafka's own default is to wait for a token for ever, and a producer that waits for one can't be closed.
+            SaslConfigs.SASL_LOGIN_CONNECT_TIMEOUT_MS,
+            10_000,
+            SaslConfigs.SASL_LOGIN_READ_TIMEOUT_MS,
+            10_000,
             // Or a broker could ask for this node's metrics.
             ProducerConfig.ENABLE_METRICS_PUSH_CONFIG,
             false,

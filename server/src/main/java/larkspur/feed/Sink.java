@@ -29,6 +29,6 @@ public interface Sink {
     /** No other cluster's acknowledgement counts. */
     void send(String cluster, List<FeedEvent> events, Consumer<Outcome> then);
 
-    /** Sends that are under way still call back. Nothing may be called afterwards. */
+    /** Calls that are under way may fail, but still call back. Nothing may be called afterwards. */
     default void close() {}
 }

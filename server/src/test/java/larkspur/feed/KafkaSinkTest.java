@@ -1,6 +1,7 @@
 package larkspur.feed;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.util.concurrent.TimeUnit.MINUTES;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -73,6 +74,46 @@ class KafkaSinkTest {
             assertThat(found.get()).isNotInstanceOf(String.class);
             assertThat(broker.mayCreateTopics).containsOnly(false);
             sink.close();
+        }
+    }
+
+    @Test
+    void aSendEndsThoughItsRequestForATokenIsNeverAnswered() throws Exception {
+        try (FakeBroker broker = new FakeBroker();
+                ServerSocket silent = new ServerSocket(0, 50, InetAddress.getLoopbackAddress())) {
+            String given = """
+                    security.protocol=SASL_PLAINTEXT
+                    sasl.mechanism=OAUTHBEARER
+                    sasl.jaas.config=org.apache.kafka.common.security.oauthbearer.OAuthBearerLoginModule required;
+                    sasl.oauthbearer.token.endpoint.url=http://127.0.0.1:%d/token
+                    sasl.oauthbearer.client.credentials.client.id=a
+                    sasl.oauthbearer.client.credentials.client.secret=b
+                    """.formatted(silent.getLocalPort());
+            var outcome = new CompletableFuture<Sink.Outcome>();
+            KafkaSink sink = new KafkaSink(new FeedSettings("127.0.0.1:" + broker.port(), FakeBroker.TOPIC, given));
+
+            sink.send(FakeBroker.CLUSTER, List.of(EVENT), outcome::complete);
+
+            assertThat(outcome.get(2, MINUTES).unsent()).containsExactly(EVENT);
+            assertThat(outcome.get().cause()).contains("timed out");
+            sink.close();
+        }
+    }
+
+    @Test
+    void aClosedSinkDoesNotTryTheSendsThatWereQueued() throws Exception {
+        try (FakeBroker broker = new FakeBroker()) {
+            var closed = new CompletableFuture<Boolean>();
+            var outcome = new CompletableFuture<Sink.Outcome>();
+            KafkaSink sink = new KafkaSink(new FeedSettings("127.0.0.1:" + broker.port(), FakeBroker.TOPIC, ""));
+            sink.locate(_ -> closed.join(), _ -> closed.join());
+            sink.send(FakeBroker.CLUSTER, List.of(EVENT), outcome::complete);
+
+            sink.close();
+            closed.complete(true);
+
+            assertThat(outcome.get().unsent()).containsExactly(EVENT);
+            assertThat(outcome.get().cause()).startsWith("the feed has left these brokers");
         }
     }
 

@@ -4,7 +4,6 @@ import com.google.protobuf.ByteString;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Set;
-import larkspur.intake.backlog.Backlogs;
 import larkspur.intake.tables.Tables;
 import larkspur.intake.v1.EventName;
 import larkspur.intake.v1.FeedBacklog;
@@ -78,8 +77,7 @@ public final class FeedOutbox {
             fill(tx, bounds, page);
         }
         if (request.hasPartitions()) {
-            bounds.setPartitions(
-                    Partitioning.update(bounds.getPartitions(), request.getPartitions(), Backlogs.lastStamp(tx)));
+            bounds.setPartitions(Partitioning.update(tx, bounds.getPartitions(), request.getPartitions()));
         }
         for (int place = 0; place < page.getEventsCount(); place++) {
             page.setEvents(place, Partitioning.withCount(bounds.getPartitions(), page.getEvents(place)));

@@ -1,8 +1,15 @@
 package larkspur.intake.feed;
 
+import com.google.protobuf.ByteString;
 import larkspur.events.OrderRef;
+import larkspur.intake.backlog.Backlogs;
+import larkspur.intake.tables.Tables;
 import larkspur.intake.v1.FeedEvent;
+import larkspur.intake.v1.FeedNote;
 import larkspur.intake.v1.Partitions;
+import larkspur.platform.Releases;
+import larkspur.spi.Bytes;
+import larkspur.spi.Transaction;
 
 /**
  * Keeps each order's events in one partition when the topic gains more. An order is spread over the partitions that its shard knew
@@ -12,10 +19,13 @@ final class Partitioning {
     /** Brokers before Kafka 2.8 give every topic this id, so only a lower count shows that one was made again. */
     private static final String ZERO_ID = "A".repeat(22);
 
+    private static final ByteString FORMER = Bytes.ofByte('f');
+
     private Partitioning() {}
 
     /** A topic never loses partitions, so a lower count is from a node that has yet to hear of the others. */
-    static Partitions update(Partitions known, Partitions seen, long lastStamp) {
+    static Partitions update(Transaction tx, Partitions last, Partitions seen) {
+        Partitions known = seen.getTopicId().equals(last.getTopicId()) ? last : changeTopic(tx, last, seen);
         if (!seen.getTopicId().equals(known.getTopicId())
                 || (seen.getTopicId().equals(ZERO_ID) && seen.getCount() < known.getCount())) {
             return seen;
@@ -27,8 +37,21 @@ final class Partitioning {
                 .setCount(seen.getCount())
                 .addEarlier(Partitions.Earlier.newBuilder()
                         .setCount(known.getCount())
-                        .setLastStamp(lastStamp))
+                        .setLastStamp(Backlogs.lastStamp(tx)))
                 .build();
+    }
+
+    /** Keeps the counts of the topic that is left, since the feed may return to it. Returns those kept of the next, which may be empty. */
+    private static Partitions changeTopic(Transaction tx, Partitions left, Partitions next) {
+        if (left.getCount() > 0 && tx.clusterVersion() >= Releases.VERSION_5) {
+            Tables.FEED_NOTES.put(
+                    tx, keyOf(left), FeedNote.newBuilder().setPartitions(left).build());
+        }
+        return Tables.FEED_NOTES.getOrEmpty(tx, keyOf(next)).getPartitions();
+    }
+
+    private static ByteString keyOf(Partitions topic) {
+        return FORMER.concat(topic.getTopicIdBytes());
     }
 
     static FeedEvent withCount(Partitions partitions, FeedEvent event) {

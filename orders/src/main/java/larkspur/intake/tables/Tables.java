@@ -115,7 +115,7 @@ public final class Tables {
     /** By number. */
     public static final Table<FeedEvent> FEED_EVENTS = new Table<>('m', FeedEvent.getDefaultInstance());
 
-    /** The events that are set aside, by the letter {@code a} and then their order. */
+    /** The events that are set aside, by the letter {@code a} and then their order, and former topics, by {@code f} and their id. */
     public static final Table<FeedNote> FEED_NOTES = new Table<>('i', FeedNote.getDefaultInstance());
 
     private Tables() {}

@@ -141,6 +141,35 @@ class FeedTest {
     }
 
     @Test
+    void brokersThatHangHoldNothingUpOnceTheFeedHasLeftThem() {
+        withFeed((shop, topic) -> {
+            Topic other = elsewhere(shop, 2);
+            topic.route = (_, settings) -> settings.equals(Topic.USUAL) ? topic : other;
+            topic.hang = Duration.ofDays(1);
+            shop.sell(1);
+
+            assertThat(change(shop, Map.of("feed", "other:9092"))).isEqualTo(new Topology.Done());
+
+            assertThat(other.differences(drain(shop))).isEmpty();
+            assertThat(shop.get("/v1/cluster").findValuesAsString("feed_trouble"))
+                    .containsOnly("");
+        });
+    }
+
+    @Test
+    void aChangeToBrokersThatNeverAnswerIsRefused() {
+        withFeed((shop, topic) -> {
+            Topic other = elsewhere(shop, 2);
+            topic.route = (_, settings) -> settings.equals(Topic.USUAL) ? topic : other;
+            other.silent = true;
+
+            assertThat(change(shop, Map.of("feed", "other:9092")))
+                    .isEqualTo(new Topology.Refused(
+                            "feed is refused: the brokers or their login server did not answer in 15 s"));
+        });
+    }
+
+    @Test
     void aChangeOfTheSettingsMovesTheBacklogToAnotherTopicWithoutARestart() {
         withFeed((shop, topic) -> {
             Topic other = elsewhere(shop, 2);

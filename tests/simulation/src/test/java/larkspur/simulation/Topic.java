@@ -48,6 +48,8 @@ final class Topic implements Plant {
     boolean allowsJumps;
     /** How much longer each acknowledgement takes. */
     Duration hang = Duration.ZERO;
+    /** Whether look-ups of the topic get no answer. */
+    boolean silent;
     /** A planted bug: it acknowledges each order's second event, and drops it. */
     boolean lying;
 
@@ -265,7 +267,9 @@ final class Topic implements Plant {
 
         @Override
         public void locate(Consumer<Destination> then, Consumer<String> onFailure) {
-            answer(() -> then.accept(new Destination(name, "id-" + id, cluster)), onFailure);
+            if (!silent) {
+                answer(() -> then.accept(new Destination(name, "id-" + id, cluster)), onFailure);
+            }
         }
 
         @Override
