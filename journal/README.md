@@ -147,6 +147,7 @@ Each bug that was fixed has its story in [bugs](bugs/).
 - [The sale on twelve one-core machines, with open orders in slots](sale-on-slots.md)
 - [What slots gained, on a quiet machine](runs-on-slots.md)
 - [The runs of release 0.4.0 on one machine](runs-of-0.4.0.md)
+- [What the fixes after 0.4.0 cost](cost-of-the-fixes.md)
 - [Figures of earlier releases](earlier-figures.md)
 - [Running the outages](outage-runs.md)
 - [Running replay, poison and growth at full size](replay-runs.md)

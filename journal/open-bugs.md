@@ -31,8 +31,9 @@ So the build fails if the test passes, or fails in another way. Whoever fixes a 
 | [Changes of regions that left no mark](former-regions.md#what-is-left) | None yet. They need a cluster that 0.4.0 has run, or a simulated provider that can be replaced |
 | [A mount that changes just before a deletion](archive-only-copy.md) | None yet. The simulated store has no cue at a deletion |
 | [Late archive files give no baskets](bugs/bug-late-files-give-no-baskets.md) | `ArchiveMoveTest.filesThatAreCopiedInAfterTheAllClearGiveLostOrdersTheirBaskets` |
-| K11, in part: [a stop's wait for the backup](bugs/bug-clean-stop-leaves-orders-unshipped.md) | None yet, for want of time |
-| K64, in part: [a damaged full copy](bugs/bug-damaged-full-copy-passes.md) | None yet, for want of time |
+| K3 after an upgrade with a node lost | None in the build, since it needs 0.4.0's processes. `upgrade_keeps_two_voters.py` in [the finds](../experiments/finds/README.md) shows it |
+| K71: the feed's numbers fall after an upgrade from 0.3.0 | None yet. No fix was tried |
+| Emptied fences at both adapters hide a split | None yet, for want of time |
 
 ## Wrong answers
 
@@ -82,6 +83,8 @@ So the build fails if the test passes, or fails in another way. Whoever fixes a 
 | [Voters wait for a dead learner](bugs/bug-voters-wait-for-a-dead-learner.md) | `ThirdMemberTest.threeVotersGoOnAfterAPowerCutWithoutTheirLearner` |
 | K89: a silent OAuth server, and dead brokers | None yet. It needs a real Kafka producer |
 | K110: a copy of the archive that is behind | `ArchiveMoveTest.aCopyThatIsBehindServesTheOrdersThatHaveNotChangedSince` |
+| K84, in part: a disk that crawls. And its fix stands still for a slow deletion | None in the build. [Two scripts](../experiments/finds/hung-disks/REPORT.md) show them |
+| [A reservation stays queued](bugs/bug-reservation-stays-queued.md) | None yet. Seed 9232916 shows it at d09c0a17 |
 | An election starts `--repair-after` anew | None yet, for want of time |
 
 ## Delays
@@ -93,5 +96,5 @@ So the build fails if the test passes, or fails in another way. Whoever fixes a 
 | K53: a hold stands behind a hung call | `CostOfAnOutageTest.aCancelledOrdersHoldIsVoidedWhileItsReservationHangs` |
 | K54: a cut-off broker, and a late `stuck` | None. One needs a real Kafka producer's time-outs, and the other 100,000 orders |
 | K55: bursts at a provider | `CostOfAnOutageTest.aNewLeaderDoesNotSendItsCapturesAtAProviderThatIsDown`, `CapacityTest.isNotOverrunThoughItIsTiny`. The fleet of 1,000 nodes has none |
-| [Two limits share one rate](whose-limit.md#what-is-left) | None yet. Limits of 5 and 200 a second showed it until stray 429s were told apart, and are now an ordinary case of `StarvationTest` |
+| [A large fleet's operations share one rate](whose-limit.md#what-is-left) | None yet. It was read in the code |
 | [A split steps over deleted rows](bugs/bug-split-after-cancellations-crashes-nodes.md) | None. It costs only CPU time, so a test would be timed |

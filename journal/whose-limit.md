@@ -39,4 +39,4 @@ A model tester broke the first fix. Beside 600 throttled refunds, 2% of the othe
 
 ## What is left
 
-Two operations that each have a limit of their own share one rate, so the tighter limit slows the other operation too. In a fleet of over 50 nodes all operations share the rate after an outage, until each has shown that it is spared, and strays are not told apart.
+In a fleet of over 50 nodes all operations share the rate after an outage, until each has shown that it is spared, and strays are not told apart.
