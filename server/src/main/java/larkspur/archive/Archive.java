@@ -2,10 +2,9 @@ package larkspur.archive;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.Executor;
-import java.util.concurrent.Executors;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -37,15 +36,15 @@ public final class Archive {
      *
      * @param writers is given four tasks at a time at most
      */
-    public record Setup(Function<StoreAddress, ObjectStore> open, Sizes sizes, Executor writers, Executor readers) {
+    public record Setup(
+            Function<StoreAddress, ObjectStore> open, Sizes sizes, StoreThreads writers, StoreThreads readers) {
         /** It starts no thread until there is an archive. */
         public static Setup real(Function<StoreAddress, ObjectStore> open) {
             return new Setup(open, Sizes.PRODUCTION, threads("archive-write-", 2), threads("archive-read-", READERS));
         }
 
-        private static Executor threads(String name, int count) {
-            return Executors.newFixedThreadPool(
-                    count, Thread.ofPlatform().name(name, 0).daemon().factory());
+        private static StoreThreads threads(String name, int count) {
+            return StoreThreads.pool(name, count, Runnable::run);
         }
     }
 
@@ -58,6 +57,7 @@ public final class Archive {
 
     private final MemoryBudget budget;
     private final ReadRate rate;
+    private final List<StoreWorker> workers = new ArrayList<>();
     private final StoreWorker reads;
     private final StoreWorker writes;
     private final Loop loop;
@@ -93,8 +93,8 @@ public final class Archive {
         this.objectStore = new MovableStore(setup.open());
         this.budget = budget;
         this.rate = new ReadRate(loop);
-        this.reads = new StoreWorker(loop, setup.readers(), "Archived orders can't be read");
-        this.writes = new StoreWorker(loop, setup.writers(), "Orders stay on the nodes, since archiving fails");
+        this.reads = newWorker(setup.readers(), "Archived orders can't be read");
+        this.writes = newWorker(setup.writers(), "Orders stay on the nodes, since archiving fails");
         this.trouble = reads::recentTrouble;
         this.status = () -> new Status(false, 0, 0, reads.failures());
         network.listen(Network.Topic.ARCHIVE, (_, _) -> {});
@@ -106,6 +106,9 @@ public final class Archive {
         settings = next;
         objectStore.moveTo(next.store());
         if (moved && next.isOn()) {
+            if (reader != null) {
+                workers.forEach(StoreWorker::leaveStore);
+            }
             makePrivate(next.store());
             if (reader == null) {
                 start();
@@ -120,7 +123,7 @@ public final class Archive {
                 intakes,
                 true,
                 known -> known.ifPresentOrElse(
-                        label -> setup.readers().execute(() -> {
+                        label -> setup.readers().fresh().execute(() -> {
                             Optional<String> objection = objectionTo(address, label, nonce);
                             loop.execute(() -> then.accept(objection));
                         }),
@@ -147,24 +150,28 @@ public final class Archive {
         }
     }
 
+    private StoreWorker newWorker(StoreThreads threads, String consequence) {
+        workers.add(new StoreWorker(loop, threads, consequence));
+        return workers.getLast();
+    }
+
     private void start() {
         StoreWorker departures =
                 new StoreWorker(loop, setup.readers(), "The archive's old place gets no note of the move");
         Labels labels = new Labels(loop, random, intakes, objectStore, writes, departures);
-        StoreWorker sightings =
-                new StoreWorker(loop, setup.readers(), "This node can't find what another has just archived");
+        StoreWorker sightings = newWorker(setup.readers(), "This node can't find what another has just archived");
         PeerReadCheck witnesses = new PeerReadCheck(loop, network, intakes, labels, sightings);
         Archivist archivist =
                 new Archivist(loop, random, intakes, () -> settings.age(), setup.sizes(), labels, witnesses, writes);
         reader = new Reader(loop, intakes::folderOf, new Finder(objectStore::current), reads);
         ArchiveRecall restorer = new ArchiveRecall(loop, intakes, reader);
         loop.execute(() -> restorer.visitFrom(0));
-        StoreWorker checks = new StoreWorker(
-                loop, setup.readers(), "A file of the archive fails its check, so its orders may not be read");
+        StoreWorker checks =
+                newWorker(setup.readers(), "A file of the archive fails its check, so its orders may not be read");
         Scrubber scrubber = new Scrubber(
                 loop, random, intakes, labels, checks, setup.sizes().betweenChecks());
         loop.execute(scrubber::rest);
-        StoreWorker erasures = new StoreWorker(loop, setup.writers(), "Erased data stays in the archive");
+        StoreWorker erasures = newWorker(setup.writers(), "Erased data stays in the archive");
         loop.execute(new ErasureSweeper(loop, random, intakes, labels, erasures, eraseWithin)::rest);
         trouble = () -> Stream.of(writes, reads, checks, erasures)
                 .flatMap(worker -> worker.recentTrouble().stream())

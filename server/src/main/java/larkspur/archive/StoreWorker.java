@@ -3,8 +3,9 @@ package larkspur.archive;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.time.Duration;
+import java.util.LinkedHashSet;
 import java.util.Optional;
-import java.util.concurrent.Executor;
+import java.util.Set;
 import java.util.function.Consumer;
 import larkspur.platform.Loop;
 import larkspur.platform.StorageFailure;
@@ -25,14 +26,17 @@ public final class StoreWorker {
     }
 
     private final Loop loop;
-    private final Executor threads;
+    private StoreThreads threads;
+    /** For each piece of work that has not ended, what tells its caller that it has failed. */
+    private final Set<Runnable> open = new LinkedHashSet<>();
+
     private final String consequence;
     private long failures;
     private long complainedNanos;
     private long failedNanos;
     private String lastCause = "";
 
-    public StoreWorker(Loop loop, Executor threads, String consequence) {
+    public StoreWorker(Loop loop, StoreThreads threads, String consequence) {
         this.loop = loop;
         this.threads = threads;
         this.consequence = consequence;
@@ -40,17 +44,32 @@ public final class StoreWorker {
 
     /** Calls back on the loop, with nothing if the work failed. */
     public <T> void run(Work<T> work, Consumer<Optional<T>> then) {
+        Runnable fail = () -> then.accept(Optional.empty());
+        open.add(fail);
         threads.execute(() -> {
             try {
                 T result = work.run();
-                loop.execute(() -> then.accept(Optional.of(result)));
+                loop.execute(() -> {
+                    if (open.remove(fail)) {
+                        then.accept(Optional.of(result));
+                    }
+                });
             } catch (IOException | RuntimeException | LinkageError | StorageFailure e) {
                 loop.execute(() -> {
-                    complain(e instanceof NoSuchFileException lost ? lost.getFile() + " is missing" : e.toString());
-                    then.accept(Optional.empty());
+                    if (open.remove(fail)) {
+                        complain(e instanceof NoSuchFileException lost ? lost.getFile() + " is missing" : e.toString());
+                        then.accept(Optional.empty());
+                    }
                 });
             }
         });
+    }
+
+    /** Stops waiting for a store that may hang for good. Its work counts as failed, though it may still take effect there. */
+    void leaveStore() {
+        threads = threads.fresh();
+        open.forEach(loop::execute);
+        open.clear();
     }
 
     /** Calls back on the loop, with whether the task succeeded. */

@@ -12,8 +12,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Executor;
-import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
@@ -23,6 +21,7 @@ import larkspur.api.v1.NodeReport;
 import larkspur.archive.ObjectStore;
 import larkspur.archive.StoreAddress;
 import larkspur.archive.StoreProbe;
+import larkspur.archive.StoreThreads;
 import larkspur.archive.StoreWorker;
 import larkspur.backup.v1.ClusterShape;
 import larkspur.directory.v1.Settings;
@@ -51,17 +50,14 @@ public final class Backup {
     private static final int RESTS_TO_WORK = 2;
 
     /** How a node reaches stores. See {@link Destination} for the executors. */
-    public record Setup(Function<StoreAddress, ObjectStore> open, Executor segments, Executor bulk) {
+    public record Setup(Function<StoreAddress, ObjectStore> open, StoreThreads segments, StoreThreads bulk) {
         /** It starts no thread until there is a backup. */
         public static Setup real() {
-            Executor bulk = Executors.newSingleThreadExecutor(
-                    Thread.ofPlatform().name("backup-bulk").daemon().factory());
+
             return new Setup(
                     StoreAddress::open,
-                    Executors.newFixedThreadPool(
-                            SEGMENT_THREADS,
-                            Thread.ofPlatform().name("backup-", 0).daemon().factory()),
-                    task -> bulk.execute(() -> {
+                    StoreThreads.pool("backup-", SEGMENT_THREADS, Runnable::run),
+                    StoreThreads.pool("backup-bulk-", 1, task -> {
                         ThreadMXBean threads = ManagementFactory.getThreadMXBean();
                         long before = threads.getCurrentThreadCpuTime();
                         task.run();
@@ -76,8 +72,8 @@ public final class Backup {
     private final ClusterSecret secret;
     private final Supplier<ClusterShape> shape;
     private final Supplier<Settings> clusterSettings;
-    private final StoreWorker segments;
-    private final StoreWorker bulk;
+    private StoreWorker segments;
+    private StoreWorker bulk;
     private final AtomicInteger chains = new AtomicInteger();
     private final Map<GroupId, LedGroup> led = new LinkedHashMap<>();
     private final Map<GroupId, Shipper> shippers = new LinkedHashMap<>();
@@ -101,8 +97,13 @@ public final class Backup {
         this.secret = secret;
         this.shape = shape;
         this.clusterSettings = clusterSettings;
-        this.segments = new StoreWorker(world.loop(), setup.segments(), "The backup is falling behind");
-        this.bulk = new StoreWorker(world.loop(), setup.bulk(), "The backup may not be whole");
+        renewWorkers();
+    }
+
+    /** What is left of the work on an earlier store keeps that store's threads. */
+    private void renewWorkers() {
+        segments = new StoreWorker(world.loop(), setup.segments().fresh(), "The backup is falling behind");
+        bulk = new StoreWorker(world.loop(), setup.bulk().fresh(), "The backup may not be whole");
     }
 
     /** Takes the cluster's settings, which may be unchanged, and the revision of the one that names the store. */
@@ -115,6 +116,7 @@ public final class Backup {
             shippers.values().forEach(Shipper::stop);
             shippers.clear();
             destination = null;
+            renewWorkers();
             changedNanos = world.loop().nanoTime();
             if (next.isOn()) {
                 open(next.store());
@@ -159,7 +161,9 @@ public final class Backup {
     /** Tries out a store that is about to be used, and calls back with why that failed, if it did. */
     public void probe(StoreAddress address, Consumer<Optional<String>> then) {
         long nonce = world.random().nextLong();
-        segments.<Optional<String>>run(
+        StoreWorker trial =
+                new StoreWorker(world.loop(), setup.segments().fresh(), "The backup's new place can't be used");
+        trial.<Optional<String>>run(
                 () -> {
                     try {
                         StoreProbe.check(setup.open().apply(address), nonce);

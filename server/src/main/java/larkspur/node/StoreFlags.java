@@ -4,6 +4,11 @@ import static larkspur.node.Checks.require;
 
 import java.net.URI;
 import java.nio.file.Path;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import larkspur.archive.StoreAddress;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +22,8 @@ record StoreFlags(String flag, @Nullable URI endpoint, String region, String acc
     static final String DEFAULT_REGION = "us-east-1";
 
     private static final Pattern BUCKET = Pattern.compile("(?i:s3)://[a-z0-9][a-z0-9.-]{2,62}(/[\\w./-]*)?");
+
+    private static final int LONGEST_LOOK_SECONDS = 3;
 
     StoreAddress addressOf(String place) {
         if (place.isBlank()) {
@@ -48,12 +55,24 @@ record StoreFlags(String flag, @Nullable URI endpoint, String region, String acc
                 "%s must be outside --data-dir, which is lost with this node",
                 flag);
         if (Path.of(address.place()).isAbsolute()) {
-            DataFolder.around(Path.of(address.place())).ifPresent(folder -> {
+            unlessItHangs(() -> DataFolder.around(Path.of(address.place()))).ifPresent(folder -> {
                 throw new IllegalArgumentException(
                         "%s must be outside the data folder %s, which is lost with its node".formatted(flag, folder));
             });
         }
         return address;
+    }
+
+    /** Finds nothing on a dead mount, which must not keep a node from starting. */
+    static Optional<Path> unlessItHangs(Supplier<Optional<Path>> look) {
+        try {
+            return CompletableFuture.supplyAsync(
+                            look, Thread.ofPlatform().name("store-look").daemon()::start)
+                    .completeOnTimeout(Optional.empty(), LONGEST_LOOK_SECONDS, TimeUnit.SECONDS)
+                    .join();
+        } catch (CompletionException e) {
+            throw e.getCause() instanceof IllegalArgumentException mistake ? mistake : e;
+        }
     }
 
     /** Leaves the keys out. */

@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import larkspur.archive.Archive;
 import larkspur.archive.ArchiveSettings;
@@ -50,6 +51,15 @@ class ArchiveStartTest {
         writes.forEach(Runnable::run);
         assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(old)))
                 .isEqualTo("rwx------");
+    }
+
+    @Test
+    void aLookAtAFolderThatHangsIsGivenUp() {
+        CompletableFuture<Optional<Path>> deadMount = new CompletableFuture<>();
+
+        assertThat(StoreFlags.unlessItHangs(deadMount::join)).isEmpty();
+
+        deadMount.complete(Optional.empty());
     }
 
     /** Shards that never answer. */

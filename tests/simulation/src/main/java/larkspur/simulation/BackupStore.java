@@ -10,8 +10,8 @@ import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.concurrent.Executor;
 import larkspur.archive.ObjectStore;
+import larkspur.archive.StoreThreads;
 import larkspur.backup.Backup;
 import larkspur.platform.Loop;
 
@@ -69,7 +69,7 @@ final class BackupStore implements ObjectStore {
 
     /** Now and then a write takes long enough for its leader to be deposed meanwhile. */
     Backup.Setup setup(Loop loop) {
-        Executor later = task -> loop.schedule(
+        StoreThreads later = task -> loop.schedule(
                 trouble == Trouble.SLOW ? dice.millis(3000, 9000) : dice.millis(1, dice.chance(0.05) ? 400 : 40), task);
         return new Backup.Setup(_ -> this, later, later);
     }

@@ -15,7 +15,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import larkspur.archive.Archive;
 import larkspur.archive.ArchiveSettings;
@@ -23,6 +22,7 @@ import larkspur.archive.ObjectStore;
 import larkspur.archive.Sizes;
 import larkspur.archive.StoreAddress;
 import larkspur.archive.StoreProbe;
+import larkspur.archive.StoreThreads;
 import larkspur.platform.Loop;
 import larkspur.platform.Seal;
 
@@ -148,9 +148,9 @@ final class ObjectStores {
 
     /** Work on the object store takes long enough for a leader to be deposed meanwhile. */
     Archive.Setup setup(int node, Loop loop) {
-        Executor slowly = task -> loop.schedule(
+        StoreThreads slowly = task -> loop.schedule(
                 writersDelay.plus(stalls && dice.chance(0.1) ? dice.millis(50, 3000) : dice.millis(1, 50)), task);
-        Executor soon = task -> loop.schedule(
+        StoreThreads soon = task -> loop.schedule(
                 troubles.get(node) == Trouble.SLOW ? dice.millis(2100, 2500) : dice.millis(0.1, 200), task);
         return new Archive.Setup(
                 address -> plant.objectStore(new View(node, address.place().equals(ELSEWHERE))), TINY, slowly, soon);
