@@ -32,6 +32,7 @@ So the build fails if the test passes, or fails in another way. Whoever fixes a 
 | [A mount that changes just before a deletion](archive-only-copy.md) | None yet. The simulated store has no cue at a deletion |
 | [Late archive files give no baskets](bugs/bug-late-files-give-no-baskets.md) | `ArchiveMoveTest.filesThatAreCopiedInAfterTheAllClearGiveLostOrdersTheirBaskets` |
 | K3 after an upgrade with a node lost | None in the build, since it needs 0.4.0's processes. `upgrade_keeps_two_voters.py` in [the finds](../experiments/finds/README.md) shows it |
+| A clock that jumps ahead expires backups | None yet. It was read in the code, and no fix was tried |
 | K71: the feed's numbers fall after an upgrade from 0.3.0 | None yet. No fix was tried |
 | Emptied fences at both adapters hide a split | None yet, for want of time |
 
@@ -85,6 +86,8 @@ So the build fails if the test passes, or fails in another way. Whoever fixes a 
 | K110: a copy of the archive that is behind | `ArchiveMoveTest.aCopyThatIsBehindServesTheOrdersThatHaveNotChangedSince` |
 | K84, in part: a disk that crawls. And its fix stands still for a slow deletion | None in the build. [Two scripts](../experiments/finds/hung-disks/REPORT.md) show them |
 | [A reservation stays queued](bugs/bug-reservation-stays-queued.md) | None yet. Seed 9232916 shows it at d09c0a17 |
+| A new cluster is not ready after 90 s | None. Two scripts met it once each, at 793c9586 and c0dc1d05, and kept no logs. Over 180 further starts under load passed |
+| `status` is silent about a hung store | None yet. The simulated stores never hang |
 | An election starts `--repair-after` anew | None yet, for want of time |
 
 ## Delays
