@@ -84,7 +84,6 @@ So the build fails if the test passes, or fails in another way. Whoever fixes a 
 | [Voters wait for a dead learner](bugs/bug-voters-wait-for-a-dead-learner.md) | `ThirdMemberTest.threeVotersGoOnAfterAPowerCutWithoutTheirLearner` |
 | K89: a silent OAuth server, and dead brokers | None yet. It needs a real Kafka producer |
 | K110: a copy of the archive that is behind | `ArchiveMoveTest.aCopyThatIsBehindServesTheOrdersThatHaveNotChangedSince` |
-| K84, in part: a disk that crawls. And its fix stands still for a slow deletion | None in the build. [Two scripts](../experiments/finds/hung-disks/REPORT.md) show them |
 | [A reservation stays queued](bugs/bug-reservation-stays-queued.md) | None yet. Seed 9232916 shows it at d09c0a17 |
 | A new cluster is not ready after 90 s | None. Two scripts met it once each, at 793c9586 and c0dc1d05, and kept no logs. Over 180 further starts under load passed |
 | `status` is silent about a hung store | None yet. The simulated stores never hang |

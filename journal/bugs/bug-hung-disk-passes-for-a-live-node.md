@@ -20,5 +20,18 @@ The guard counts its own looks and not time, so a paused process or a starved ma
 
 **Test.** `HungDiskGuardTest`. What follows from a pause is in every seed that has `PAUSE`.
 
-**Cost.** A map entry for each call to the disk. A leader whose rows fill up sooner holds its shards up for the rest of the 10 s. If the `stores/` of all nodes hang at once, the cluster stops after 10 s, where it used to go on until its rows were full.
+**Cost.** A map entry for each call to the disk. If the `stores/` of two of a shard's nodes hang at once, the shard stops after a minute, where it used to go on until its rows were full.
 A node that makes no call at all finds a hang only with its next one.
+
+## Two faults of that fix
+
+A model tester [found both](../../experiments/finds/hung-disks/REPORT.md) on real processes.
+
+**A disk that crawls kept its lead.** With syncs of 2 s or 8 s on one `stores/`, no call reached the guard's limit, and customers were shut out for 65 to 78 s. The length of one call was the wrong measure. What holds up orders is that a leader's rows are full.
+So the time for which any replica's rows have been full now counts as the node's `LeaderPenalty`, which already moves the lead to peers that are four times better off, and moves nothing if all are slow. It counts from a whole second, since a busy node's rows are often full for a moment.
+A hand-over waits until what is in flight has been applied, so a leader applies that much even to full rows. It seals nothing meanwhile, which bounds the memory. No rule of elections or commits changed.
+
+**A slow deletion on two nodes stopped the shop** for 27 s, where 0.4.0 had a longest gap of 1.1 s. A node whose log works is still a useful voter. The guard now stands still after 10 s only for a read, a call to the log,
+or a leader that waits for its rows, as in a split. Any other call gets a minute. Never standing still for those was rejected: the node would purge no erased data, and would not be repaired.
+
+`CrawlingRowsTest` had a gap of 14 s without the first change. Both of the tester's scripts now pass, the second with a longest gap of 1.1 s, and so do those of K84 and K85.

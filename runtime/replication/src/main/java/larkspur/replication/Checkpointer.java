@@ -1,5 +1,6 @@
 package larkspur.replication;
 
+import java.time.Duration;
 import larkspur.storage.GroupLog;
 import larkspur.storage.Rows;
 
@@ -25,6 +26,7 @@ final class Checkpointer {
     private double haste;
     private boolean lacksRoom;
     private long demandedIndex;
+    private long fullPulses;
 
     Checkpointer(Host host, Rows rows, GroupLog log) {
         this.host = host;
@@ -94,7 +96,13 @@ final class Checkpointer {
         return rows.recentBytes() > 2 * host.recentRowsBytes();
     }
 
+    /** For how long it has been {@link #isFull full}. */
+    Duration fullFor() {
+        return RaftClock.PERIOD.multipliedBy(fullPulses);
+    }
+
     void onPulse() {
+        fullPulses = isFull() ? fullPulses + 1 : 0;
         if (rows.applied().equals(rows.checkpoint())) {
             cleanAt = host.pulse.now();
         }

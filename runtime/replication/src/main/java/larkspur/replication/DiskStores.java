@@ -67,7 +67,10 @@ public final class DiskStores implements AutoCloseable {
         SortedEngine engine = new SortedEngine(disk, merges);
         stores = new RaftStores(new Machine(node, loop, ticker, network, random, disk, engine, this::thread), limits);
         var _ = guardThread.scheduleWithFixedDelay(
-                new HungDiskGuard(disk, loop::execute)::look, 0, HungDiskGuard.PAUSE.toMillis(), TimeUnit.MILLISECONDS);
+                new HungDiskGuard(disk, loop::execute, stores::leaderWaitsForRows)::look,
+                0,
+                HungDiskGuard.PAUSE.toMillis(),
+                TimeUnit.MILLISECONDS);
     }
 
     public Stores stores() {

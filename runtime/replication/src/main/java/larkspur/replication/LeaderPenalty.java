@@ -1,8 +1,10 @@
 package larkspur.replication;
 
+import java.time.Duration;
+
 /**
  * How long this node would keep each write waiting if it led, for reasons that its load does not show. Replicas tell each other, so
- * that a node whose disk is full, or whose code is still cold, leaves the lead to its peers and only votes.
+ * that a node whose disk is full or crawls, or whose code is still cold, leaves the lead to its peers and only votes.
  */
 final class LeaderPenalty {
     private static final int SLOW_MILLIS = 100;
@@ -27,9 +29,14 @@ final class LeaderPenalty {
         return millis > SLOW_MILLIS / 2 && millis > TIMES_SLOWER / 2 * leadersMillis;
     }
 
-    /** @param diskFull whether work that can wait would, for as long as this node led */
-    void onSecond(boolean diskFull) {
-        diskMillis = diskFull ? FULL_DISK_MILLIS : diskMillis * LEFT_AFTER_A_SECOND;
+    /**
+     * @param diskFull whether work that can wait would, for as long as this node led
+     * @param rowsFull the longest that any replica has been unable to apply, since its last checkpoint is still being written
+     */
+    void onSecond(boolean diskFull, Duration rowsFull) {
+        // Whole seconds, since a busy node's rows are often full for a moment.
+        long stallMillis = Math.min(1000 * rowsFull.toSeconds(), WARMING_UP_MILLIS);
+        diskMillis = diskFull ? FULL_DISK_MILLIS : Math.max(stallMillis, diskMillis * LEFT_AFTER_A_SECOND);
     }
 
     void setWarmingUp(boolean cold) {

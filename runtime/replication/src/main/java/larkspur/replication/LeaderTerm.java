@@ -131,6 +131,10 @@ final class LeaderTerm {
         relief = node;
     }
 
+    boolean isDraining() {
+        return stage instanceof Draining;
+    }
+
     boolean mayFindHeir() {
         return !(stage instanceof Leading) || followers.anyMayBeWilling();
     }

@@ -462,7 +462,7 @@ public final class RaftStores implements Stores {
         upkeep.onPulse(replicas.values());
         beginMostUrgentCheckpoint(awake);
         if (host.pulse.isSecond()) {
-            host.penalty.onSecond(host.pressure.room() == Room.ROOM_NONE);
+            host.penalty.onSecond(host.pressure.room() == Room.ROOM_NONE, rowsFullFor());
             host.log.shrink(this::isStalled);
         }
         host.commit.onPulse();
@@ -472,6 +472,19 @@ public final class RaftStores implements Stores {
             reportAwaited();
             reportDamaged();
         }
+    }
+
+    private Duration rowsFullFor() {
+        return replicas.values().stream()
+                .filter(replica -> replica.rows() != null)
+                .map(replica -> replica.checkpointer().fullFor())
+                .max(Comparator.naturalOrder())
+                .orElse(Duration.ZERO);
+    }
+
+    /** Whether a group that this node leads applies nothing until the disk of its rows has done something. */
+    boolean leaderWaitsForRows() {
+        return replicas.values().stream().anyMatch(replica -> replica.leads() && replica.waitsForRows());
     }
 
     private void wakeAll() {

@@ -581,13 +581,18 @@ final class Replica {
         return host.isLeaving() || rows.areLost();
     }
 
-    private void apply() {
+    /** Whether it applies nothing until a checkpoint has been written. */
+    boolean waitsForRows() {
+        // A hand-over waits for what is in flight, and seals nothing more.
+        boolean draining = state instanceof Leading leading && leading.term.isDraining();
+        return fork != null || (checkpointer.isFull() && !draining);
+    }
 
+    private void apply() {
         long target = commitIndex();
         group.roster().committedUpTo(target);
         LeaderStore store = leaderStore();
-        for (long bytes = 0;
-                rows.applied().index() < target && !rows.areLost() && !checkpointer.isFull() && fork == null; ) {
+        for (long bytes = 0; rows.applied().index() < target && !rows.areLost() && !waitsForRows(); ) {
             if (bytes > APPLY_BYTES) {
                 host.commit.include(this);
                 break;

@@ -15,8 +15,8 @@ final class DiskCalls {
 
     /** A call that has begun. */
     static final class Open {
-        private final String verb;
-        private final Path path;
+        final String verb;
+        final Path path;
         final CompletableFuture<Boolean> returned = new CompletableFuture<>();
         /** How often {@link HungDiskGuard} has seen it. */
         int looks;

@@ -36,7 +36,7 @@ public final class FileDisk implements Disk, AutoCloseable {
     private static final int PARTS_OF_A_SMALL_DISK = 16;
 
     final DiskCalls calls = new DiskCalls();
-    private final Path root;
+    final Path root;
     private final Predicate<java.io.File> isFull;
     private final OpenFile lock;
 

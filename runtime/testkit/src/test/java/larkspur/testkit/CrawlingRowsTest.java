@@ -1,0 +1,67 @@
+package larkspur.testkit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.HashSet;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.Executor;
+import larkspur.replication.Machine;
+import org.junit.jupiter.api.Test;
+
+/** The disk of a node's rows takes seconds for each piece of work, while its log is fast. */
+class CrawlingRowsTest {
+    private final Set<Integer> crawling = new HashSet<>();
+    private final Office office = new Office(1, 3, Office.TINY, this::withSlowCheckpoints);
+
+    @Test
+    void itsGroupsGoOnAtItsPeers() {
+        office.awaitLeader(0);
+        crawling.add(0);
+
+        for (int second = 0; second < 60; second++) {
+            office.run(1);
+            assertThat(office.awaitAnswer(office.histories.getFirst())).isLessThan(Duration.ofSeconds(3));
+        }
+
+        crawling.clear();
+        office.run(120);
+        office.checkEveryReplica();
+    }
+
+    @Test
+    void nothingIsLostIfAllDisksCrawl() {
+        office.awaitLeader(0);
+        crawling.addAll(office.nodes);
+        office.run(60);
+
+        crawling.clear();
+        office.run(120);
+        office.checkEveryReplica();
+    }
+
+    private Machine withSlowCheckpoints(Machine real) {
+        return new Machine(
+                real.node(),
+                real.loop(),
+                real.ticker(),
+                real.network(),
+                real.random(),
+                real.disk(),
+                real.engine(),
+                name -> name.equals("checkpoints")
+                        ? slowed(real, real.threads().apply(name))
+                        : real.threads().apply(name));
+    }
+
+    private Executor slowed(Machine machine, Executor thread) {
+        Queue<Runnable> tasks = new ArrayDeque<>();
+        return task -> {
+            tasks.add(task);
+            Duration delay = Duration.ofSeconds(crawling.contains(machine.node()) ? 20 : 0);
+            machine.loop().schedule(delay, () -> thread.execute(tasks.remove()));
+        };
+    }
+}
