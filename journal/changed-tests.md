@@ -416,3 +416,5 @@ Model testers who wrote none of these changes read them, and ran none.
 | `Verdict.checkLookUps` allows look-ups of orders from before a change of regions | Looser, for those orders only | |
 | `RegionChangeTest` waits 10 s for its refunds, where it waited for the cluster to rest | Slightly weaker | Not settled |
 | `ArchiveMoveTest` lost the three tests of the index rebuild. `fence.pml` lets payment take a note with one fence | Nobody else has read these | |
+| `StripeAdapterTest.aRefundIsPaidOnceIfStripeExecutesItsFirstRequestADayLate` keeps both assertions. The one on money passes, and the one on the look-up is now the known failure. `aRefundInDoubtIsPaidOnce` lost its case of a late request | [Both can't hold](bugs/bug-late-refund-is-paid-twice.md). Nobody else has read this | A new test has the late request with four amounts |
+| `aThrottledRefundDoesNotDenyWhatALookUpHasPaidMeanwhile` refunds 600, since a look-up no longer pays a smaller one meanwhile. It also counts the requests | As strict. Nobody else has read this | |

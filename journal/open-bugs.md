@@ -23,7 +23,6 @@ So the build fails if the test passes, or fails in another way. Whoever fixes a 
 | K13: a clone of the archive, and a lost file | `ArchiveLossTest.aCloneOfTheArchiveThatAllNodesShareIsNotWrittenTo`, `anOrderOutlastsTheLossOfItsFile` |
 | K14: a second copy of the cluster | `BeyondARestoreTest.theClusterBooksNothingThatItsTwinHasCancelled`, `aTwinDoesNotShutOutAClusterThatHasBeenIdleSinceTheCopy`. One key's free and priced orders have no script yet |
 | K15: a booking after its hold | `HoldExpiryTest.aSlowBookingDoesNotExecuteLateAtAWarehouseThatIgnoresItsDeadlineAndRefusesLookUps` |
-| K16: a refund that Stripe holds up | `StripeAdapterTest.aRefundIsPaidOnceIfStripeExecutesItsFirstRequestADayLate` |
 | K17: goods ship unpaid | `CostOfAnOutageTest.goodsThatHaveShippedArePaidForWithoutAReplay` |
 | K70: a restore forgets a refusal | `LateRequestTest.aTryWithATokenMakesNoOrderAfterARefusalAndARestore` |
 | K98, in part: a node that runs through a second restore | `BackupTest.aNodeThatRunsOnThroughASecondRestoreIsKeptOut` |
@@ -40,7 +39,7 @@ So the build fails if the test passes, or fails in another way. Whoever fixes a 
 
 | Bug | Its test, or why it has none |
 |---|---|
-| K19: a refund that comes back | `StripeAdapterTest.aRefundThatTheBankSendsBackNoLongerReadsAsRefunded` |
+| K19, in part: [a returned refund just after a restore](bugs/bug-returned-refund-reads-refunded.md) | `ReturnedRefundTest.itReadsFailedRightAfterARestore` |
 | K20: a status goes back in a restore | `UnwitnessedTest.aStuckOrderIsNotPendingAgainAfterARestore` |
 | K21: too late an `accepted_at` | `UnwitnessedTest.aRecoveredOrderKeepsItsTimeThoughTheClocksHadBeenSetBack` |
 | K22: the feed after a restore | `UnwitnessedTest.aConsumerHearsOnceThatAnOrderIsStuck`, `aConsumerHearsThatARecoveredOrderWasPlaced` |
@@ -71,6 +70,7 @@ So the build fails if the test passes, or fails in another way. Whoever fixes a 
 | Bug | Its test, or why it has none |
 |---|---|
 | K34: a refund gets 503 after another's refusal | `LateRequestTest.refundsAreAcceptedJustAfterThoseOfOtherKeysWereRefused`. The 503 during a split has none |
+| The price of K16: [a lost refund waits for an operator](bugs/bug-late-refund-is-paid-twice.md) | `StripeAdapterTest.aRefundIsPaidOnceIfStripeExecutesItsFirstRequestADayLate` |
 | K35: a collapse behind nginx | None. It needs a real nginx at 3,000 orders a second |
 | K36: a flood of handshakes | `HandshakesTest.aFloodDoesNotShutOutACallerAtTheSameAddress` |
 | K37: a restart beside a dead peer | `LostDiskTest.aRestartOnASoundDiskWhileAPeerIsDownStopsNothing`, `ThirdMemberTest.theOtherTwoCanCrashInTurn` |

@@ -29,7 +29,7 @@ With the check moved before the connection, the two tests that freeze a process 
 
 The argument needs a request to execute within an hour of its check, or never. Suppose that Stripe could hold one for longer. A sender that has had no answer can't tell that case from a lost request,
 since Stripe lists the refund in neither. If it never sends again, the lost refund is never paid. If it does, and the held request runs a day later, the refund is paid twice. Only the receiver can
-tell the two apart, and it has forgotten the key. `aRefundIsPaidOnceIfStripeExecutesItsFirstRequestADayLate` is expected to fail for this reason.
+tell the two apart, and it has forgotten the key. The adapter first chose to send again, and [now does not](bugs/bug-late-refund-is-paid-twice.md).
 
 We found no published limit on how long Stripe waits for a body. Its maintainers describe connections that [die while a process is frozen](https://github.com/stripe/stripe-node/issues/1040),
 and [server time-outs well under 80 s](https://github.com/stripe/stripe-node/pull/807). None of this has been run against Stripe itself.

@@ -34,6 +34,11 @@ public interface Action {
         return settle(plan);
     }
 
+    /** The verdict that takes this one's place, if the provider has taken the plan's effect back. Only a refund may have one. */
+    default Optional<Verdict> review(Plan plan, Verdict verdict) {
+        return Optional.empty();
+    }
+
     /** Makes sure that the plan never takes effect, and takes back any that it has had since it was settled. It may be repeated. */
     default void callOff(Plan plan) throws ProviderFailure {
         throw new IllegalStateException("An action that can't be called off must settle every plan with a verdict");

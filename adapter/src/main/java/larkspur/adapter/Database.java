@@ -48,6 +48,13 @@ public final class Database implements AutoCloseable {
                 plan jsonb,
                 verdict jsonb,
                 UNIQUE (order_id, key));
+            CREATE TABLE IF NOT EXISTS claims (request text PRIMARY KEY);
+            CREATE TABLE IF NOT EXISTS returned_refunds (
+                id bigint GENERATED ALWAYS AS IDENTITY PRIMARY KEY,
+                order_id text NOT NULL,
+                customer text NOT NULL,
+                refund text NOT NULL,
+                UNIQUE (order_id, refund));
             CREATE TABLE IF NOT EXISTS barrier ()""";
 
     /** A commit must be durable before the adapter acts on it, or else warn. A frozen adapter must not keep a caller locked. */

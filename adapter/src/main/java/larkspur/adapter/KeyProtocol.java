@@ -66,6 +66,15 @@ record KeyProtocol(KeyTable keys, Map<Operation, Action> actions, InstantSource 
         return close(key, order, Action::settle);
     }
 
+    /** Brings a decided key's verdict up to date. */
+    void review(Row row) {
+        row.call()
+                .ifPresent(call -> call.plan()
+                        .flatMap(plan -> call.verdict()
+                                .flatMap(verdict -> actionOf(call.operation()).review(plan, verdict)))
+                        .ifPresent(later -> keys.store(row, later)));
+    }
+
     private Row close(String key, String order, Settling settling) throws ProviderFailure {
         while (true) {
             Row row = keys.find(key).or(() -> keys.insertClosed(key, order)).orElse(null);

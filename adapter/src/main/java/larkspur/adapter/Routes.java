@@ -46,6 +46,9 @@ final class Routes {
                 "GET /v1/fences",
                 request -> Answers.json(200, Map.of("fences", fences.list(parameter(request, "prefix")))));
         routes.put("GET /v1/calls", this::listCalls);
+        ReturnedRefunds returned = new ReturnedRefunds(backend, database);
+        routes.put(
+                "GET /v1/returned-refunds", request -> Answers.json(200, returned.after(parameter(request, "cursor"))));
     }
 
     HttpResponse answer(HttpRequest request) {
@@ -110,7 +113,7 @@ final class Routes {
         String close = Input.optionalNameIn(body, "close");
         if (close != null) {
             calls.admit(request.headers(), CallTable.LOOK_UP, close, body);
-            protocol.close(close, order);
+            protocol.review(protocol.close(close, order));
         }
         return Answers.json(200, calls.ofOrder(order));
     }

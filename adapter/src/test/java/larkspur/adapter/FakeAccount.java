@@ -25,6 +25,7 @@ public final class FakeAccount {
 
     private final Map<String, ObjectNode> intents = new HashMap<>();
     private final List<ObjectNode> refunds = new ArrayList<>();
+    private final List<ObjectNode> events = new ArrayList<>();
     private final Set<String> detached = new HashSet<>();
     private String statusOfRefunds = "succeeded";
 
@@ -70,7 +71,16 @@ public final class FakeAccount {
 
     /** A card's bank may send a refund back for up to 30 days after it succeeded. */
     synchronized void failRefunds() {
-        refunds.forEach(refund -> refund.put("status", "failed"));
+        for (ObjectNode refund : refunds) {
+            if (!text(refund, "status").equals("failed")) {
+                ObjectNode event = object("event", "evt_" + events.size(), Map.of())
+                        .put("type", "refund.failed")
+                        .put("api_version", "2024-10-28.acacia");
+                event.putObject("data")
+                        .set("object", refund.put("status", "failed").deepCopy());
+                events.add(event);
+            }
+        }
     }
 
     synchronized HttpResponse execute(String step, String id, Map<String, String> given) {
@@ -79,6 +89,13 @@ public final class FakeAccount {
         }
         if (step.equals("list")) {
             return page(List.copyOf(intents.values()), given);
+        }
+        if (step.equals("events")) {
+            return page(
+                    events.reversed().stream()
+                            .filter(event -> text(event, "type").equals(given.get("type")))
+                            .toList(),
+                    given);
         }
         if (step.equals("card")) {
             return json(

@@ -353,7 +353,7 @@ class StripeAdapterTest {
     }
 
     @ParameterizedTest
-    @EnumSource(names = {"LOST_ANSWER", "LATE_REQUEST", "CONFLICT"})
+    @EnumSource(names = {"LOST_ANSWER", "CONFLICT"})
     void aRefundInDoubtIsPaidOnce(Fault fault) {
         refundInDoubt(fault);
         assertThat(adapter.closeKey("try1")).isEqualTo("refunded");
@@ -411,13 +411,78 @@ class StripeAdapterTest {
     }
 
     @Test
-    @ExpectedToFail(value = "a request to Stripe can carry no deadline", withExceptions = KnownFailure.class)
+    @ExpectedToFail(value = "a second request could be paid too, so none is sent", withExceptions = KnownFailure.class)
     void aRefundIsPaidOnceIfStripeExecutesItsFirstRequestADayLate() {
         refundInDoubt(Fault.LATE_REQUEST);
-        assertThat(adapter.closeKey("try1")).isEqualTo("refunded");
+        String meanwhile = adapter.closeKey("try1");
         stripe.forgetKeys();
-        Money money = money();
-        KnownFailure.of(() -> assertThat(money).isEqualTo(PARTLY_REFUNDED));
+
+        assertThat(money()).isEqualTo(PARTLY_REFUNDED);
+        KnownFailure.of(() -> assertThat(meanwhile).isEqualTo("refunded"));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"300, 409", "500, 409", "501, refunded", "1000, refunded"})
+    void aRefundThatStripeHoldsUpIsSentAgainOnlyIfTheChargeCannotPayItTwice(long amount, String meanwhile) {
+        authorize();
+        capture();
+        stripe.failNext("refund", Fault.LATE_REQUEST);
+        refund("try1", "r1", amount);
+        try (var second = adapterWith(FakeStripe.KEY)) {
+            assertThat(second.closeKey("try1")).isEqualTo(meanwhile);
+        }
+        stripe.forgetKeys();
+
+        assertThat(money()).isEqualTo(new Money(0, 1000, amount));
+        assertThat(adapter.closeKey("try1")).isEqualTo("refunded");
+    }
+
+    @Test
+    void aRefundThatRelease040LeftInDoubtIsNotSentAgain() {
+        refundInDoubt(Fault.LATE_REQUEST);
+        var _ = adapter.database.query("UPDATE keys SET plan = plan - 'guard'; DELETE FROM claims", _ -> true);
+
+        assertThat(adapter.closeKey("try1")).isEqualTo("409");
+        stripe.forgetKeys();
+        assertThat(money()).isEqualTo(PARTLY_REFUNDED);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {401, 403, 404, 429})
+    void aSmallRefundThatStripeTurnedAwayIsSentAgain(int status) {
+        refundInDoubt(Fault.CONFLICT);
+        stripe.refuse("refund", status);
+        assertThat(adapter.closeKey("try1")).isIn("409", "429", "503");
+        stripe.heal();
+
+        assertThat(adapter.closeKey("try1")).isEqualTo("refunded");
+        assertThat(money()).isEqualTo(PARTLY_REFUNDED);
+    }
+
+    @Test
+    void refundsThatComeBackAreListedOnceThoughASearchBreaksOff() {
+        authorize();
+        capture();
+        List<String> ids = IntStream.rangeClosed(1, 101).mapToObj(i -> "r" + i).toList();
+        ids.forEach(id -> refund("try-" + id, id, 1));
+        assertThat(adapter.get("returned-refunds").body().path("refunds")).isEmpty();
+        stripe.account.failRefunds();
+        stripe.beforeNextAnswer("events", () -> stripe.refuse("events", 403));
+        assertThat(adapter.get("returned-refunds").field("detail")).contains("read events");
+        stripe.heal();
+
+        Reply first = adapter.get("returned-refunds?cursor=");
+        Reply second = adapter.get("returned-refunds?cursor=" + first.field("cursor"));
+        assertThat(List.of(first, second))
+                .flatMap(page -> page.body().findValuesAsString("refund"))
+                .containsExactlyInAnyOrderElementsOf(ids);
+        assertThat(first.body().findValuesAsString("order")).containsOnly(TestAdapter.ORDER);
+        assertThat(first.body().findValuesAsString("customer")).containsOnly("ada");
+        try (var restarted = adapterWith(FakeStripe.KEY)) {
+            Reply last = restarted.get("returned-refunds?cursor=" + second.field("cursor"));
+            assertThat(last.body().required("refunds")).isEmpty();
+            assertThat(last.field("cursor")).isEqualTo(second.field("cursor"));
+        }
     }
 
     @Test
@@ -429,9 +494,10 @@ class StripeAdapterTest {
             stripe.failNext("refund", Fault.LOST_ANSWER);
             adapter.closeKey("try1");
         });
-        assertThat(refund("try1", "r1", 300).summary()).isEqualTo("500");
+        assertThat(refund("try1", "r1", 600).summary()).isEqualTo("500");
         assertThat(adapter.closeKey("try1")).isEqualTo("refunded");
-        assertThat(money()).isEqualTo(PARTLY_REFUNDED);
+        assertThat(money()).isEqualTo(new Money(0, 1000, 600));
+        assertThat(stripe.count("refund")).isEqualTo(2);
     }
 
     @Test
@@ -458,9 +524,6 @@ class StripeAdapterTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a verdict is final, and nothing asks Stripe about it again",
-            withExceptions = KnownFailure.class)
     void aRefundThatTheBankSendsBackNoLongerReadsAsRefunded() {
         authorize();
         capture();
@@ -468,7 +531,7 @@ class StripeAdapterTest {
         stripe.account.failRefunds();
         assertThat(money()).isEqualTo(CHARGED);
         String outcome = adapter.closeKey("try1");
-        KnownFailure.of(() -> assertThat(outcome).isEqualTo("not_refunded"));
+        assertThat(outcome).isEqualTo("not_refunded");
     }
 
     @Test

@@ -63,7 +63,11 @@ final class TestAdapter implements AutoCloseable {
     }
 
     int health() {
-        return send("lookup", HttpRequest.newBuilder()).status;
+        return get("lookup").status;
+    }
+
+    Reply get(String route) {
+        return send(route, HttpRequest.newBuilder());
     }
 
     private Reply send(String route, HttpRequest.Builder builder) {

@@ -253,6 +253,7 @@ public final class Intake implements RequestHandler<Request, Reply> {
                 ActionLog.recording(tx, request, Refunds.answer(tx, request.getRefund(), request.getWished()));
             case ADD_SHIPMENT ->
                 ActionLog.recording(tx, request, Shipments.answer(tx, request.getAddShipment(), request.getWished()));
+            case RETURNED_REFUND -> Refunds.returned(tx, request.getReturnedRefund());
             case ERASE -> Erasures.answer(tx, request, hasArchive);
             case READ_DEAD_LETTERS ->
                 Reply.newBuilder().setDeadLetters(DeadLetters.page(tx, request.getReadDeadLetters()));
@@ -304,6 +305,8 @@ public final class Intake implements RequestHandler<Request, Reply> {
             case DISMISS -> Buckets.of(request.getDismiss().getCustomer());
             case REFUND -> Buckets.of(request.getRefund().getOrder().getCustomer());
             case ADD_SHIPMENT -> Buckets.of(request.getAddShipment().getOrder().getCustomer());
+            case RETURNED_REFUND ->
+                Buckets.of(request.getReturnedRefund().getOrder().getCustomer());
             case ERASE -> Buckets.of(request.getErase().getCustomer());
             case SEARCH -> OrderSearches.bucketOf(request.getSearch().getFrom());
             case READ_DEAD_LETTERS ->

@@ -5,8 +5,10 @@ import static java.util.Objects.requireNonNull;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiFunction;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.DoubleSupplier;
 import java.util.function.Function;
@@ -39,12 +41,14 @@ import larkspur.intake.Intake;
 import larkspur.intake.v1.Reply;
 import larkspur.intake.v1.Request;
 import larkspur.payment.Payment;
+import larkspur.platform.Buckets;
 import larkspur.platform.Disk;
 import larkspur.platform.Network.Topic;
 import larkspur.platform.Releases;
 import larkspur.providers.LimiterWatch;
 import larkspur.providers.PaymentClocks;
 import larkspur.providers.RegionGates;
+import larkspur.providers.ReturnedRefunds;
 import larkspur.replication.Stores;
 import larkspur.shipping.Shipping;
 import larkspur.step.StepService;
@@ -245,12 +249,25 @@ public record Node(
                 requests,
                 archive,
                 reports);
+        BooleanSupplier readsReturns = () -> directory.clusterVersion() >= Releases.VERSION_5 && intakes.leads(0);
+        for (HttpClient region : paymentRegions) {
+            new ReturnedRefunds(world.loop(), region, readsReturns, shardsOf(cluster)).awaitRound();
+        }
         directory.splitWith(saga::promptSplit, backup::holdsSplits);
         directory.start((group, store) -> {
             Backup.beginTerm(store);
             return saga.lead(group, store, () -> backup.lead(LedGroup.of(saga, group, store)));
         });
         return new Node(cluster, directory, archive, backup, stores, requests, retryBudget, purgeAge, live);
+    }
+
+    private static ReturnedRefunds.Shards shardsOf(Cluster cluster) {
+        return (news, replied) -> cluster.ask(
+                cluster.shardMap().shardOf(Buckets.of(news.getOrder().getCustomer())),
+                Request.newBuilder().setReturnedRefund(news).build(),
+                Duration.ZERO,
+                outcome -> replied.accept(
+                        outcome instanceof Cluster.Answered(Reply reply) ? Optional.of(reply) : Optional.empty()));
     }
 
     private static List<Participant> participants(

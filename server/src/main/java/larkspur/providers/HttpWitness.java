@@ -197,12 +197,11 @@ public final class HttpWitness implements Witness {
         return held.map(fence -> new CallerFence(required(texts.get("caller"), "caller"), fence, highest));
     }
 
-    private static <T> Predicate<String> listNamed(
-            String wanted, JsonScanner in, Supplier<T> entry, List<List<T>> found) {
+    static <T> Predicate<String> listNamed(String wanted, JsonScanner in, Supplier<T> entry, List<List<T>> found) {
         return name -> name.equals(wanted) && found.add(required(AnswerReader.list(in, name, entry), name));
     }
 
-    private static <T> T only(List<T> found, String name) {
+    static <T> T only(List<T> found, String name) {
         return required(found.isEmpty() ? null : found.getLast(), name);
     }
 
@@ -241,7 +240,7 @@ public final class HttpWitness implements Witness {
                 + (unknown ? ". The adapter must serve it: see docs/providers.md" : ""));
     }
 
-    private static String encode(String text) {
+    static String encode(String text) {
         return URLEncoder.encode(text, UTF_8).replace("+", "%20");
     }
 }

@@ -55,7 +55,7 @@ record AuthorizeAction(Intents intents, Account account, Refusals refusals) impl
                             .setPaymentMethod(token.group(2))
                             .addPaymentMethodType("card")
                             .setCaptureMethod(PaymentIntentCreateParams.CaptureMethod.MANUAL)
-                            .putMetadata("larkspur_order", call.order())
+                            .putMetadata(Intents.ORDER, call.order())
                             .putMetadata("larkspur_key", call.key())
                             .build());
             return new Plan(Map.of(Intents.INTENT, intent.getId()));

@@ -23,6 +23,9 @@ final class ConnectFirstClient extends HttpClient {
         void run() throws ProviderFailure;
     }
 
+    /** The JDK drops the body of a 401 to a streamed request, and Stripe's library can't read an error without one. */
+    private static final String LOST_ERROR = "{\"error\":{\"type\":\"api_error\"}}";
+
     private final Check check;
 
     ConnectFirstClient(Check check) {
@@ -44,7 +47,7 @@ final class ConnectFirstClient extends HttpClient {
             OutputStream connected = post.getOutputStream();
             try {
                 check.run();
-            } catch (ProviderFailure failure) {
+            } catch (ProviderFailure | RuntimeException failure) {
                 post.disconnect();
                 throw failure;
             }
@@ -62,7 +65,7 @@ final class ConnectFirstClient extends HttpClient {
             return new StripeResponse(
                     status,
                     HttpHeaders.of(post.getHeaderFields()),
-                    body == null ? "" : new String(body.readAllBytes(), UTF_8));
+                    body == null ? LOST_ERROR : new String(body.readAllBytes(), UTF_8));
         }
     }
 }

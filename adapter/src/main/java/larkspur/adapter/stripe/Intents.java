@@ -22,6 +22,9 @@ record Intents(PaymentIntentService service) {
 
     static final String AMOUNT = "amount";
 
+    /** The field of an intent's metadata that names its order. */
+    static final String ORDER = "larkspur_order";
+
     interface Change {
         PaymentIntent apply(String id) throws StripeException;
     }

@@ -17,11 +17,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.function.Function;
 import larkspur.adapter.Action;
 import larkspur.adapter.Attempt;
 import larkspur.adapter.Call;
 import larkspur.adapter.Plan;
+import larkspur.adapter.Plans;
 import larkspur.adapter.ProviderFailure;
 import larkspur.adapter.Verdict;
 
@@ -29,11 +31,14 @@ import larkspur.adapter.Verdict;
  * Refunds part or all of an order's capture. Refunds add up and none can be called off, so each has one idempotency key at Stripe through
  * all its calls, and its id in its metadata.
  *
+ * <p>Stripe forgets that key after a day, and a request that had no answer may execute later still. So no second request follows such a one,
+ * unless the charge is too small to pay both.
+ *
  * @param options gives all the settings of a request with that idempotency key
  */
-record RefundAction(RefundService refunds, Function<String, RequestOptions> options) implements Action {
+record RefundAction(RefundService refunds, Plans plans, Function<String, RequestOptions> options) implements Action {
     /** The field of both the plan and the metadata. */
-    private static final String REFUND = "larkspur_refund";
+    static final String REFUND = "larkspur_refund";
 
     /** The plan's deadline. It is on Stripe's clock, since the clocks of a suspended machine may stand still. */
     private static final String SEND_BEFORE = "send_before";
@@ -41,6 +46,18 @@ record RefundAction(RefundService refunds, Function<String, RequestOptions> opti
     /** Stripe may forget a key after 24 hours, and would then pay a repeat. */
     private static final Duration SAFE_TO_REPEAT = Duration.ofHours(23);
 
+    /** What keeps the plan from being paid twice. Plans of release 0.4.0 lack it, and may have been sent. */
+    private static final String GUARD = "guard";
+
+    /** The refund is more than half of the charge, so Stripe refuses a second. */
+    private static final String BY_TOTAL = "total";
+
+    private static final String BY_CLAIM = "claim";
+
+    /** With these, Stripe turns a request away before it does anything. */
+    private static final Set<Integer> TURNED_AWAY = Set.of(401, 403, 404, 409, 429);
+
+    private static final Verdict REFUNDED = Verdict.of("refunded");
     private static final Verdict NOT_REFUNDED = Verdict.of("not_refunded");
 
     /** Whether Stripe listed a refund, and when by its own clock. */
@@ -66,6 +83,8 @@ record RefundAction(RefundService refunds, Function<String, RequestOptions> opti
                 Long.toString(amount.getAsLong()),
                 REFUND,
                 id,
+                GUARD,
+                amount.getAsLong() > Long.parseLong(capture.get().get(Intents.AMOUNT)) / 2 ? BY_TOTAL : BY_CLAIM,
                 SEND_BEFORE,
                 listing.at.plus(SAFE_TO_REPEAT).toString()));
         if (listing.refund.isPresent()) {
@@ -88,19 +107,25 @@ record RefundAction(RefundService refunds, Function<String, RequestOptions> opti
                 .putMetadata(REFUND, plan.get(REFUND))
                 .build();
         String key = plan.get(Intents.INTENT) + "/" + plan.get(REFUND);
-        RefundService checked = new RefundService(
-                new LiveStripeResponseGetter(new ConnectFirstClient(() -> requireSafeToSend(plan, list(plan)))));
+        RefundService checked =
+                new RefundService(new LiveStripeResponseGetter(new ConnectFirstClient(() -> takeTurn(plan, key))));
         try {
             return verdictOf(plan, checked.create(refund, options.apply(key)));
-        } catch (InvalidRequestException | CardException e) {
+        } catch (StripeException e) {
+            if (e.getCause() instanceof ProviderFailure failedCheck) {
+                throw failedCheck;
+            }
+            if (TURNED_AWAY.contains(Failures.statusOf(e))) {
+                plans.release(key);
+            }
             // A 404 shows a key of another account, which knows nothing of this refund.
             if (Failures.statusOf(e) == 404) {
                 throw Failures.of(e);
             }
-            return NOT_REFUNDED;
-        } catch (StripeException e) {
-            if (e.getCause() instanceof ProviderFailure failedCheck) {
-                throw failedCheck;
+            if ((e instanceof InvalidRequestException || e instanceof CardException) && Failures.statusOf(e) != 429) {
+                // The cause may be an earlier request for this refund, which has just left too little of the charge.
+                Optional<Refund> made = list(plan).refund;
+                return made.isPresent() ? verdictOf(plan, made.get()) : NOT_REFUNDED;
             }
             // Stripe has just listed the refunds, so this is no outage. It repeats a 500, and may yet finish the work
             // behind it.
@@ -116,6 +141,28 @@ record RefundAction(RefundService refunds, Function<String, RequestOptions> opti
         }
         requireSafeToSend(plan, listing);
         return Optional.of(execute(plan));
+    }
+
+    /** If Stripe can't be read, the verdict stands for now. The list of returned refunds corrects it. */
+    @Override
+    public Optional<Verdict> review(Plan plan, Verdict verdict) {
+        try {
+            Optional<Refund> now = verdict.equals(REFUNDED) ? list(plan).refund : Optional.empty();
+            return now.isPresent()
+                    ? Optional.of(verdictOf(plan, now.get())).filter(NOT_REFUNDED::equals)
+                    : Optional.empty();
+        } catch (ProviderFailure _) {
+            return Optional.empty();
+        }
+    }
+
+    /** The claim comes last, once Stripe has been reached, so that an outage uses none up. */
+    private void takeTurn(Plan plan, String key) throws ProviderFailure {
+        requireSafeToSend(plan, list(plan));
+        String guard = plan.fields().getOrDefault(GUARD, "");
+        if (!guard.equals(BY_TOTAL) && !(guard.equals(BY_CLAIM) && plans.claim(key))) {
+            throw undecided(plan, "its request may still execute, so no second one is sent");
+        }
     }
 
     /** Until the deadline, Stripe answers a repeat from its record of the key. Later an unlisted refund may yet come out of a 500. */
@@ -161,7 +208,7 @@ record RefundAction(RefundService refunds, Function<String, RequestOptions> opti
 
     private static Verdict verdictOf(Plan plan, Refund refund) throws ProviderFailure {
         return switch (refund.getStatus()) {
-            case "succeeded" -> Verdict.of("refunded");
+            case "succeeded" -> REFUNDED;
             case "failed", "canceled" -> NOT_REFUNDED;
             default -> throw undecided(plan, refund.getId() + " has the status " + refund.getStatus());
         };

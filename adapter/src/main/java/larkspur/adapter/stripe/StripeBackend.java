@@ -6,6 +6,7 @@ import com.stripe.net.RequestOptions;
 import com.stripe.param.PaymentIntentListParams;
 import java.net.URI;
 import java.util.Map;
+import java.util.function.BiConsumer;
 import larkspur.adapter.Action;
 import larkspur.adapter.Backend;
 import larkspur.adapter.Operation;
@@ -23,6 +24,8 @@ public final class StripeBackend implements Backend {
     private final String secretKey;
     private final StripeClient stripe;
     private final Account account;
+    private final Plans plans;
+    private final FailedRefunds failedRefunds;
 
     /** Needs a JVM with -Dsun.net.http.retryPost=false. The JDK would otherwise resend a POST in silence, and a 429 could hide an earlier try. */
     public StripeBackend(URI api, String secretKey, Plans plans) {
@@ -36,6 +39,8 @@ public final class StripeBackend implements Backend {
                 .setReadTimeout(READ_TIMEOUT_MILLIS)
                 .build();
         account = new Account(stripe.v1().paymentIntents(), plans);
+        this.plans = plans;
+        failedRefunds = new FailedRefunds(stripe.v1().events(), stripe.v1().paymentIntents());
     }
 
     @Override
@@ -47,7 +52,12 @@ public final class StripeBackend implements Backend {
                                 intents, account, new Refusals(stripe.v1().paymentMethods(), account)),
                 Operation.CAPTURE, new CaptureAction(intents),
                 Operation.VOID, new VoidAction(intents),
-                Operation.REFUND, new RefundAction(stripe.v1().refunds(), this::optionsWith));
+                Operation.REFUND, new RefundAction(stripe.v1().refunds(), plans, this::optionsWith));
+    }
+
+    @Override
+    public void findReturnedRefunds(BiConsumer<String, String> found) throws ProviderFailure {
+        failedRefunds.find(found);
     }
 
     /** The client's settings, for a request over another HTTP client. This version of StripeClient can't be given one. */

@@ -4,8 +4,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import larkspur.events.OrderRef;
+import larkspur.events.v1.Refund;
 import larkspur.intake.orders.OrderSearches;
 import larkspur.intake.orders.PageRoom;
+import larkspur.intake.orders.Refunds;
 import larkspur.intake.orders.StoredOrder;
 import larkspur.intake.orders.Storefront;
 import larkspur.intake.orders.Wishes;
@@ -32,6 +34,7 @@ public final class Recalled {
             case DISMISS -> request.getDismiss().getCustomer();
             case REFUND -> request.getRefund().getOrder().getCustomer();
             case ADD_SHIPMENT -> request.getAddShipment().getOrder().getCustomer();
+            case RETURNED_REFUND -> request.getReturnedRefund().getOrder().getCustomer();
             case ERASE -> request.getErase().getCustomer();
             default -> Storefront.readerOf(request);
         };
@@ -95,6 +98,13 @@ public final class Recalled {
             whole = order.getCharge() == Charge.CHARGED
                     ? recall(reply, found.getFirst())
                     : Storefront.refuse(Refusal.NOT_CHARGED);
+        } else if (request.hasReturnedRefund()) {
+            whole = Refunds.find(
+                            order.getRefundsList(), request.getReturnedRefund().getId())
+                    .map(refund -> refund.getStatus() == Refund.Status.REFUNDED
+                            ? recall(reply, found.getFirst())
+                            : Reply.newBuilder().setRefund(refund))
+                    .orElseGet(() -> Storefront.refuse(Refusal.NOT_FOUND));
         } else if (request.hasAddShipment()) {
             whole = order.getStatus() == Status.CONFIRMED
                     ? recall(reply, found.getFirst())

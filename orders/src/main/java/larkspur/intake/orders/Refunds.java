@@ -15,6 +15,7 @@ import larkspur.intake.v1.Charge;
 import larkspur.intake.v1.RefundOrder;
 import larkspur.intake.v1.Refusal;
 import larkspur.intake.v1.Reply;
+import larkspur.intake.v1.ReturnedRefund;
 import larkspur.spi.Transaction;
 
 /**
@@ -22,7 +23,9 @@ import larkspur.spi.Transaction;
  * has a note of it, so that no restore can forget one that was answered.
  *
  * <pre>
- * wished ──▶ pending ──▶ refunded | failed
+ * wished ──▶ pending ──▶ refunded
+ *               │           │ the bank sends it back
+ *               └─▶ failed ◀┘
  * </pre>
  *
  * An open refund has exactly one event or call under way, unless it is parked.
@@ -46,6 +49,26 @@ public final class Refunds {
         return find(order.state().refunds, id)
                 .map(earlier -> repeat(order, earlier, request.getAmount()).setRepeated(!wished))
                 .orElseGet(() -> wish(tx, order, id, request));
+    }
+
+    /** An open refund is left as it is, since the news of its payment may be on its way. The caller asks again. */
+    public static Reply.Builder returned(Transaction tx, ReturnedRefund request) {
+        Optional<StoredOrder> found = StoredOrder.find(tx, request.getOrder());
+        if (found.isEmpty()) {
+            return Storefront.notHere(tx, request.getOrder());
+        }
+        if (Withholding.holdsUp(tx, found.get().ref())) {
+            return Storefront.refuse(Refusal.NOT_RECONCILED);
+        }
+        Refund refund = find(found.get().state().refunds, request.getId()).orElse(null);
+        if (refund == null) {
+            return Storefront.refuse(Refusal.NOT_FOUND);
+        }
+        if (refund.getStatus() == Refund.Status.REFUNDED) {
+            refund = refund.toBuilder().setStatus(Refund.Status.FAILED).build();
+            put(found.get(), refund);
+        }
+        return Reply.newBuilder().setRefund(refund);
     }
 
     /** The sum that has gone back to the card. */
@@ -116,7 +139,7 @@ public final class Refunds {
         return refund.getStatus() == Refund.Status.WISHED || refund.getStatus() == Refund.Status.PENDING;
     }
 
-    static Optional<Refund> find(List<Refund> refunds, String id) {
+    public static Optional<Refund> find(List<Refund> refunds, String id) {
         return refunds.stream().filter(refund -> refund.getId().equals(id)).findFirst();
     }
 

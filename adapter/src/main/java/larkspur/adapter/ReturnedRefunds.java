@@ -1,0 +1,65 @@
+package larkspur.adapter;
+
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
+
+/** The list of refunds that have come back. It is stored, since a provider tells of them only for a while. */
+final class ReturnedRefunds {
+    /** Even with the longest names, a page fits into what a node reads of one answer. */
+    private static final int MOST_PAGE_ROWS = 100;
+
+    private record Listed(String cursor, Map<String, String> fields) {}
+
+    private final Backend backend;
+    private final Database database;
+    private final Lock asking = new ReentrantLock();
+
+    ReturnedRefunds(Backend backend, Database database) {
+        this.backend = backend;
+        this.database = database;
+    }
+
+    /** The provider is asked for more only when the caller has read all that is stored. */
+    Map<String, Object> after(String cursor) throws ProviderFailure {
+        Input.require(cursor.matches("\\d{0,18}"), "cursor must be that of an earlier page");
+        List<Listed> page = stored(cursor);
+        if (page.isEmpty() && asking.tryLock()) {
+            try {
+                backend.findReturnedRefunds(this::add);
+            } finally {
+                asking.unlock();
+            }
+            page = stored(cursor);
+        }
+        return Map.of(
+                "refunds",
+                page.stream().map(Listed::fields).toList(),
+                "cursor",
+                page.isEmpty() ? cursor : page.getLast().cursor);
+    }
+
+    private List<Listed> stored(String cursor) {
+        return database.query(
+                "SELECT id, order_id, customer, refund FROM returned_refunds WHERE id > ? ORDER BY id LIMIT ?",
+                row -> new Listed(
+                        row.getString(1),
+                        Map.of("order", row.getString(2), "customer", row.getString(3), "refund", row.getString(4))),
+                cursor.isEmpty() ? 0 : Long.parseLong(cursor),
+                MOST_PAGE_ROWS);
+    }
+
+    /** The lock makes rows commit in the order of their ids, so that no cursor skips one. */
+    private void add(String order, String refund) {
+        database.transact(tx -> {
+            tx.run("LOCK returned_refunds IN EXCLUSIVE MODE");
+            tx.run(
+                    "INSERT INTO returned_refunds (order_id, customer, refund)"
+                            + " SELECT order_id, customer, ? FROM calls WHERE order_id = ? LIMIT 1 ON CONFLICT DO NOTHING",
+                    refund,
+                    order);
+            return refund;
+        });
+    }
+}

@@ -1,0 +1,25 @@
+# A refund was paid twice if Stripe held its request up
+
+K16, found by a model that read the adapter, and shown against the fake of Stripe.
+
+**How it showed.** A refund's request got no answer. A look-up sent it again under the same key, and Stripe paid that one. When Stripe had forgotten the key, the first request executed. A refund of 300 paid 600.
+
+**Cause.** A second request followed one that could still execute. [No sender can have both](../refund-after-a-freeze.md#what-no-design-removes): a lost request that is sent again, and a held one that is paid once. The adapter had chosen the first.
+
+**Fix.** It now chooses the second. Before it writes the request's body, a process commits a claim, which only one can get. It gives the claim back only if Stripe turns the request away with 401, 403, 404, 409 or 429.
+The claim comes after the connection and a successful read, so an outage uses none up. A refund of more than half the charge needs no claim, since Stripe refuses to refund more than was charged. So whole refunds are sent again as before.
+
+| Other option | Why not |
+|---|---|
+| Keep the key alive, by a harmless request under it each day | Stripe prunes a key at a time of its own, and the held request can land before the next |
+| Send again only within the first hour | The request must then be held for 23 hours, but it still pays twice |
+| Treat the state `sent` as the claim | It is committed before the connection is made. Each outage would leave its refunds to an operator |
+
+**What the tests found.** A 401 to a refund made the adapter answer 500. The JDK drops that answer's body in streaming mode, and Stripe's library threw on the empty text.
+By the code, a 400 to a repeat also read as `not_refunded` although the first request might just have paid. The refunds are now listed first.
+
+**Tests.** `StripeAdapterTest.aRefundThatStripeHoldsUpIsSentAgainOnlyIfTheChargeCannotPayItTwice`, `aRefundThatRelease040LeftInDoubtIsNotSentAgain` and `aSmallRefundThatStripeTurnedAwayIsSentAgain`. On real processes, `experiments/finds/money/refunds.py late`.
+
+**Cost.** One more commit for a small refund. If its request is truly lost, gets a 5xx and never executes, or its process dies just after the claim, the refund reads `pending` and is parked for an operator. That is far likelier than the double payment was,
+but it is told, and it moves no money. `aRefundIsPaidOnceIfStripeExecutesItsFirstRequestADayLate` demands both halves, so it stays an expected failure, now for the other half.
+An adapter of 0.4.0 on the same database takes no claim, and a restored database has lost its later claims. Both fall back on Stripe's key.

@@ -1,0 +1,150 @@
+package larkspur.providers;
+
+import static larkspur.providers.AnswerReader.required;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import larkspur.events.JsonScanner;
+import larkspur.events.v1.Refund;
+import larkspur.intake.v1.OrderName;
+import larkspur.intake.v1.Refusal;
+import larkspur.intake.v1.Reply;
+import larkspur.intake.v1.ReturnedRefund;
+import larkspur.platform.Loop;
+import larkspur.transport.HttpClient;
+import larkspur.transport.HttpRequest;
+import larkspur.transport.HttpResponse;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Reads one region's list of the refunds that banks have sent back, and tells their orders. Telling one twice does no harm, so nothing is
+ * stored, and a node that takes this work over begins at the start of the list. For the loop's thread.
+ */
+public final class ReturnedRefunds {
+    private static final Logger LOG = LoggerFactory.getLogger(ReturnedRefunds.class);
+    private static final String PATH = "/v1/returned-refunds";
+    private static final Duration PERIOD = Duration.ofMinutes(1);
+    private static final Duration TIMEOUT = Duration.ofSeconds(30);
+
+    /** After this many rounds the list is read from its start again, since a shard or the adapter may have been restored. */
+    private static final int ROUNDS_PER_CURSOR = 60;
+
+    /** Takes the news to the order's shard. */
+    public interface Shards {
+        /** The reply is empty if the shard gave none. */
+        void tell(ReturnedRefund news, Consumer<Optional<Reply>> replied);
+    }
+
+    private record Page(List<ReturnedRefund> refunds, String cursor) {
+        static final Page NONE = new Page(List.of(), "");
+    }
+
+    private final Loop loop;
+    private final HttpClient region;
+    private final BooleanSupplier onDuty;
+    private final Shards shards;
+
+    /** Those that could not be told yet wait here for the next round, and hold up no other. */
+    private final Set<ReturnedRefund> untold = new LinkedHashSet<>();
+
+    private String cursor = "";
+    private int rounds;
+
+    /** @param onDuty whether this is the node that reads the lists now */
+    public ReturnedRefunds(Loop loop, HttpClient region, BooleanSupplier onDuty, Shards shards) {
+        this.loop = loop;
+        this.region = region;
+        this.onDuty = onDuty;
+        this.shards = shards;
+    }
+
+    public void awaitRound() {
+        loop.schedule(PERIOD, () -> {
+            if (++rounds % ROUNDS_PER_CURSOR == 0) {
+                cursor = "";
+            }
+            if (onDuty.getAsBoolean()) {
+                tell(List.copyOf(untold).iterator());
+            } else {
+                awaitRound();
+            }
+        });
+    }
+
+    private void tell(Iterator<ReturnedRefund> rest) {
+        if (!rest.hasNext()) {
+            readPage();
+            return;
+        }
+        ReturnedRefund news = rest.next();
+        shards.tell(news, reply -> {
+            if (reply.filter(ReturnedRefunds::isLastWord).isPresent()) {
+                untold.remove(news);
+            } else {
+                untold.add(news);
+            }
+            loop.schedule(Duration.ZERO, () -> tell(rest));
+        });
+    }
+
+    private static boolean isLastWord(Reply reply) {
+        return reply.hasRefusal()
+                ? reply.getRefusal() == Refusal.NOT_FOUND
+                : reply.getRefund().getStatus() == Refund.Status.FAILED;
+    }
+
+    private void readPage() {
+        String target = PATH + "?cursor=" + HttpWitness.encode(cursor);
+        region.send(HttpRequest.get(target, HttpWitness.UNCACHED), TIMEOUT, result -> {
+            Page page = result instanceof HttpResponse response ? pageOf(response) : Page.NONE;
+            if (page.refunds.isEmpty() || page.cursor.equals(cursor)) {
+                awaitRound();
+            } else {
+                cursor = page.cursor;
+                tell(page.refunds.iterator());
+            }
+        });
+    }
+
+    /** An adapter whose provider sends no refund back need not have the list. */
+    private static Page pageOf(HttpResponse response) {
+        return switch (response.status()) {
+            case 200 ->
+                new AnswerReader().read(response.body(), ReturnedRefunds::pageIn, error -> unread(PATH + ": " + error));
+            case 404, 405 -> Page.NONE;
+            default -> unread(HttpProvider.describe(PATH, response));
+        };
+    }
+
+    private static Page unread(String error) {
+        LOG.warn("Refunds that have come back may still read as refunded: {}", error);
+        return Page.NONE;
+    }
+
+    private static Page pageIn(JsonScanner in) {
+        List<List<ReturnedRefund>> lists = new ArrayList<>();
+        Map<String, String> texts = AnswerReader.texts(
+                in, Set.of("cursor"), HttpWitness.listNamed("refunds", in, () -> refundIn(in), lists));
+        List<ReturnedRefund> refunds = HttpWitness.only(lists, "refunds");
+        return refunds.isEmpty() ? Page.NONE : new Page(refunds, required(texts.get("cursor"), "cursor"));
+    }
+
+    private static ReturnedRefund refundIn(JsonScanner in) {
+        Map<String, String> texts = AnswerReader.texts(in, Set.of("order", "customer", "refund"));
+        return ReturnedRefund.newBuilder()
+                .setOrder(OrderName.newBuilder()
+                        .setId(required(texts.get("order"), "order"))
+                        .setCustomer(required(texts.get("customer"), "customer")))
+                .setId(required(texts.get("refund"), "refund"))
+                .build();
+    }
+}

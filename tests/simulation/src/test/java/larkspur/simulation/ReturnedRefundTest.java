@@ -1,0 +1,124 @@
+package larkspur.simulation;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import larkspur.load.v1.SeenOrder;
+import larkspur.platform.Loop;
+import larkspur.testkit.KnownFailure;
+import larkspur.transport.HttpClient;
+import larkspur.transport.HttpResponse;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** The simulated provider sends no refund back, so a stand-in serves its list of them, one to a page. */
+class ReturnedRefundTest {
+    private static final int ROUND_SECONDS = 65;
+
+    private final List<String> returned = new ArrayList<>();
+    private final Plant withList = new Plant() {
+        @Override
+        public HttpClient providerClient(HttpClient client, Loop loop) {
+            return (request, timeout, callback) -> {
+                if (request.path().equals("/v1/returned-refunds")) {
+                    loop.schedule(
+                            Duration.ZERO,
+                            () -> callback.accept(page(request.query().replace("cursor=", "0"))));
+                } else {
+                    client.send(request, timeout, callback);
+                }
+            };
+        }
+    };
+    private final Shop shop =
+            new Shop(new World(1, Shop.small(Duration.ofSeconds(5), Duration.ofSeconds(1), 12_000), withList));
+
+    @BeforeEach
+    void start() {
+        shop.awaitNodes();
+    }
+
+    @Test
+    void anArchivedOrdersRefundThatComesBackReadsFailedAndCanBeAskedForAgain() {
+        SeenOrder order = ArchiveTest.archiveAnOrder(shop).getOrders(0);
+        String id = shop.refund(order, "first", 0).getRefund().getId();
+        ArchiveTest.awaitOrdersOnNodes(shop, 0);
+        assertThat(statusOf(order)).isEqualTo("refunded");
+
+        sendBack(order, "ref_of_another_cluster");
+        sendBack(order, id);
+        shop.idle(ROUND_SECONDS);
+
+        assertThat(statusOf(order)).isEqualTo("failed");
+        assertThat(shop.read(order).getAmountRefunded()).isZero();
+        assertThat(shop.refund(order, "second", 0).getRefund().getAmount()).isEqualTo(order.getTotal());
+    }
+
+    @Test
+    @ExpectedToFail(value = "Recovery doesn't read the list", withExceptions = KnownFailure.class)
+    void itReadsFailedRightAfterARestore() {
+        String status = statusOf(restoredToBeforeItsReturn());
+
+        KnownFailure.of(() -> assertThat(status).isEqualTo("failed"));
+    }
+
+    @Test
+    void aRestoreDoesNotMakeItRefundedForGood() {
+        SeenOrder order = restoredToBeforeItsReturn();
+        shop.idle(ROUND_SECONDS);
+
+        assertThat(statusOf(order)).isEqualTo("failed");
+    }
+
+    @Test
+    void itsReturnMayOvertakeTheNewsOfItsPayment() {
+        SeenOrder order = charged();
+        shop.fail("lose_reply refund", "refuse lookup");
+        sendBack(order, shop.refund(order, "first", 0).getRefund().getId());
+        shop.idle(ROUND_SECONDS);
+        assertThat(statusOf(order)).isEqualTo("pending");
+
+        shop.heal();
+        shop.idle(3 * ROUND_SECONDS);
+
+        assertThat(statusOf(order)).isEqualTo("failed");
+    }
+
+    private SeenOrder restoredToBeforeItsReturn() {
+        SeenOrder order = charged();
+        String id = shop.refund(order, "first", 0).getRefund().getId();
+        shop.idle(5);
+        Backups.Copy copy = shop.world.backups.take();
+        sendBack(order, id);
+        shop.idle(ROUND_SECONDS);
+        assertThat(statusOf(order)).isEqualTo("failed");
+        shop.restore(copy);
+        return order;
+    }
+
+    private SeenOrder charged() {
+        SeenOrder order = shop.place(1).getFirst().getOrders(0);
+        shop.awaitRest();
+        return order;
+    }
+
+    private String statusOf(SeenOrder order) {
+        return shop.read(order).getRefunds(0).getStatus();
+    }
+
+    private void sendBack(SeenOrder order, String refund) {
+        returned.add(
+                "{'order':'%s','customer':'%s','refund':'%s'}".formatted(order.getId(), order.getCustomer(), refund));
+    }
+
+    private HttpResponse page(String cursor) {
+        int from = Integer.parseInt(cursor);
+        int to = Math.min(from + 1, returned.size());
+        String json = "{'refunds':%s,'cursor':'%d'}".formatted(returned.subList(from, to), to);
+        return HttpResponse.of(200, "application/json", json.replace('\'', '"').getBytes(UTF_8));
+    }
+}
