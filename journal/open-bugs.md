@@ -7,13 +7,12 @@ So the build fails if the test passes, or fails in another way. Whoever fixes a 
 
 | Bug | Its test, or why it has none |
 |---|---|
-| K1: snapshots of memory | `BeyondARestoreTest.nodesThatAreResumedFromSnapshotsOfTheirMemoryChargeAKeyOnce`. A planted bug stands for the snapshots |
 | K2: an adapter restored with its fences | `BeyondARestoreTest.noCallIsRepeatedAtAnAdapterThatWasRestoredWithItsFences`. A planted bug stands for the lost rows |
 | K3: a cluster of two nodes | `TwinsTest.twoVotersLoseNothingIfAReplacedProcessAnswersAPeerThatLostItsDisk` |
 | K4: an upgrade on an old log | `UpgradedLogTest.anOldLogThatIsLaterThanEveryCheckpointIsRefused`, `anOldLogBesideStoresThatAreAsOldIsRefused` |
 | K5: old folders under mount points | `IdentityTest.aTrioDoesNotServeFromFoldersThatLieUnderItsMountPoints` |
 | K6: two clusters after a restore | `IdentityTest.restoredNodesServeNothingWhileTheLaterNodesAreOutOfReach` |
-| K7: a forgotten key | `ClientKeysTest.aKeyLastsForAsLongAsItsOrderCanBeRead`, `ArchiveLossTest.aKeyThatIsRepeatedLongAfterItsOrderWasArchivedIsChargedOnce` |
+| K7: a forgotten key | `ClientKeysTest.aKeyLastsForAsLongAsItsOrderCanBeRead` |
 | K8: an order that a proxy holds up | `LateRequestTest.aTryWithoutATokenThatAProxyHeldUpMakesNoOrderAfterARefusal` |
 | K9: a refund or shipment that a proxy holds up | `LateRequestTest.aRefundThatAProxyHeldUpPaysNothingAfterARefusal`, `aShipmentThatAProxyHeldUpIsNotAddedAfterARefusal` |
 | K12: the backup's newest files | `BackupTest.aBackupThatHasLostItsNewestFilesIsRefused`, `aRecentCopyOfTheStoreUnderItsMountPointIsNotWrittenTo` |

@@ -7,6 +7,7 @@ import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.SQLWarning;
+import java.sql.Statement;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -56,6 +57,18 @@ public final class Database implements AutoCloseable {
                 refund text NOT NULL,
                 UNIQUE (order_id, refund));
             CREATE TABLE IF NOT EXISTS barrier ()""";
+
+    /** What the tables of release 0.4.0 lack. Each statement would lock its table even if it had nothing to add. */
+    private static final String ADDITIONS = """
+            SET LOCAL lock_timeout = '5s';
+            DO $$ BEGIN
+                IF to_regclass('calls_by_client_key') IS NULL THEN
+                    CREATE INDEX calls_by_client_key ON calls (client_key_digest);
+                END IF;
+                IF NOT EXISTS (SELECT FROM pg_attribute WHERE attrelid = 'keys'::regclass AND attname = 'of_key') THEN
+                    ALTER TABLE keys ADD of_key text;
+                END IF;
+            END $$""";
 
     /** A commit must be durable before the adapter acts on it, or else warn. A frozen adapter must not keep a caller locked. */
     private static final String SETTINGS = """
@@ -162,6 +175,11 @@ public final class Database implements AutoCloseable {
             // Release 0.4.0 may have left the lock (0, 0) in a pooler's session.
             tx.run(SETTINGS + "SELECT pg_advisory_xact_lock(0, 1)");
             tx.run(SCHEMA);
+            // A large table takes longer to index than any request may.
+            first.setNetworkTimeout(Runnable::run, (int) Duration.ofHours(1).toMillis());
+            try (Statement additions = first.createStatement()) {
+                additions.execute(ADDITIONS);
+            }
             tx.commit();
         } catch (SQLException e) {
             throw new Failure(e);

@@ -21,6 +21,9 @@ record KeyProtocol(KeyTable keys, Map<Operation, Action> actions, InstantSource 
     /** Nothing has happened, and the key is free again. */
     record NotExecuted(ProviderFailure cause) implements Outcome {}
 
+    /** The key has been closed, since the call would have made a second of what stands. */
+    record Duplicate(Standing of) implements Outcome {}
+
     enum Rejected implements Outcome {
         BLOCKED,
         STILL_RUNNING,
@@ -46,7 +49,11 @@ record KeyProtocol(KeyTable keys, Map<Operation, Action> actions, InstantSource 
         } catch (ProviderFailure failure) {
             return free(open.get(), failure);
         }
-        Optional<Row> row = keys.store(open.get(), prepared);
+        KeyTable.Admission admission = keys.admit(open.get(), call, prepared);
+        if (admission.duplicateOf().isPresent()) {
+            return new Duplicate(admission.duplicateOf().get());
+        }
+        Optional<Row> row = admission.row();
         if (row.isPresent() && prepared instanceof Plan plan) {
             try {
                 row = send(call, plan, row.get());

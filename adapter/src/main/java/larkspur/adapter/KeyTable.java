@@ -40,6 +40,8 @@ record KeyTable(Database database) {
     record Row(
             String key, long version, State state, @Nullable String fingerprint, Optional<Attempt> call) {}
 
+    record Admission(Optional<Row> row, Optional<Standing> duplicateOf) {}
+
     Optional<Row> find(String key) {
         return one("SELECT * FROM keys WHERE key = ?", key);
     }
@@ -63,12 +65,13 @@ record KeyTable(Database database) {
 
     Optional<Row> insertOpen(Call call) {
         return one(
-                "INSERT INTO keys (key, order_id, state, operation, fingerprint) VALUES (?, ?, 'open', ?, ?)"
+                "INSERT INTO keys (key, order_id, state, operation, fingerprint, of_key) VALUES (?, ?, 'open', ?, ?, ?)"
                         + " ON CONFLICT DO NOTHING RETURNING *",
                 call.key(),
                 call.order(),
                 call.operation().word(),
-                call.fingerprint());
+                call.fingerprint(),
+                call.operation().isUndo() ? call.text("of") : null);
     }
 
     Optional<Row> insertClosed(String key, String order) {
@@ -79,15 +82,28 @@ record KeyTable(Database database) {
     }
 
     Optional<Row> move(Row row, State next) {
-        return change(row, next, null, null);
+        return database.transact(tx -> change(tx, row, next, null, null));
+    }
+
+    /** Stores what an open call has prepared, or closes its key if it would duplicate another. */
+    Admission admit(Row open, Call call, Action.Prepared step) {
+        return database.transact(tx -> {
+            Optional<Standing> other = Standing.inTheWayOf(tx, call);
+            return new Admission(
+                    other.isEmpty() ? store(tx, open, step) : change(tx, open, State.CLOSED, null, null), other);
+        });
     }
 
     Optional<Row> store(Row row, Action.Prepared step) {
+        return database.transact(tx -> store(tx, row, step));
+    }
+
+    private static Optional<Row> store(Database.Transaction tx, Row row, Action.Prepared step) {
         return switch (step) {
             case Plan(Map<String, String> fields) ->
-                change(row, State.SENT, JsonMapper.shared().writeValueAsString(fields), null);
+                change(tx, row, State.SENT, JsonMapper.shared().writeValueAsString(fields), null);
             case Verdict(Map<String, String> fields) ->
-                change(row, State.DECIDED, null, JsonMapper.shared().writeValueAsString(fields));
+                change(tx, row, State.DECIDED, null, JsonMapper.shared().writeValueAsString(fields));
         };
     }
 
@@ -97,15 +113,20 @@ record KeyTable(Database database) {
                 .isPresent();
     }
 
-    private Optional<Row> change(Row row, State next, @Nullable String plan, @Nullable String verdict) {
-        return one(
-                "UPDATE keys SET version = DEFAULT, state = ?, plan = coalesce(?::jsonb, plan),"
-                        + " verdict = ?::jsonb WHERE key = ? AND version = ? RETURNING *",
-                next.word(),
-                plan,
-                verdict,
-                row.key,
-                row.version);
+    private static Optional<Row> change(
+            Database.Transaction tx, Row row, State next, @Nullable String plan, @Nullable String verdict) {
+        return tx
+                .query(
+                        "UPDATE keys SET version = DEFAULT, state = ?, plan = coalesce(?::jsonb, plan),"
+                                + " verdict = ?::jsonb WHERE key = ? AND version = ? RETURNING *",
+                        KeyTable::row,
+                        next.word(),
+                        plan,
+                        verdict,
+                        row.key,
+                        row.version)
+                .stream()
+                .findFirst();
     }
 
     private Optional<Row> one(String sql, @Nullable Object... values) {

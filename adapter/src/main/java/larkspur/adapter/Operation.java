@@ -2,6 +2,7 @@ package larkspur.adapter;
 
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 
 /** The operations of docs/providers.md. */
 public enum Operation {
@@ -14,6 +15,18 @@ public enum Operation {
     RELEASE,
     BOOK,
     UNBOOK;
+
+    /** The result of a call that has made something, and the operation that takes that back. */
+    record Effect(String result, Operation undo) {}
+
+    Optional<Effect> effect() {
+        return switch (this) {
+            case AUTHORIZE -> Optional.of(new Effect("authorized", VOID));
+            case RESERVE -> Optional.of(new Effect("reserved", RELEASE));
+            case BOOK -> Optional.of(new Effect("booked", UNBOOK));
+            default -> Optional.empty();
+        };
+    }
 
     boolean isUndo() {
         return this == VOID || this == RELEASE || this == UNBOOK;

@@ -101,6 +101,10 @@ final class Routes {
                 LOG.warn("{} was not executed: {}", call.key(), cause.getMessage());
                 yield Answers.notExecuted(statusOf(cause), cause.getMessage(), call.key());
             }
+            case KeyProtocol.Duplicate(Standing other) -> {
+                LOG.warn("{} was blocked, since it would duplicate a call of {}", call.key(), other.order());
+                yield Answers.json(200, Map.of("result", "blocked", "duplicate_of", other));
+            }
             case KeyProtocol.Rejected.BLOCKED -> Answers.json(200, Map.of("result", "blocked"));
             case KeyProtocol.Rejected.STILL_RUNNING -> Answers.error(409, "a call under this key has not ended");
             case KeyProtocol.Rejected.OTHER_BODY -> Answers.error(422, "this key was used with another body");

@@ -182,6 +182,7 @@ class StripeAdapterTest {
     @Test
     void aKeyOfAnotherAccountDeclinesNothingAndFailsTheHealthCheck() {
         authorize();
+        voidHold();
         try (var wrong = adapterWith(FakeStripe.KEY_OF_AN_EMPTY_ACCOUNT);
                 var right = adapterWith(FakeStripe.KEY)) {
             Reply reply = authorizeAt(wrong, "next", GOOD_CARD);

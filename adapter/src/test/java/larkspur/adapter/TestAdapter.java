@@ -53,8 +53,12 @@ final class TestAdapter implements AutoCloseable {
 
     /** The fields are JSON with single quotes. No position is sent, which is allowed until a cluster has a fence. */
     Reply post(String route, String key, String fields) {
+        return post(ORDER, route, key, fields);
+    }
+
+    Reply post(String order, String route, String key, String fields) {
         String body =
-                "{'order':'%s','customer':'ada',%s}".formatted(ORDER, fields).replace('\'', '"');
+                "{'order':'%s','customer':'ada',%s}".formatted(order, fields).replace('\'', '"');
         return send(
                 route,
                 HttpRequest.newBuilder()
@@ -105,6 +109,7 @@ final class TestAdapter implements AutoCloseable {
                 .setErr(out)
                 .execute(all);
         assertThat(exitCode).as("%s", report).isZero();
+        assertThat(report.toString()).doesNotContain("LACKS");
     }
 
     @Override

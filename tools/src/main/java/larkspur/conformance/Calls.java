@@ -13,6 +13,18 @@ record Calls(Role role, SampleOrder sample) {
                 .with("client_key_digest", randomHex() + randomHex());
     }
 
+    /** The same under a new key, and with no digest, as when a hold is renewed. */
+    Call again(Call first) {
+        return call(first.operation(), first.order());
+    }
+
+    Call ofSameClientKey(Call other) {
+        return first(other.operation())
+                .with(
+                        "client_key_digest",
+                        other.body().path("client_key_digest").asString());
+    }
+
     Call undo(Call made) {
         return call(made.operation().undo(), made.order()).with("of", made.key());
     }

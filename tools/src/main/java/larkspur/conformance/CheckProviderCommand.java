@@ -95,19 +95,33 @@ public final class CheckProviderCommand implements Callable<Integer> {
                 .filter(rule -> rule.appliesTo(role, !key.isEmpty()))
                 .toList();
         int broken = 0;
+        int lacking = 0;
         for (Rule rule : rules) {
             List<String> violations = rule.violations(adapter, new Calls(role, sample));
-            out.println((violations.isEmpty() ? "ok      " : "FAILED  ") + rule.text);
+            if (violations.isEmpty()) {
+                out.println("ok      " + rule.text);
+            } else if (rule.riskIfLacking().isPresent()) {
+                out.println("LACKS   " + rule.text);
+                out.println("          " + rule.riskIfLacking().get());
+                lacking++;
+            } else {
+                out.println("FAILED  " + rule.text);
+                broken++;
+            }
             violations.forEach(violation -> out.println("          " + printable(violation)));
-            broken += violations.isEmpty() ? 0 : 1;
         }
         if (key.isEmpty()) {
             out.println("The adapter demands no key, so whoever can reach it can use it.");
         }
-        out.println(
-                broken == 0
-                        ? "All %d rules hold.".formatted(rules.size())
-                        : "%d of %d rules failed. docs/providers.md describes them.".formatted(broken, rules.size()));
+        if (broken > 0) {
+            out.println("%d of %d rules failed. docs/providers.md describes them.".formatted(broken, rules.size()));
+        } else if (lacking > 0) {
+            out.println(
+                    "The adapter works, but lacks %d of %d rules. docs/providers.md describes them under \"The last guard\"."
+                            .formatted(lacking, rules.size()));
+        } else {
+            out.println("All %d rules hold.".formatted(rules.size()));
+        }
         return broken == 0;
     }
 

@@ -2,6 +2,7 @@ package larkspur.conformance;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 
 /** What the promises need from an adapter, and the check of each. A check starts with a new caller that has a fence and has sent nothing. */
@@ -23,6 +24,8 @@ enum Rule {
     CLOSED_KEYS("A call that arrives after its key was closed is blocked", KeyChecks::closedKeys),
     OVERTAKING_UNDOS("A call that arrives after its undo is blocked", KeyChecks::overtakingUndos),
     UNANSWERED("A look-up lists the calls that have no verdict", KeyChecks::unanswered),
+    DUPLICATES("A second effect for one order or client key is blocked", DuplicateChecks::duplicates),
+    SUCCESSORS("What has been undone can be made again", DuplicateChecks::successors),
     LOST_ANSWERS("A look-up tells the truth about a call whose answer was lost", DoubtChecks::lostAnswers),
     RACING_LOOK_UPS("A call and two look-ups that race agree on its outcome", DoubtChecks::racingLookUps),
     INSTALLING("A fence is installed only if replaces and up_to allow it", FenceChecks::installing),
@@ -47,6 +50,13 @@ enum Rule {
             case EXECUTE_BEFORE -> role == Role.WAREHOUSE;
             default -> true;
         };
+    }
+
+    /** What an adapter risks without this rule, if it is one that release 0.4.0 did not have. Such an adapter still works. */
+    Optional<String> riskIfLacking() {
+        return this == DUPLICATES
+                ? Optional.of("A key that the nodes have forgotten can be charged or shipped twice.")
+                : Optional.empty();
     }
 
     /** Runs the check and takes its effects back. Returns what went wrong in either. */

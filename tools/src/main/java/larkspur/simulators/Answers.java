@@ -47,6 +47,8 @@ final class Answers {
         }
     }
 
+    private record Duplicate(Result result, Duplicates.Standing duplicateOf) {}
+
     private record Fenced(
             int status,
             Result code,
@@ -106,6 +108,9 @@ final class Answers {
 
     /** Takes an outcome that has an answer. */
     static HttpResponse of(Outcome outcome) {
+        if (outcome.duplicateOf() != null) {
+            return json(new Duplicate(outcome.result(), outcome.duplicateOf()));
+        }
         int status = Objects.requireNonNull(outcome.result().status);
         HttpResponse answer = status == 200
                 ? json(new Verdict(

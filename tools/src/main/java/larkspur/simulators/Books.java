@@ -96,7 +96,16 @@ final class Books {
         lastSeq = line.seq();
         stats.count(line);
         changes().lines.put(line.seq(), line);
-        open.orders.computeIfAbsent(line.order(), _ -> new ArrayList<>(1)).add(line.seq());
+        file(line.order(), line.seq());
+    }
+
+    /** Has {@link #linesOf} find the next line under this name too. That line must be appended in this task. */
+    void fileNextLine(String name) {
+        file(name, nextSeq());
+    }
+
+    private void file(String name, long seq) {
+        changes().orders.computeIfAbsent(name, _ -> new ArrayList<>(1)).add(seq);
     }
 
     List<LedgerLine> linesOf(String order) {
@@ -282,8 +291,9 @@ final class Books {
         public void writeTo(Store.Sink sink) {
             for (LedgerLine line : lines.values()) {
                 sink.put(Table.LEDGER, bytes(line.seq()), Calls.encode(line));
-                sink.put(Table.ORDERS, line.order().getBytes(UTF_8), bytes(line.seq()));
             }
+            orders.forEach((name, numbers) ->
+                    numbers.forEach(seq -> sink.put(Table.ORDERS, name.getBytes(UTF_8), bytes(seq))));
             keys.forEach((key, record) -> sink.put(Table.KEYS, key.getBytes(UTF_8), record.toByteArray()));
             stock.forEach((sku, units) -> sink.put(Table.STOCK, sku.getBytes(UTF_8), units));
             stockSets.forEach(set -> sink.put(Table.STOCK_LEDGER, bytes(set.seq()), Json.bytes(set)));

@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import larkspur.platform.Loop;
@@ -47,6 +48,7 @@ final class CallHandler {
     private final Capacity capacity;
     private final Stockroom stockroom;
     private final Effects effects;
+    private final Duplicates duplicates;
     private final Callers callers;
     private final OpenCalls open;
     private final CallLists lists;
@@ -76,6 +78,7 @@ final class CallHandler {
         this.capacity = capacity;
         this.callers = callers;
         this.open = open;
+        this.duplicates = new Duplicates(books);
         this.lists = new CallLists(books, open);
         this.effects = new Effects(books, keys, conditions, random);
     }
@@ -160,10 +163,16 @@ final class CallHandler {
         String key = call.request.key();
         Instant deadline = call.request.executeBefore();
         if (key != null && deadline != null && !now.isBefore(deadline)) {
-            keys.put(key, keys.get(key).toBuilder().setBlocked(true));
+            keys.close(key);
         }
         if (claim != null && claim.isBlocked()) {
             return Outcome.of(Result.BLOCKED);
+        }
+        Optional<Duplicates.Standing> other =
+                conditions.settings.guard() ? duplicates.inTheWayOf(call.request) : Optional.empty();
+        if (key != null && other.isPresent()) {
+            keys.close(key);
+            return Outcome.duplicateOf(other.get());
         }
         if (stock == Availability.UNKNOWN) {
             return Outcome.of(Result.REFUSED);
@@ -171,6 +180,9 @@ final class CallHandler {
         Outcome outcome = call.fate.executes()
                 ? effects.execute(call.request, stock == Availability.IN_STOCK, now)
                 : Outcome.of(Result.ERROR);
+        if (!outcome.made().isEmpty()) {
+            duplicates.file(call.request);
+        }
         if (claim != null) {
             claim.save(heard(call, outcome), outcome.made(), call.received.wall());
         }
@@ -208,6 +220,7 @@ final class CallHandler {
                 outcome.paymentReference(),
                 outcome.declineCode(),
                 outcome.undone().isEmpty() ? null : outcome.undone(),
+                outcome.duplicateOf() == null ? null : outcome.duplicateOf().order(),
                 outcome.replayed(),
                 call.fate.fault(),
                 answer == null ? null : answer.status(),

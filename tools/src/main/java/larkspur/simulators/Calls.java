@@ -29,6 +29,7 @@ final class Calls {
                 .setTrackingNumber(text(line.trackingNumber()))
                 .setPaymentReference(text(line.paymentReference()))
                 .setDeclineCode(text(line.declineCode()))
+                .setDuplicateOf(text(line.duplicateOf()))
                 .setReplayed(line.replayed())
                 .setCaller(text(line.caller()))
                 .setPosition(text(line.position()))
@@ -82,6 +83,7 @@ final class Calls {
                 given(call.getPaymentReference()),
                 given(call.getDeclineCode()),
                 call.getUndoneCount() == 0 ? null : call.getUndoneList(),
+                given(call.getDuplicateOf()),
                 call.getReplayed(),
                 call.getFault().isEmpty()
                         ? null

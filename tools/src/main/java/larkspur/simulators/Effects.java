@@ -12,8 +12,8 @@ import larkspur.simulators.v1.Effect;
 import larkspur.simulators.v1.KeyRecord;
 
 /**
- * What the operations do to money and goods. Nothing here looks for a repeat within an order: a provider that noticed a second charge for
- * one would hide the pipeline's mistakes.
+ * What the operations do to money and goods. Nothing here looks for a repeat within an order, which would hide the pipeline's mistakes.
+ * {@link Duplicates} does, and leaves a mark in the ledger.
  */
 final class Effects {
     private static final String DECLINED_TOKENS = "tok_decline";
@@ -51,7 +51,7 @@ final class Effects {
             case LOOKUP -> {
                 String close = request.contents().close();
                 if (close != null) {
-                    keys.put(close, keys.get(close).toBuilder().setBlocked(true));
+                    keys.close(close);
                 }
                 yield Outcome.of(Result.LOOKED_UP);
             }

@@ -101,6 +101,10 @@ final class Keys {
         return claim == null ? books.key(key) : claim.record;
     }
 
+    void close(String key) {
+        put(key, get(key).toBuilder().setBlocked(true));
+    }
+
     void put(String key, KeyRecord.Builder changed) {
         KeyRecord record = changed.build();
         Claim claim = running.get(key);

@@ -20,6 +20,7 @@ record LedgerLine(
         @Nullable String paymentReference,
         @Nullable String declineCode,
         @Nullable List<Long> undone,
+        @Nullable String duplicateOf,
         boolean replayed,
         @Nullable Fault fault,
         @JsonInclude @Nullable Integer status,

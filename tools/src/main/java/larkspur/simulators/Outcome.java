@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param made the hold, reservation or booking that it made, if any
  * @param undone the ledger lines whose effects it took back
  * @param replayed whether it only repeats what its key had saved
+ * @param duplicateOf the call for whose sake it was blocked, if any
  */
 record Outcome(
         Result result,
@@ -20,7 +21,24 @@ record Outcome(
         @Nullable String declineCode,
         List<Effect> made,
         List<Long> undone,
-        boolean replayed) {
+        boolean replayed,
+        Duplicates.@Nullable Standing duplicateOf) {
+    Outcome(
+            Result result,
+            @Nullable Instant expiresAt,
+            @Nullable String trackingNumber,
+            @Nullable String paymentReference,
+            @Nullable String declineCode,
+            List<Effect> made,
+            List<Long> undone,
+            boolean replayed) {
+        this(result, expiresAt, trackingNumber, paymentReference, declineCode, made, undone, replayed, null);
+    }
+
+    static Outcome duplicateOf(Duplicates.Standing other) {
+        return new Outcome(Result.BLOCKED, null, null, null, null, List.of(), List.of(), false, other);
+    }
+
     static Outcome of(Result result) {
         return new Outcome(result, null, null, null, null, List.of(), List.of(), false);
     }

@@ -5,11 +5,16 @@ import java.time.Duration;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
-/** How a simulator behaves when no fault is in force. */
+/**
+ * How a simulator behaves when no fault is in force.
+ *
+ * @param guard false makes it an adapter that was written for release 0.4.0, which blocks no duplicate
+ */
 @JsonInclude
 record Settings(
         Map<Operation, Latency> latencyMs,
@@ -17,8 +22,9 @@ record Settings(
         @Nullable Collapse collapse,
         double keyLifetimeS,
         double holdLifetimeS,
-        int pageSize) {
-    static final Settings DEFAULTS = new Settings(Map.of(), null, null, 86_400, 604_800, 500);
+        int pageSize,
+        boolean guard) {
+    static final Settings DEFAULTS = new Settings(Map.of(), null, null, 86_400, 604_800, 500, true);
     static final double LONGEST_DELAY_MS = 600_000;
     private static final double SHORTEST_S = 0.001;
     private static final double LONGEST_S = 1e9;
@@ -40,14 +46,22 @@ record Settings(
         Fields given = new Fields(
                 request,
                 "settings",
-                List.of("latency_ms", "capacity", "collapse", "key_lifetime_s", "hold_lifetime_s", "page_size"));
+                List.of(
+                        "latency_ms",
+                        "capacity",
+                        "collapse",
+                        "key_lifetime_s",
+                        "hold_lifetime_s",
+                        "page_size",
+                        "guard"));
         return new Settings(
                 given.mentions("latency_ms") ? latencies(given) : latencyMs,
                 given.mentions("capacity") ? capacity(given) : capacity,
                 given.mentions("collapse") ? collapse(given) : collapse,
                 lifetime(given, "key_lifetime_s", keyLifetimeS, DEFAULTS.keyLifetimeS),
                 lifetime(given, "hold_lifetime_s", holdLifetimeS, DEFAULTS.holdLifetimeS),
-                given.mentions("page_size") ? pageSize(given) : pageSize);
+                given.mentions("page_size") ? pageSize(given) : pageSize,
+                given.mentions("guard") ? !Objects.equals(given.optionalFlag("guard"), false) : guard);
     }
 
     Duration drawLatency(Operation operation, RandomGenerator random) {

@@ -7,6 +7,9 @@ import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.URI;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.time.InstantSource;
 import java.util.List;
@@ -22,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.NullSource;
 import picocli.CommandLine;
@@ -32,8 +36,9 @@ class CheckProviderTest {
     private record Outcome(int exitCode, String text) {}
 
     @ParameterizedTest
-    @EnumSource
-    void eachSimulatorPasses(Provider provider, @TempDir Path dir) throws IOException {
+    @CsvSource({"PAYMENT, true", "WAREHOUSE, true", "PAYMENT, false", "WAREHOUSE, false"})
+    void eachSimulatorPassesAndIsToldIfItLacksTheGuard(Provider provider, boolean guard, @TempDir Path dir)
+            throws IOException, InterruptedException {
         try (var simulator = SimulatorServer.start(
                 provider,
                 Regions.ALONE,
@@ -43,11 +48,21 @@ class CheckProviderTest {
                 List.of(FlawedAdapter.KEY),
                 InstantSource.system(),
                 new SplittableRandom(1))) {
-            Outcome outcome = check(
-                    provider.toString(),
-                    "--url=http://127.0.0.1:" + simulator.address().getPort(),
-                    WITH_KEY);
+            String url = "http://127.0.0.1:" + simulator.address().getPort();
+            Trust.SYSTEM
+                    .blockingClient()
+                    .send(
+                            HttpRequest.newBuilder(URI.create(url + "/sim/settings"))
+                                    .header("Authorization", "Bearer " + FlawedAdapter.KEY)
+                                    .PUT(HttpRequest.BodyPublishers.ofString("{\"guard\":" + guard + "}"))
+                                    .build(),
+                            HttpResponse.BodyHandlers.discarding());
+            Outcome outcome = check(provider.toString(), "--url=" + url, WITH_KEY);
             assertThat(outcome.exitCode).as(outcome.text).isZero();
+            assertThat(outcome.text.contains("LACKS   " + Rule.DUPLICATES.text))
+                    .as(outcome.text)
+                    .isEqualTo(!guard);
+            assertThat(outcome.text.contains("rules hold")).as(outcome.text).isEqualTo(guard);
         }
     }
 

@@ -45,6 +45,7 @@ class FaultsTest {
 
     @Test
     void refusesBeforeLookingAtTheKey() {
+        payment.settings("'guard':false");
         payment.authorize("a");
         payment.faults("{'fault':'refuse'}");
         assertThat(payment.authorize("a").status()).isEqualTo(503);
@@ -113,6 +114,7 @@ class FaultsTest {
 
     @Test
     void aSavedErrorHasAnEffectHalfOfTheTimeAndSparesRepeats() {
+        payment.settings("'guard':false");
         payment.authorize("earlier");
         payment.faults("{'fault':'saved_error'}");
         IntStream.range(0, 400).forEach(i -> payment.authorize("a" + i));

@@ -26,7 +26,22 @@ class PaymentTest {
     }
 
     @Test
-    void chargesOneOrderAgainUnderANewKey() {
+    void aHoldBlocksASecondThroughARestartAndItsLapseUntilItIsVoided() {
+        payment.settings("'hold_lifetime_s':10");
+        payment.authorize("a1");
+        payment.restart();
+        payment.pass(20);
+        assertThat(payment.authorize("a2").body().at("/duplicate_of/order").asString(""))
+                .isEqualTo("o1");
+        assertThat(payment.ledger().getLast().path("duplicate_of").asString("")).isEqualTo("o1");
+        assertThat(payment.undo("void", "v", "a1").result()).isEqualTo("nothing");
+        assertThat(payment.authorize("a2").result()).isEqualTo("blocked");
+        assertThat(payment.authorize("a3").result()).isEqualTo("authorized");
+    }
+
+    @Test
+    void withoutItsGuardItChargesOneOrderAgainUnderANewKey() {
+        payment.settings("'guard':false");
         payment.authorize("a1");
         payment.authorize("a2");
         payment.capture("c1", "a1");

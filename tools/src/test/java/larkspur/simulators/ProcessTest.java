@@ -53,6 +53,7 @@ class ProcessTest {
     @Test
     void whatWasAnsweredSurvivesSigkillAndSigterm() throws Exception {
         start();
+        send("PUT", "/sim/settings", "{'guard':false}");
         send("PUT", "/sim/stock/A", "{'units':500}");
         send("POST", "/v1/lookup", "{'order':'o1','close':'closed'}");
         send("POST", "/v1/fence", "{'caller':'shop','fence':'a','replaces':[''],'up_to':''}");

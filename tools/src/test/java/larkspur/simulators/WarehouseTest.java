@@ -23,6 +23,7 @@ class WarehouseTest {
 
     @Test
     void releasesUnitsOnce() {
+        warehouse.settings("'guard':false");
         warehouse.put("/sim/stock/A", "{'units':5}");
         reserve("r", line("A", 2));
         reserve("r", line("A", 2));
@@ -50,6 +51,7 @@ class WarehouseTest {
 
     @Test
     void booksAndUnbooks() {
+        warehouse.settings("'guard':false");
         String tracking = book("b", "12345").body().get("tracking_number").asString();
         assertThat(book("b", "12345").body().get("tracking_number").asString()).isEqualTo(tracking);
         assertThat(book("again", "12345").body().get("tracking_number").asString())

@@ -107,6 +107,13 @@ final class Providers {
         }
     }
 
+    /** Makes both adapters ones that were written for release 0.4.0. */
+    void dropGuards() {
+        for (Provider provider : Provider.values()) {
+            put(provider, "settings", "{'guard':false}");
+        }
+    }
+
     /** Whether the provider stored the call's position, and so can tell a recovery of it. */
     static boolean wasHeard(Call call) {
         return !call.getPosition().isEmpty();

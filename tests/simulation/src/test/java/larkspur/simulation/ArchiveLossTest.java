@@ -16,9 +16,6 @@ class ArchiveLossTest {
     private static final Plan PLAN = Shop.small(Duration.ofSeconds(5), Duration.ofSeconds(1), 3);
 
     @Test
-    @ExpectedToFail(
-            value = "The key is deleted, and the providers don't look for it",
-            withExceptions = KnownFailure.class)
     void aKeyThatIsRepeatedLongAfterItsOrderWasArchivedIsChargedOnce() {
         List<String> executed = BeyondARestoreTest.outcome(PLAN, Plant.NONE, shop -> {
             shop.world.fleet.setKeyWindow(Duration.ofMinutes(1));
@@ -31,7 +28,7 @@ class ArchiveLossTest {
         });
 
         assertThat(executed).contains("capture");
-        KnownFailure.of(() -> assertThat(executed).containsOnlyOnce("capture"));
+        assertThat(executed).containsOnlyOnce("capture");
     }
 
     @Test

@@ -235,12 +235,11 @@ class BeyondARestoreTest {
 
     /** The planted bug stands for the snapshots. */
     @Test
-    @ExpectedToFail(value = "They go on under their old fence", withExceptions = KnownFailure.class)
     void nodesThatAreResumedFromSnapshotsOfTheirMemoryChargeAKeyOnce() {
         List<String> executed = executedForAKeyAcrossARollback(RecoveryBugs.NO_FENCE_AFTER_A_COLD_START);
 
         assertThat(executed).filteredOn("capture"::equals).hasSizeBetween(1, 2);
-        KnownFailure.of(() -> assertThat(executed).containsOnlyOnce("capture"));
+        assertThat(executed).containsOnlyOnce("capture");
     }
 
     /** The planted bug stands for the rows that the adapter has lost. */
@@ -248,6 +247,7 @@ class BeyondARestoreTest {
     @ExpectedToFail(value = "Both sides are as if the call had never arrived", withExceptions = KnownFailure.class)
     void noCallIsRepeatedAtAnAdapterThatWasRestoredWithItsFences() {
         List<String> executed = outcome(PATIENT, Bugs.NEW_KEY_ON_RETRY, shop -> {
+            shop.world.providers.dropGuards();
             shop.placeHeldUpBy("lose_reply authorize");
             shop.heal();
             shop.awaitRest();

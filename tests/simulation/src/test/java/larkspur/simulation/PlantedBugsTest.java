@@ -3,6 +3,7 @@ package larkspur.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -15,14 +16,14 @@ class PlantedBugsTest {
     @EnumSource
     void aSeedSoonCatchesIt(Bugs bug) {
         Run caught = LongStream.range(0, MOST_SEEDS)
-                .mapToObj(seed -> Run.of(seed, Plan.of(seed).withOnly(bug.exposedBy), bug))
+                .mapToObj(seed -> Run.of(seed, Plan.of(seed).withOnly(bug.exposedBy), bug, unguarded(Run::weather)))
                 .filter(run -> run.failures().stream().anyMatch(failure -> failure.startsWith(bug.breaks + " ")))
                 .findFirst()
                 .orElseThrow(() -> new AssertionError("No seed showed that " + bug + " breaks " + bug.breaks));
 
         assertThat(caught.report())
                 .contains("Seed " + caught.seed() + " FAILED", bug.breaks.title, "the storm ends", " shows version ");
-        SeedsTest.assertPassed(Run.of(caught.seed(), caught.plan(), Plant.NONE));
+        SeedsTest.assertPassed(Run.of(caught.seed(), caught.plan(), Plant.NONE, unguarded(Run::weather)));
     }
 
     @ParameterizedTest
@@ -41,6 +42,14 @@ class PlantedBugsTest {
 
     private static Run withTwists(long seed, Fault fault, Plant plant) {
         Plan plan = Plan.of(seed).withOnly(List.of(fault));
-        return Run.of(seed, plan, plant, world -> Twists.weather(seed, world));
+        return Run.of(seed, plan, plant, unguarded(world -> Twists.weather(seed, world)));
+    }
+
+    /** The providers' last guard would undo the harm of several bugs. */
+    private static Consumer<World> unguarded(Consumer<World> script) {
+        return world -> {
+            world.providers.dropGuards();
+            script.accept(world);
+        };
     }
 }

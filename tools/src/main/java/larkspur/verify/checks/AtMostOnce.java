@@ -60,6 +60,13 @@ final class AtMostOnce {
         if (step == Step.PAYMENT && order.executed("capture").size() > 1) {
             return "captured more than once: " + Words.of(order.executed("capture"));
         }
+        for (Call call : order.calls()) {
+            // An adapter that lacks the guard would have executed it.
+            if (call.getOperation().equals(step.operation)
+                    && call.getDuplicateOf().equals(order.id())) {
+                return "only the provider's guard kept it from a second " + step.effect + ": " + Words.of(call);
+            }
+        }
         List<Effect> effects = order.effects(step);
         List<Call> undos = order.executed(step.undo);
         if (undos.size() > 1
