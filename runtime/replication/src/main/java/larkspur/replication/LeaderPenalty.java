@@ -35,7 +35,7 @@ final class LeaderPenalty {
      */
     void onSecond(boolean diskFull, Duration rowsFull) {
         // Whole seconds, since a busy node's rows are often full for a moment.
-        long stallMillis = Math.min(1000 * rowsFull.toSeconds(), WARMING_UP_MILLIS);
+        double stallMillis = Math.min(1000.0 * rowsFull.toSeconds(), WARMING_UP_MILLIS);
         diskMillis = diskFull ? FULL_DISK_MILLIS : Math.max(stallMillis, diskMillis * LEFT_AFTER_A_SECOND);
     }
 
