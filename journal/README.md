@@ -25,6 +25,7 @@ Each bug that was fixed has its story in [bugs](bugs/).
 - [Telling a forgotten key from a new one](dated-keys.md)
 - [Which idempotency keys may make an order](spelling-a-key.md)
 - [When a node lends a fencing token](lending-a-token.md)
+- [Making a refusal stand by default](refusals-that-stand.md)
 - [Replays and cancellations in a choreography](replay-and-cancel.md)
 - [Show attempts without writing them](waiting-without-writes.md)
 - [The gate](gate.md)

@@ -38,3 +38,5 @@ must send the header, or wait five minutes.
 
 A try that a proxy held back is byte for byte an honest retry, on a connection that is alive, so no rule of the node's can tell them apart. `--require-fencing-token` removes the case by refusing both. It is off by default,
 since it would stop every program that follows an earlier manual, and the README's `curl`.
+
+From cluster version 5, [a list of refused keys](refusals-that-stand.md) takes the place of lending.

@@ -13,8 +13,7 @@ So the build fails if the test passes, or fails in another way. Whoever fixes a 
 | K5: old folders under mount points | `IdentityTest.aTrioDoesNotServeFromFoldersThatLieUnderItsMountPoints` |
 | K6: two clusters after a restore | `IdentityTest.restoredNodesServeNothingWhileTheLaterNodesAreOutOfReach` |
 | K7: a forgotten key | `ClientKeysTest.aKeyLastsForAsLongAsItsOrderCanBeRead` |
-| K8: an order that a proxy holds up | `LateRequestTest.aTryWithoutATokenThatAProxyHeldUpMakesNoOrderAfterARefusal` |
-| K9: a refund or shipment that a proxy holds up | `LateRequestTest.aRefundThatAProxyHeldUpPaysNothingAfterARefusal`, `aShipmentThatAProxyHeldUpIsNotAddedAfterARefusal` |
+| K8, in part: [a try without a token that is held for days](refusals-that-stand.md#what-is-left) | `RefusalsTest.aTryWithoutATokenThatIsHeldUpForDaysMakesNoOrder` |
 | K12: the backup's newest files | `BackupTest.aBackupThatHasLostItsNewestFilesIsRefused`, `aRecentCopyOfTheStoreUnderItsMountPointIsNotWrittenTo` |
 | K12: no full copy under changing leaders | None yet. It needs a store that takes longer to copy than a term lasts |
 | K64, in part: [a shard with no sound full copy](bugs/bug-damaged-full-copy-passes.md) | `BackupTest.aShardWithoutASoundBaseDoesNotStopTheRestoreOfTheOthers` |
@@ -23,7 +22,7 @@ So the build fails if the test passes, or fails in another way. Whoever fixes a 
 | K14: a second copy of the cluster | `BeyondARestoreTest.theClusterBooksNothingThatItsTwinHasCancelled`, `aTwinDoesNotShutOutAClusterThatHasBeenIdleSinceTheCopy`. One key's free and priced orders have no script yet |
 | K15: a booking after its hold | `HoldExpiryTest.aSlowBookingDoesNotExecuteLateAtAWarehouseThatIgnoresItsDeadlineAndRefusesLookUps` |
 | K17: goods ship unpaid | `CostOfAnOutageTest.goodsThatHaveShippedArePaidForWithoutAReplay` |
-| K70: a restore forgets a refusal | `LateRequestTest.aTryWithATokenMakesNoOrderAfterARefusalAndARestore` |
+| K70, in part: [a restore, and a try without a token](refusals-that-stand.md#what-is-left) | `LateRequestTest.aTryWithoutATokenMakesNoOrderAfterARefusalAndARestore` |
 | K98, in part: a node that runs through a second restore | `BackupTest.aNodeThatRunsOnThroughASecondRestoreIsKeptOut` |
 | K118: [one service is rolled back](bugs/bug-one-service-rolled-back.md) | `RecoveryTest.anOrderThatIsAcceptedWhileOneServiceIsRolledBackOutlastsTheRemedy` |
 | [Changes of regions that left no mark](former-regions.md#what-is-left) | None yet. They need a cluster that 0.4.0 has run, or a simulated provider that can be replaced |
@@ -68,7 +67,7 @@ So the build fails if the test passes, or fails in another way. Whoever fixes a 
 
 | Bug | Its test, or why it has none |
 |---|---|
-| K34: a refund gets 503 after another's refusal | `LateRequestTest.refundsAreAcceptedJustAfterThoseOfOtherKeysWereRefused`. The 503 during a split has none |
+| K34, in part: [an action without a key gets 503 in a split](bugs/bug-refusals-fail-other-keys.md) | `LateRequestTest.noReplayWithoutAKeyFailsInASplit` |
 | The price of K16: [a lost refund waits for an operator](bugs/bug-late-refund-is-paid-twice.md) | `StripeAdapterTest.aRefundIsPaidOnceIfStripeExecutesItsFirstRequestADayLate` |
 | K35: a collapse behind nginx | None. It needs a real nginx at 3,000 orders a second |
 | K36: a flood of handshakes | `HandshakesTest.aFloodDoesNotShutOutACallerAtTheSameAddress` |

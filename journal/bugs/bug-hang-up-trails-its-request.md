@@ -25,3 +25,8 @@ were accepted through curl, Python, nginx and HAProxy, with and without TLS.
 
 **Cost.** For five minutes after a refusal in their shard, callers without a token wait for a round trip and their own delayed acknowledgement, where they waited 25 ms. On a crowded machine the median
 through nginx rose from 42 to 62 ms, and that of other plain-text callers on loopback not at all. One whose round trip takes over a second must send the header in that time.
+
+## Behind a proxy, in 0.5.0
+
+No node can take the honest retry and drop the held one, but it can [turn both back](../refusals-that-stand.md) (K8). `LateRequestTest.aTryWithoutATokenThatAProxyHeldUpMakesNoOrderAfterARefusal` and the tester's script now pass.
+In `experiments/finds/refusals/refusals_stand.py`, 500 late tries made no order after a killed node, a restart of all nodes or a split, and all 600 new keys were accepted at their first try.

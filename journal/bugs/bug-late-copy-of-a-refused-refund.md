@@ -17,3 +17,12 @@ Orders have been safe from this since [nodes lend them a token](../lending-a-tok
 but needs storage for each refusal, and would break the natural loop that resends one key until the order is charged. Callers can't yet carry the token themselves on these two routes, so a try that a proxy holds up can still take effect.
 
 The first version shared the fence's 1,024 rows with orders. Refunds are refused in a healthy shop too, so a few new orders then got 503, which the outside check found in six scenarios. They now have rows of their own.
+
+## Behind a proxy, in 0.5.0
+
+A shard now [lists its refused keys](../refusals-that-stand.md), and both routes take the caller's token (K9). The tests are `LateRequestTest.aRefundThatAProxyHeldUpPaysNothingAfterARefusal` and `aShipmentThatAProxyHeldUpIsNotAddedAfterARefusal`.
+
+Reading every other refusal showed the same mistake twice more. A held replay with a new card could charge it after its resend got `capture_not_failed`, and a held dismissal could follow `not_dismissible`. Both now pass the fence if they have a key, as `RefusalsTest` shows.
+A refused cancellation needs none, since a final order stays final.
+
+The console keeps one key for a refund's dialog, so a corrected amount would have got `stale_token`. It now comes back with the token.

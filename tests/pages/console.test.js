@@ -292,6 +292,21 @@ test("a partial refund whose reply is lost is paid once", async () => {
   assert.deepEqual(await cluster.payments(id), ["authorize", "capture", "refund"]);
 });
 
+test("a refund that was too large can be corrected in its dialog", async () => {
+  const { id } = await cluster.place("correcting");
+  const page = await openConsole(browser, cluster, 0, DESKTOP);
+  await page.goto(`${cluster.url(0)}/console#/orders/correcting/${id}`);
+  await button(page, "Refund…").click();
+  await page.getByLabel("Amount in USD").fill("1250");
+  await button(page, "Refund order").click();
+  await sees(page, "more than its total");
+
+  await page.getByLabel("Amount in USD").fill("12.50");
+  await button(page, "Refund order").click();
+
+  await sees(page, "$12.50 has been refunded");
+});
+
 test("a refund in an outage of payment shows at once, and is not offered again", async () => {
   const { id } = await cluster.place("returning-in-an-outage");
   const page = await openConsole(browser, cluster, 0, DESKTOP);

@@ -154,6 +154,9 @@ class Client:
         node, start = await self._any_node(), time.time()
         path = f"/v1/customers/{quote(customer, safe='')}/orders{path}"
         reply = await self._nodes[node].send(method, path, headers, body, 3 + facts.get("wait_s", 0))
+        while _code(reply) == "stale_token" and headers.get("Fencing-Token") != reply.headers["fencing-token"]:
+            headers = headers | {"Fencing-Token": reply.headers["fencing-token"]}
+            reply = await self._nodes[node].send(method, path, headers, body, start + 3 - time.time())
         end = time.time()
         if kind == "refund" and reply.status == 202:
             facts["refund"] = Refund(**reply.json())

@@ -20,6 +20,8 @@ const (
 	tokenShare = 0.1
 )
 
+const fencingToken = "Fencing-Token"
+
 // Client is the HTTP API, with every request about an order written to the record.
 type Client struct {
 	routes   *Routes
@@ -107,7 +109,13 @@ func (client *Client) one(call *Call, method, path string, header http.Header, b
 func (client *Client) send(call *Call, method, path string, header http.Header, body []byte, answer any) bool {
 	link, timeout := client.routes.link(call.node), patience+time.Duration(call.waitSeconds)*time.Second
 	call.start = now()
-	reply := link.send(method, "/v1/customers/"+call.customer+"/orders"+path, header, body, timeout)
+	target, deadline := "/v1/customers/"+call.customer+"/orders"+path, time.Now().Add(timeout)
+	reply := link.send(method, target, header, body, timeout)
+	for reply.status == http.StatusConflict && reply.header.Get(fencingToken) != header.Get(fencingToken) {
+		header = header.Clone()
+		header.Set(fencingToken, reply.header.Get(fencingToken))
+		reply = link.send(method, target, header, body, time.Until(deadline))
+	}
 	call.end, call.status = now(), reply.status
 	call.replayed = reply.header.Get("Idempotent-Replayed") == "true"
 	var problem struct{ Code string }

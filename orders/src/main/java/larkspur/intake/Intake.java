@@ -34,6 +34,8 @@ import larkspur.intake.orders.OrderRecovery;
 import larkspur.intake.orders.OrderSearches;
 import larkspur.intake.orders.Progress;
 import larkspur.intake.orders.Refunds;
+import larkspur.intake.orders.RefusalFence;
+import larkspur.intake.orders.RefusedKeys;
 import larkspur.intake.orders.Shipments;
 import larkspur.intake.orders.StockChecks;
 import larkspur.intake.orders.StoredOrder;
@@ -70,6 +72,7 @@ public final class Intake implements RequestHandler<Request, Reply> {
     private final Loans loans;
 
     private final Consumer<Shortage> onShortage;
+    private final IntPredicate shortOfDisk;
     private final Storefront storefront;
 
     private final BulkJobs jobs;
@@ -97,6 +100,7 @@ public final class Intake implements RequestHandler<Request, Reply> {
         this.loans = new Loans(backlogs);
 
         this.onShortage = onShortage;
+        this.shortOfDisk = shortOfDisk;
         this.storefront = new Storefront(backlogs, shortOfDisk, feed, checks);
 
         this.jobs = new BulkJobs(backlogs);
@@ -203,6 +207,7 @@ public final class Intake implements RequestHandler<Request, Reply> {
     public void prune(Transactions store) {
         store.attempt(tx -> {
             KeyEpochs.expire(tx, keyWindow);
+            RefusedKeys.expire(tx, shortOfDisk);
             return true;
         });
         store.attempt(tx -> {
@@ -242,17 +247,15 @@ public final class Intake implements RequestHandler<Request, Reply> {
                             : request.getAddShipment().getOrder());
         }
         Reply.Builder reply = switch (request.getKindCase()) {
-            case PLACE -> storefront.place(tx, request.getPlace());
+            case PLACE -> storefront.place(tx, request);
             case READ -> Storefront.read(tx, request.getRead());
             case LIST -> Storefront.list(tx, request.getList());
             case SEARCH -> OrderSearches.step(tx, request.getSearch());
             case REPLAY -> OrderActions.answer(tx, Verb.REPLAY, request.getReplay(), request);
             case CANCEL -> OrderActions.answer(tx, Verb.CANCEL, request.getCancel(), request);
             case DISMISS -> OrderActions.answer(tx, Verb.DISMISS, request.getDismiss(), request);
-            case REFUND ->
-                ActionLog.recording(tx, request, Refunds.answer(tx, request.getRefund(), request.getWished()));
-            case ADD_SHIPMENT ->
-                ActionLog.recording(tx, request, Shipments.answer(tx, request.getAddShipment(), request.getWished()));
+            case REFUND -> ActionLog.recording(tx, request, Refunds.answer(tx, request));
+            case ADD_SHIPMENT -> ActionLog.recording(tx, request, Shipments.answer(tx, request));
             case RETURNED_REFUND -> Refunds.returned(tx, request.getReturnedRefund());
             case ERASE -> Erasures.answer(tx, request, hasArchive);
             case READ_DEAD_LETTERS ->
@@ -291,7 +294,8 @@ public final class Intake implements RequestHandler<Request, Reply> {
             case KIND_NOT_SET ->
                 throw new IllegalArgumentException("a request of a kind that this version doesn't know");
         };
-        return Withholding.check(tx, reply, hasArchive).build();
+        return Withholding.check(tx, RefusalFence.record(tx, request, reply, shortOfDisk), hasArchive)
+                .build();
     }
 
     @Override

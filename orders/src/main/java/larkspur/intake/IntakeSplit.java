@@ -15,6 +15,7 @@ import larkspur.intake.operator.BulkJobs;
 import larkspur.intake.orders.DeadLetters;
 import larkspur.intake.orders.KeyEpochs;
 import larkspur.intake.orders.RefusalFence;
+import larkspur.intake.orders.RefusedKeys;
 import larkspur.intake.orders.StoredOrder;
 import larkspur.intake.recovery.UndecidedOrders;
 import larkspur.intake.tables.Tables;
@@ -83,6 +84,7 @@ final class IntakeSplit {
         Stream.of(Tables.ORDERS, Tables.CLIENT_KEYS, Tables.SOUGHT_KEYS, Tables.LATE_EVENTS)
                 .forEach(table -> half.dropByBucket(tx, table, ByteString.EMPTY));
         KeyEpochs.divide(tx, half);
+        RefusedKeys.divide(tx, half);
         FeedOutbox.divide(tx, half);
         BulkJobs.divide(tx, half);
         if (half.isChild()) {

@@ -393,7 +393,8 @@ class IntakeTest {
         assertThat(bench.place("ada", "one more", "tok").getRefusal()).isEqualTo(Refusal.BACKLOG_FULL);
         assertThat(bench.place("key0").getId()).isEqualTo(orders.getFirst().getId());
         outage(false, 5000, 2);
-        assertThat(bench.place("ada", "one more", "tok").hasOrder()).isTrue();
+        assertThat(bench.insist(RulesBench.placing("ada", "one more", "tok")).hasOrder())
+                .isTrue();
     }
 
     @Test
@@ -418,7 +419,8 @@ class IntakeTest {
                 .extracting(Order::getId, Order::getStatus)
                 .containsExactly(order.getId(), Status.REJECTED);
         bench.shortOfDisk = false;
-        assertThat(bench.place("ada", "other", "tok").hasOrder()).isTrue();
+        assertThat(bench.insist(RulesBench.placing("ada", "other", "tok")).hasOrder())
+                .isTrue();
     }
 
     @Test

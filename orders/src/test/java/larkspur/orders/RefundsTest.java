@@ -66,7 +66,7 @@ class RefundsTest {
         assertThat(bench.decide(refund("b", REST)).getRefund().getAmount()).isEqualTo(TOTAL - 500);
         assertThat(bench.decide(refund("c", REST)).getRefusal()).isEqualTo(Refusal.REFUND_TOO_LARGE);
         bench.payment.answer("not_refunded");
-        assertThat(bench.decide(refund("c", REST)).getRefund().getAmount()).isEqualTo(500);
+        assertThat(bench.insist(refund("c", REST)).getRefund().getAmount()).isEqualTo(500);
     }
 
     @Test

@@ -1,5 +1,7 @@
 package larkspur.orders;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -29,6 +31,7 @@ import larkspur.intake.v1.Order;
 import larkspur.intake.v1.OrderName;
 import larkspur.intake.v1.PlaceOrder;
 import larkspur.intake.v1.ReadOrder;
+import larkspur.intake.v1.Refusal;
 import larkspur.intake.v1.Reply;
 import larkspur.intake.v1.Request;
 import larkspur.payment.Payment;
@@ -119,16 +122,37 @@ public final class RulesBench {
         return intakeRules.upkeep(pieces);
     }
 
-    public Reply place(String customer, String key, String token) {
+    /** As a caller whose key was refused: it is told a fencing token, and comes back with that. */
+    public Reply insist(Request.Builder request) {
+        Reply told = ask(request);
+        assertThat(told.getRefusal()).isEqualTo(Refusal.STALE_TOKEN);
+        return decide(withFencingToken(request, told.getFencingToken()));
+    }
+
+    public static Request.Builder withFencingToken(Request.Builder plain, long token) {
+        Request.Builder request = plain.clone();
+        switch (request.getKindCase()) {
+            case PLACE -> request.getPlaceBuilder().setFencingToken(token);
+            case REFUND -> request.getRefundBuilder().setFencingToken(token);
+            default -> request.setActionToken(token);
+        }
+        return request;
+    }
+
+    public static Request.Builder placing(String customer, String key, String token) {
         Basket.Builder basket = Basket.newBuilder()
                 .addLines(Line.newBuilder().setSku("TEAPOT").setQuantity(2).setUnitPrice(1999))
                 .setCurrency("USD");
-        return ask(Request.newBuilder()
+        return Request.newBuilder()
                 .setPlace(PlaceOrder.newBuilder()
                         .setCustomer(customer)
                         .setIdempotencyKey(key)
                         .setPaymentToken(token)
-                        .setBasket(basket.build().toByteString())));
+                        .setBasket(basket.build().toByteString()));
+    }
+
+    public Reply place(String customer, String key, String token) {
+        return ask(placing(customer, key, token));
     }
 
     public Order place(String key) {

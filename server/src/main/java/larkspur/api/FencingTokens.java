@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.OptionalLong;
+import larkspur.intake.orders.RefusedKeys;
 import larkspur.intake.v1.Refusal;
 import larkspur.intake.v1.Reply;
 import larkspur.intake.v1.Request;
@@ -14,8 +15,9 @@ import larkspur.platform.Loop;
 import larkspur.transport.Headers;
 
 /**
- * A shard takes an order only with a token that it issued after it last refused that key. A caller may carry the token itself.
- * To one that doesn't, the node lends a token, by when the key may last have been refused:
+ * A shard takes a try of a refused key only with a token that it issued after the refusal. From cluster version 5 it lists those keys,
+ * and their callers must bring the token themselves. Before that, and for five minutes after, it can't tell them from others. So to a caller
+ * that sent no token the node lends one, by when the key may last have been refused:
  *
  * <ul>
  *   <li>Before the request was sent: at once.
@@ -27,9 +29,6 @@ final class FencingTokens {
     static final String HEADER = "fencing-token";
 
     private static final String NAME = "Fencing-Token";
-    /** How long a request may have been on its way, since TCP goes on sending for a closed socket. */
-    private static final Duration LONGEST_TRANSIT = Duration.ofMinutes(5);
-
     private static final Duration LONGEST_ROUND_TRIP = Duration.ofSeconds(1);
 
     /** Every refusal that the token overrides came before this node first learned it. */
@@ -49,12 +48,17 @@ final class FencingTokens {
         this.required = required;
     }
 
-    OptionalLong read(Headers headers) {
+    OptionalLong readForOrder(Headers headers) {
+        OptionalLong token = read(headers);
+        if (token.isEmpty() && required) {
+            throw Problem.invalid(NAME, "is missing, and this cluster requires it: send 0 at first");
+        }
+        return token;
+    }
+
+    static OptionalLong read(Headers headers) {
         String text = headers.get(HEADER);
         if (text == null || text.isEmpty()) {
-            if (required) {
-                throw Problem.invalid(NAME, "is missing, and this cluster requires it: send 0 at first");
-            }
             return OptionalLong.empty();
         }
         long token = Query.wholeNumber(text);
@@ -66,14 +70,14 @@ final class FencingTokens {
 
     /** Whether the request makes something under a key, and came without a token. */
     static boolean needsOne(Request request) {
-        return request.hasPlace()
-                ? !request.getPlace().hasFencingToken()
-                : request.hasRefund() || request.hasAddShipment();
+        return (request.hasPlace() && !request.getPlace().hasFencingToken())
+                || (request.hasRefund() && !request.getRefund().hasFencingToken())
+                || (request.hasAddShipment() && !request.getAddShipment().hasFencingToken());
     }
 
-    /** Asks for a caller that sent no token. The outcome is never a stale token. */
+    /** Asks for a caller that sent no token. The outcome is a stale token only if this very key was refused. */
     void askFor(Call call, int shard, Request.Builder request, Cluster.Listener then) {
-        Placing placing = new Placing(call, shard, request, then);
+        Placing placing = new Placing(call, shard, request.setTokenIsLent(true), then);
         Known known = byShard.get(shard);
         // Token 0 overrides no refusal, so any request may carry it.
         placing.ask(known != null && known.learnedNanos - placing.sentAfterNanos <= 0 ? known.token : 0);
@@ -99,7 +103,7 @@ final class FencingTokens {
             this.arrivedNanos = loop.nanoTime()
                     - call.heldNanos()
                     - cluster.recentPause().plus(LoadMonitor.UNNOTICED_PAUSE).toNanos();
-            this.sentAfterNanos = call.sentAfterNanos().orElse(arrivedNanos - LONGEST_TRANSIT.toNanos());
+            this.sentAfterNanos = call.sentAfterNanos().orElse(arrivedNanos - RefusedKeys.LONGEST_TRANSIT.toNanos());
             this.call = call;
             this.shard = shard;
             this.request = request;
@@ -128,7 +132,8 @@ final class FencingTokens {
 
         @Override
         public void accept(Cluster.Outcome outcome) {
-            if (!(outcome instanceof Cluster.Answered(Reply reply) && reply.getRefusal() == Refusal.STALE_TOKEN)) {
+            if (!(outcome instanceof Cluster.Answered(Reply reply) && reply.getRefusal() == Refusal.STALE_TOKEN)
+                    || reply.getKeyWasRefused()) {
                 then.accept(outcome);
                 return;
             }

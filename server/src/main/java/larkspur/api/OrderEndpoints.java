@@ -67,7 +67,7 @@ final class OrderEndpoints {
                 .setIdempotencyKey(key.text())
                 .setTraceparent(Traceparent.read(call.headers()));
         order.setRepeatOnly(order.getRepeatOnly() || key.flaw() != null);
-        tokens.read(call.headers()).ifPresent(order::setFencingToken);
+        tokens.readForOrder(call.headers()).ifPresent(order::setFencingToken);
         return new Question(call, customer, Request.newBuilder().setPlace(order), Duration.ZERO, ACCEPTED);
     }
 
@@ -113,6 +113,7 @@ final class OrderEndpoints {
         in.document(
                 call.hasFields() ? PARTIAL_REFUND : WHOLE_REFUND,
                 _ -> refund.setAmount(in.integer(1, JsonInput.MAX_SAFE_INTEGER)));
+        FencingTokens.read(call.headers()).ifPresent(refund::setFencingToken);
         return new Question(
                 call,
                 call.customer(),
@@ -133,6 +134,7 @@ final class OrderEndpoints {
             }
         });
         AddShipment.Builder add = AddShipment.newBuilder().setOrder(name(call)).setShipment(shipment);
+        FencingTokens.read(call.headers()).ifPresent(add::setFencingToken);
         return new Question(
                 call,
                 call.customer(),
@@ -150,6 +152,7 @@ final class OrderEndpoints {
         UUID key = IdempotencyKey.readDigest(call.headers());
         if (key != null) {
             request.setActionKey(key.getMostSignificantBits());
+            FencingTokens.read(call.headers()).ifPresent(request::setActionToken);
         }
         return () -> LatestAction.find(
                 loop,

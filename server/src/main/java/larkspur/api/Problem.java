@@ -111,7 +111,16 @@ final class Problem extends RuntimeException {
             case BACKLOG_FULL -> refused("backlog_full", "Too many orders are waiting to settle.");
             case STORAGE_FULL -> refused("storage_full", "There is no room to store the order.");
             case STALE_TOKEN ->
-                new Problem(409, "stale_token", "Send the order again with the Fencing-Token of this answer.");
+                new Problem(
+                        409,
+                        "stale_token",
+                        "This try may have been sent before its Idempotency-Key was refused, so it has changed nothing. Send it again with the Fencing-Token header of this answer.");
+            case NOT_RECORDED ->
+                new Problem(
+                                503,
+                                "unavailable",
+                                "The shard can neither take the request nor record its refusal, as when its disk is full. Nothing is decided: send it again later, with the same Idempotency-Key.")
+                        .retryAfter(5, 30);
             case NOT_CHARGED -> new Problem(409, "not_charged", "Only an order that has been charged can be refunded.");
             case REFUND_TOO_LARGE ->
                 new Problem(

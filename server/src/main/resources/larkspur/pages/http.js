@@ -17,11 +17,13 @@ export class Failure extends Error {
 }
 
 /** Returns the answer's JSON, or throws a Failure. An order that is `known` is returned itself if it has not changed. */
-export async function request(path, { method = "GET", bearer, body, key, known } = {}) {
+export async function request(path, options = {}) {
+  const { method = "GET", bearer, body, key, known, fencingToken } = options;
   const headers = {
     ...(bearer && { authorization: `Bearer ${bearer}` }),
     ...(body && { "content-type": "application/json" }),
     ...(key && { "idempotency-key": key }),
+    ...(fencingToken && { "fencing-token": fencingToken }),
     ...(known && { "if-none-match": `"${known.version}"` }),
   };
   let response;
@@ -42,6 +44,10 @@ export async function request(path, { method = "GET", bearer, body, key, known }
   // The header is cut to whole seconds, so a small difference means nothing.
   const skew = Date.parse(response.headers.get("date")) - Date.now();
   skewMs = Math.abs(skew) > 5000 ? skew + 1000 : 0;
+  // The key was refused before, and the server wants to know that this try is no old one.
+  if (json?.code === "stale_token" && !fencingToken) {
+    return request(path, { ...options, fencingToken: response.headers.get("fencing-token") ?? "0" });
+  }
   if (!response.ok && response.status !== NOT_MODIFIED) {
     throw new Failure(response.status, json.detail ?? `The server answered ${response.status}.`, json.code);
   }

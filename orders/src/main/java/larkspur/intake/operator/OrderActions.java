@@ -2,6 +2,7 @@ package larkspur.intake.operator;
 
 import java.util.Optional;
 import larkspur.intake.orders.OperatorCommands;
+import larkspur.intake.orders.RefusalFence;
 import larkspur.intake.orders.StoredOrder;
 import larkspur.intake.orders.Storefront;
 import larkspur.intake.orders.Wishes;
@@ -40,6 +41,14 @@ public final class OrderActions {
         boolean changesNothing = order.get().awaitsNote()
                 || (verb == Verb.REPLAY && order.get().letterCount() == 0)
                 || (verb == Verb.CANCEL && order.get().status() == Status.CANCELLED);
+        if (!repeated
+                && request.getActionKey() != 0
+                && OperatorCommands.mayOverturnRefusal(verb, order.get(), request.getPaymentToken())) {
+            Optional<Reply.Builder> stale = RefusalFence.challenge(tx, request);
+            if (stale.isPresent()) {
+                return stale.get();
+            }
+        }
         Optional<Refusal> refusal = OperatorCommands.apply(verb, order.get(), request.getPaymentToken());
         if (refusal.isPresent()) {
             return refuse(refusal.get(), order.get());

@@ -30,12 +30,25 @@ public final class OperatorCommands {
             case REPLAY -> replay(order, paymentToken);
             case CANCEL -> cancel(order);
             case DISMISS ->
-                state.wishes(Decision.DISMISSED) || isDismissible(state)
-                        ? wish(order, Decision.DISMISSED)
-                        : Optional.of(Refusal.NOT_DISMISSIBLE);
+                takesDismissal(state) ? wish(order, Decision.DISMISSED) : Optional.of(Refusal.NOT_DISMISSIBLE);
             case STOP, ERASE, REFUND, SHIP, UNRECOGNIZED ->
                 throw new IllegalArgumentException(verb + " is nothing to do to an order");
         };
+    }
+
+    /** Whether the order takes this command now, and may have refused it earlier. A refused cancellation stays refused, and a plain replay never is. */
+    public static boolean mayOverturnRefusal(Verb verb, StoredOrder order, String paymentToken) {
+        return verb == Verb.DISMISS
+                ? takesDismissal(order.state())
+                : !paymentToken.isEmpty() && takesNewCard(order.state());
+    }
+
+    private static boolean takesDismissal(OrderState order) {
+        return order.wishes(Decision.DISMISSED) || isDismissible(order);
+    }
+
+    private static boolean takesNewCard(OrderState order) {
+        return order.charge == Charge.FAILED && !order.trouble.dismissed();
     }
 
     private static Optional<Refusal> cancel(StoredOrder order) {
@@ -50,7 +63,7 @@ public final class OperatorCommands {
         if (order.awaitsNote()) {
             return Optional.of(Refusal.NOT_NOTED);
         }
-        if (!paymentToken.isEmpty() && (state.charge != Charge.FAILED || state.trouble.dismissed())) {
+        if (!paymentToken.isEmpty() && !takesNewCard(state)) {
             return Optional.of(Refusal.CAPTURE_NOT_FAILED);
         }
         Replays.replay(order, paymentToken);

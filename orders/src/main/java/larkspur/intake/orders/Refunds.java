@@ -15,6 +15,7 @@ import larkspur.intake.v1.Charge;
 import larkspur.intake.v1.RefundOrder;
 import larkspur.intake.v1.Refusal;
 import larkspur.intake.v1.Reply;
+import larkspur.intake.v1.Request;
 import larkspur.intake.v1.ReturnedRefund;
 import larkspur.spi.Transaction;
 
@@ -36,7 +37,8 @@ public final class Refunds {
 
     private Refunds() {}
 
-    public static Reply.Builder answer(Transaction tx, RefundOrder request, boolean wished) {
+    public static Reply.Builder answer(Transaction tx, Request whole) {
+        RefundOrder request = whole.getRefund();
         Optional<StoredOrder> found = StoredOrder.find(tx, request.getOrder());
         if (found.isEmpty()) {
             return Storefront.notHere(tx, request.getOrder());
@@ -47,8 +49,8 @@ public final class Refunds {
         }
         String id = RefundKeys.idOf(order.ref(), request.getKey());
         return find(order.state().refunds, id)
-                .map(earlier -> repeat(order, earlier, request.getAmount()).setRepeated(!wished))
-                .orElseGet(() -> wish(tx, order, id, request));
+                .map(earlier -> repeat(order, earlier, request.getAmount()).setRepeated(!whole.getWished()))
+                .orElseGet(() -> wish(tx, order, id, whole));
     }
 
     /** An open refund is left as it is, since the news of its payment may be on its way. The caller asks again. */
@@ -143,23 +145,20 @@ public final class Refunds {
         return refunds.stream().filter(refund -> refund.getId().equals(id)).findFirst();
     }
 
-    private static Reply.Builder wish(Transaction tx, StoredOrder order, String id, RefundOrder request) {
-        int row = RefusalFence.rowOf(request.getOrder(), request.getKey());
-        long asked = request.getAmount();
+    private static Reply.Builder wish(Transaction tx, StoredOrder order, String id, Request request) {
+        long asked = request.getRefund().getAmount();
         OrderState state = order.state();
         if (state.charge != Charge.CHARGED) {
-            return RefusalFence.refuse(tx, row, Refusal.NOT_CHARGED);
+            return Storefront.refuse(Refusal.NOT_CHARGED);
         }
         long left = left(state);
         if (left <= 0 || asked > left) {
-            return RefusalFence.refuse(tx, row, Refusal.REFUND_TOO_LARGE);
+            return Storefront.refuse(Refusal.REFUND_TOO_LARGE);
         }
         if (state.refunds.size() >= MOST_PER_ORDER) {
-            return RefusalFence.refuse(tx, row, Refusal.TOO_MANY_REFUNDS);
+            return Storefront.refuse(Refusal.TOO_MANY_REFUNDS);
         }
-        Optional<Reply.Builder> stale = request.hasFencingToken()
-                ? RefusalFence.refusalOf(tx, () -> row, request.getFencingToken())
-                : Optional.empty();
+        Optional<Reply.Builder> stale = RefusalFence.challenge(tx, request);
         if (stale.isPresent()) {
             return stale.get();
         }

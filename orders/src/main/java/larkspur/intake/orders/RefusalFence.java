@@ -1,97 +1,132 @@
 package larkspur.intake.orders;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.UInt64Value;
+import java.util.EnumSet;
 import java.util.Optional;
-import java.util.OptionalLong;
-import java.util.function.IntSupplier;
+import java.util.Set;
+import java.util.function.IntPredicate;
 import larkspur.intake.tables.Tables;
 import larkspur.intake.v1.FenceBounds;
-import larkspur.intake.v1.OrderName;
 import larkspur.intake.v1.Refusal;
 import larkspur.intake.v1.Reply;
+import larkspur.intake.v1.Request;
+import larkspur.platform.Releases;
 import larkspur.spi.Bytes;
 import larkspur.spi.Transaction;
 
 /**
- * Keeps a try that was sent before its key was refused from making an order, refund or shipment afterwards, however long it was on its way.
+ * Keeps a try that was sent before its key was refused from taking effect afterwards. Such a try is told a new fencing token and changes
+ * nothing, so only a sender that is still there can go on.
  *
- * <p>Each try carries a fencing token. A refusal raises the token that its key needs above all that have been issued. A try with
- * less is told the token and makes nothing, so only a sender that is still there can come back with it.
- *
- * <p>Keys share a fixed number of rows, and a row is raised only if a token was issued since. So a shard that is out of disk
- * writes each row once at most, however many orders it refuses. For the same reason, only the leader's memory has the time of a
- * row's last refusal.
+ * <p>A refusal raises the token that its key needs above all that have been issued. Keys share a fixed number of rows for that, which
+ * last for good, and a row is written only if a token was issued since. A caller that sends no token may not know what to do with one, so
+ * it must not pay for another key's refusal. Its tries are judged by the {@link RefusedKeys}.
  */
 public final class RefusalFence {
     /** More tokens than a shard ever issues. */
     private static final long LEAP = 1L << 40;
 
-    /** Enough that a key's row is seldom raised by another key between two tries. */
-    private static final int ROWS = 1024;
+    /** More than the leaps of all the splits that can lead to one shard. */
+    private static final long TOKENS_PER_TIMELINE = 32 * LEAP;
+
+    /** The refusals whose cause can pass. Any other would meet a late try too. */
+    private static final Set<Refusal> PASSING = EnumSet.of(
+            Refusal.BACKLOG_FULL,
+            Refusal.STORAGE_FULL,
+            Refusal.NOT_CHARGED,
+            Refusal.REFUND_TOO_LARGE,
+            Refusal.TOO_MANY_REFUNDS,
+            Refusal.NOT_CONFIRMED,
+            Refusal.TOO_MANY_SHIPMENTS,
+            Refusal.NOT_DISMISSIBLE,
+            Refusal.CAPTURE_NOT_FAILED);
 
     private RefusalFence() {}
 
     /** In a shard that has just been split off. Callers may still bring it its parent's later tokens, which must not pass for its own. */
     public static void leapAhead(Transaction tx) {
-        long token = Tables.FENCE_BOUNDS.get(tx).getNeeded() + LEAP;
-        Tables.FENCE_BOUNDS.set(
-                tx, FenceBounds.newBuilder().setIssued(token).setNeeded(token).build());
+        issue(tx, nextToken(tx) + LEAP);
     }
 
-    static void raise(Transaction tx, int row) {
+    /** Records the reply if it is a refusal. One that could not be made to stand is not given, and the caller hears that nothing is decided. */
+    public static Reply.Builder record(Transaction tx, Request request, Reply.Builder reply, IntPredicate shortOfDisk) {
+        KeyedTry attempt = new KeyedTry(request);
+        boolean refused = PASSING.contains(reply.getRefusal());
+        if (!(refused || reply.getKeyWasRefused()) || !attempt.hasKey()) {
+            return reply;
+        }
+        boolean listed = RefusedKeys.add(tx, attempt, shortOfDisk.test(tx.shard()));
+        if (!listed && !attempt.hasOwnToken() && !reliesOnLending(tx)) {
+            return Storefront.refuse(Refusal.NOT_RECORDED);
+        }
+        if (refused) {
+            raise(tx, attempt.sharedRow());
+        }
+        return reply;
+    }
+
+    /** The answer to a try that may have been sent before its key was refused. Ask just before the try would take effect. */
+    public static Optional<Reply.Builder> challenge(Transaction tx, Request request) {
+        KeyedTry attempt = new KeyedTry(request);
+        boolean keyWasRefused = !attempt.hasOwnToken() && RefusedKeys.has(tx, attempt);
+        if (!keyWasRefused && !hasStaleToken(tx, attempt)) {
+            return Optional.empty();
+        }
+        long token = nextToken(tx);
+        issue(tx, token);
+        return Optional.of(Storefront.refuse(Refusal.STALE_TOKEN)
+                .setFencingToken(token)
+                .setKeyWasRefused(keyWasRefused)
+                .setUnrefusedMillis(tx.stopwatchMillis(attempt.sharedRow())));
+    }
+
+    private static boolean reliesOnLending(Transaction tx) {
+        return tx.clusterVersion() > 0
+                && tx.clusterVersion() < Releases.VERSION_5
+                && !Tables.FENCE_BOUNDS.get(tx).hasList();
+    }
+
+    private static boolean hasStaleToken(Transaction tx, KeyedTry attempt) {
+        if (!attempt.hasOwnToken() && (attempt.token().isEmpty() || RefusedKeys.isComplete(tx))) {
+            return false;
+        }
+        long token = attempt.token().orElseThrow();
+        FenceBounds bounds = Tables.FENCE_BOUNDS.get(tx);
+        return token > bounds.getIssued()
+                || (attempt.hasOwnToken() && token < firstOfTimeline(tx))
+                || (token != bounds.getNeeded() && token < neededBy(tx, Bytes.of(attempt.sharedRow())));
+    }
+
+    private static void raise(Transaction tx, int row) {
         tx.restartStopwatch(row);
         FenceBounds bounds = Tables.FENCE_BOUNDS.get(tx);
         long needed = bounds.getIssued() + 1;
-        if (neededBy(tx, row) < needed) {
+        if (neededBy(tx, Bytes.of(row)) < needed) {
             Tables.FENCES.put(tx, Bytes.of(row), UInt64Value.of(needed));
             Tables.FENCE_BOUNDS.set(tx, bounds.toBuilder().setNeeded(needed).build());
         }
     }
 
-    /** The refusal for a try whose token won't do. */
-    static Optional<Reply.Builder> refusalOf(Transaction tx, IntSupplier row, long token) {
-        OptionalLong newer = challenge(tx, row, token);
-        return newer.isEmpty()
-                ? Optional.empty()
-                : Optional.of(Storefront.refuse(Refusal.STALE_TOKEN)
-                        .setFencingToken(newer.getAsLong())
-                        .setUnrefusedMillis(unrefusedMillis(tx, row.getAsInt())));
-    }
-
-    static Reply.Builder refuse(Transaction tx, int row, Refusal refusal) {
-        raise(tx, row);
-        return Storefront.refuse(refusal);
-    }
-
-    /** The token to come back with, or nothing if this one will do. One that was never issued is from before a restore. */
-    static OptionalLong challenge(Transaction tx, IntSupplier row, long token) {
+    private static void issue(Transaction tx, long token) {
+        RefusedKeys.begin(tx);
         FenceBounds bounds = Tables.FENCE_BOUNDS.get(tx);
-        if (token <= bounds.getIssued() && (token == bounds.getNeeded() || token >= neededBy(tx, row.getAsInt()))) {
-            return OptionalLong.empty();
-        }
-        if (bounds.getIssued() != bounds.getNeeded()) {
+        if (bounds.getIssued() != token) {
             Tables.FENCE_BOUNDS.set(
-                    tx, bounds.toBuilder().setIssued(bounds.getNeeded()).build());
+                    tx, bounds.toBuilder().setIssued(token).setNeeded(token).build());
         }
-        return OptionalLong.of(bounds.getNeeded());
     }
 
-    /** The key has not been refused for at least this long. */
-    static long unrefusedMillis(Transaction tx, int row) {
-        return tx.stopwatchMillis(row);
+    private static long nextToken(Transaction tx) {
+        return Math.max(Tables.FENCE_BOUNDS.get(tx).getNeeded(), firstOfTimeline(tx));
     }
 
-    private static long neededBy(Transaction tx, int row) {
-        return Tables.FENCES.getOrEmpty(tx, Bytes.of(row)).getValue();
+    /** A restore may have forgotten any key's refusal, and any token that was issued. So no token of an earlier timeline will do. */
+    private static long firstOfTimeline(Transaction tx) {
+        return tx.timeline() * TOKENS_PER_TIMELINE;
     }
 
-    static int rowOf(ClientKeys.Key key) {
-        int digest = ClientKeys.digestOf(key.row()).asReadOnlyByteBuffer().getInt();
-        return Math.floorMod(digest, ROWS);
-    }
-
-    /** Refunds and shipments are refused even in a healthy shop, so they have rows of their own, and cost new orders nothing. */
-    static int rowOf(OrderName order, String key) {
-        return ROWS + Math.floorMod((order.getId() + key).hashCode(), ROWS);
+    private static long neededBy(Transaction tx, ByteString row) {
+        return Tables.FENCES.getOrEmpty(tx, row).getValue();
     }
 }

@@ -9,6 +9,7 @@ import larkspur.intake.v1.AddShipment;
 import larkspur.intake.v1.Charge;
 import larkspur.intake.v1.Refusal;
 import larkspur.intake.v1.Reply;
+import larkspur.intake.v1.Request;
 import larkspur.intake.v1.Shipment;
 import larkspur.intake.v1.Status;
 import larkspur.spi.Transaction;
@@ -25,7 +26,8 @@ public final class Shipments {
 
     private Shipments() {}
 
-    public static Reply.Builder answer(Transaction tx, AddShipment request, boolean wished) {
+    public static Reply.Builder answer(Transaction tx, Request whole) {
+        AddShipment request = whole.getAddShipment();
         Optional<StoredOrder> found = StoredOrder.find(tx, request.getOrder());
         if (found.isEmpty()) {
             return Storefront.notHere(tx, request.getOrder());
@@ -36,8 +38,8 @@ public final class Shipments {
         }
         Shipment shipment = request.getShipment();
         return find(all(order.state()), shipment)
-                .map(earlier -> repeat(order, earlier, shipment).setRepeated(!wished))
-                .orElseGet(() -> wish(tx, order, request));
+                .map(earlier -> repeat(order, earlier, shipment).setRepeated(!whole.getWished()))
+                .orElseGet(() -> wish(tx, order, whole));
     }
 
     static void noted(StoredOrder order, ShipmentNoted news) {
@@ -75,21 +77,18 @@ public final class Shipments {
         order.state().wishedShipments.stream().findFirst().ifPresent(wish -> askForFirstNote(order, wish));
     }
 
-    private static Reply.Builder wish(Transaction tx, StoredOrder order, AddShipment request) {
-        Shipment shipment = request.getShipment();
-        int row = RefusalFence.rowOf(request.getOrder(), Long.toString(shipment.getKeyDigest()));
+    private static Reply.Builder wish(Transaction tx, StoredOrder order, Request request) {
+        Shipment shipment = request.getAddShipment().getShipment();
         if (order.status() != Status.CONFIRMED) {
-            return RefusalFence.refuse(tx, row, Refusal.NOT_CONFIRMED);
+            return Storefront.refuse(Refusal.NOT_CONFIRMED);
         }
         if (plus(all(order.state()), shipment).stream()
                         .mapToInt(ShipmentNotes::countFor)
                         .sum()
                 > MOST_PER_ORDER) {
-            return RefusalFence.refuse(tx, row, Refusal.TOO_MANY_SHIPMENTS);
+            return Storefront.refuse(Refusal.TOO_MANY_SHIPMENTS);
         }
-        Optional<Reply.Builder> stale = request.hasFencingToken()
-                ? RefusalFence.refusalOf(tx, () -> row, request.getFencingToken())
-                : Optional.empty();
+        Optional<Reply.Builder> stale = RefusalFence.challenge(tx, request);
         if (stale.isPresent()) {
             return stale.get();
         }

@@ -47,7 +47,8 @@ public final class Storefront {
         this.feed = feed;
     }
 
-    public Reply.Builder place(Transaction tx, PlaceOrder request) {
+    public Reply.Builder place(Transaction tx, Request whole) {
+        PlaceOrder request = whole.getPlace();
         ClientKeys.Key key = ClientKeys.keyOf(request);
         // The key is looked up before any limit is checked, so that the retry of an accepted order is never refused.
         KeyRow used = ClientKeys.find(tx, key);
@@ -72,12 +73,9 @@ public final class Storefront {
 
         boolean storageFull = shortOfDisk.test(tx.shard());
         if (storageFull || backlogs.isFull(tx)) {
-            return RefusalFence.refuse(
-                    tx, RefusalFence.rowOf(key), storageFull ? Refusal.STORAGE_FULL : Refusal.BACKLOG_FULL);
+            return refuse(storageFull ? Refusal.STORAGE_FULL : Refusal.BACKLOG_FULL);
         }
-        Optional<Reply.Builder> stale = request.hasFencingToken()
-                ? RefusalFence.refusalOf(tx, () -> RefusalFence.rowOf(key), request.getFencingToken())
-                : Optional.empty();
+        Optional<Reply.Builder> stale = RefusalFence.challenge(tx, whole);
         if (stale.isPresent()) {
             return stale.get();
         }

@@ -1,5 +1,6 @@
 package larkspur.intake.tables;
 
+import com.google.protobuf.Empty;
 import com.google.protobuf.UInt64Value;
 import java.util.List;
 import java.util.stream.Stream;
@@ -86,6 +87,9 @@ public final class Tables {
 
     /** The fencing token that a key needs, by a few bits of its digest. */
     public static final Table<UInt64Value> FENCES = new Table<>('h', UInt64Value.getDefaultInstance());
+
+    /** By generation, then name. */
+    public static final Table<Empty> REFUSED_KEYS = new Table<>('z', Empty.getDefaultInstance()).inSection('k');
 
     public static final Cell<FenceBounds> FENCE_BOUNDS = new Cell<>('z', FenceBounds.getDefaultInstance());
 

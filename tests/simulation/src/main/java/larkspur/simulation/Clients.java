@@ -218,23 +218,20 @@ final class Clients {
             history.set(place, exchange.build());
             then.accept(history.get(place));
         };
-        if (callsWithoutToken(asked.getCustomer())) {
-            send(to, request, answered);
-        } else {
-            sendFenced(to, shard, request, answered);
-        }
+        sendFenced(to, shard, request, !callsWithoutToken(asked.getCustomer()), answered);
     }
 
-    /** A quarter of the customers shop at a storefront that speaks plain HTTP. */
+    /** A quarter of the customers shop at a storefront that speaks plain HTTP, and sends a token only when it is told to. */
     private static boolean callsWithoutToken(String customer) {
         return Math.floorMod(customer.hashCode(), 4) == 0;
     }
 
     /** As the Java client does. */
-    private void sendFenced(Address to, int shard, HttpRequest request, Consumer<HttpClient.Result> then) {
-        send(to, tokens.addTo(request, shard), result -> {
+    private void sendFenced(
+            Address to, int shard, HttpRequest request, boolean withToken, Consumer<HttpClient.Result> then) {
+        send(to, withToken ? tokens.addTo(request, shard) : request, result -> {
             if (tokens.renewFrom(result, shard)) {
-                sendFenced(to, shard, request, then);
+                sendFenced(to, shard, request, true, then);
             } else {
                 then.accept(result);
             }

@@ -3,6 +3,7 @@ package larkspur.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -61,10 +62,66 @@ class LateRequestTest {
     }
 
     @Test
-    void aCallerWithoutATokenIsAcceptedAtOnceWhenThereIsRoomAgain() {
+    void aCallerWithoutATokenIsToldOneAndThenAcceptedWhenThereIsRoomAgain() {
+        FencingTokens tokens = new FencingTokens();
         refuse(order);
 
-        assertThat(send(1, order).status()).isEqualTo(202);
+        assertThat(tokens.renewFrom(send(1, order), 0)).isTrue();
+        assertThat(send(1, tokens.addTo(order, 0)).status()).isEqualTo(202);
+        assertThat(send(2, order).status()).isEqualTo(202);
+        assertThat(orders()).isOne();
+    }
+
+    @Test
+    void aRefusalOutlastsItsLeaderAndCostsOtherKeysNothing() {
+        refuse(order);
+        refuseManyOthers();
+        world.fleet.cluster().kill(0);
+
+        assertThat(placeTogether(20)).containsOnly(202);
+        assertThat(send(1, order).text()).contains("stale_token");
+        assertThat(orders()).isZero();
+    }
+
+    @Test
+    void refusalsOutlastASplitAndNoOrderInFlightFailsForThem() {
+        Shop shop = new Shop(world);
+        List<HttpRequest> refused = refuseManyOthers();
+        List<HeldRequest> inFlight = new ArrayList<>();
+        shop.askForShards(2);
+        for (int number = 0; number < 500; number++) {
+            inFlight.add(new HeldRequest(world, number % 3, newOrder(number)).arrive());
+            idle(10);
+        }
+        shop.awaitShards(2);
+
+        assertThat(statusesOf(inFlight)).containsOnly(202);
+        assertThat(refused.subList(0, 20)).allMatch(late -> send(1, late).text().contains("stale_token"));
+    }
+
+    private List<HttpRequest> refuseManyOthers() {
+        List<HttpRequest> others =
+                IntStream.range(0, 1000).mapToObj(this::newOrder).toList();
+        setFull(true);
+        assertThat(others).allMatch(other -> send(0, other).text().contains("storage_full"));
+        setFull(false);
+        return others;
+    }
+
+    private List<Integer> placeTogether(int orders) {
+        return statusesOf(IntStream.range(0, orders)
+                .mapToObj(number -> new HeldRequest(world, 1, newOrder(number)).arrive())
+                .toList());
+    }
+
+    private HttpRequest newOrder(int customer) {
+        return Requests.toHttp(world.shoppers.newOrder("other-" + customer), api);
+    }
+
+    private static List<Integer> statusesOf(List<HeldRequest> sent) {
+        return sent.stream()
+                .map(request -> request.awaitResponse(LONG).status())
+                .toList();
     }
 
     @Test
@@ -73,12 +130,8 @@ class LateRequestTest {
     }
 
     @Test
-    @ExpectedToFail(value = "Keys share the rows that record their refusals", withExceptions = KnownFailure.class)
     void refundsAreAcceptedJustAfterThoseOfOtherKeysWereRefused() {
-        List<Integer> statuses = statusesOfRefundsAfterRefusals(1000);
-
-        assertThat(statuses).isSubsetOf(202, 503);
-        KnownFailure.of(() -> assertThat(statuses).containsOnly(202));
+        assertThat(statusesOfRefundsAfterRefusals(1000)).containsOnly(202);
     }
 
     private List<Integer> statusesOfRefundsAfterRefusals(int refusals) {
@@ -92,7 +145,7 @@ class LateRequestTest {
                 .mapToObj(number -> Clients.refunding(charged, amount + "-" + number, amount))
                 .map(refund -> new HeldRequest(world, 0, Requests.toHttp(refund, api)).arrive())
                 .toList();
-        return sent.stream().map(refund -> refund.awaitResponse(LONG).status()).toList();
+        return statusesOf(sent);
     }
 
     @Test
@@ -124,7 +177,7 @@ class LateRequestTest {
         // The second finds the node with the newest token.
         for (int late = 0; late < 2; late++) {
             HeldRequest held = new HeldRequest(world, 0, order).fromAClosedSocket();
-            assertThat(held.arrive().awaitResponse(LONG).text()).contains("unavailable");
+            assertThat(held.arrive().awaitResponse(LONG).text()).contains("stale_token");
         }
 
         assertThat(orders()).isZero();
@@ -185,11 +238,13 @@ class LateRequestTest {
 
     /** This caller would answer no question, so its order shows that none was asked. */
     @Test
-    void aRequestThatWasSentAfterTheRefusalDoesNotWaitForItsCaller() {
-        refuse(order);
+    void aNewKeyDoesNotWaitForItsCallerAfterOtherKeysWereRefused() {
+        refuseManyOthers();
 
-        HeldRequest next = new HeldRequest(world, 1, order).onAConnectionInUse().fromAClosedSocket();
-        assertThat(next.arrive().awaitResponse(LONG).status()).isEqualTo(202);
+        for (int number = 0; number < 20; number++) {
+            HeldRequest next = new HeldRequest(world, 1, newOrder(number)).fromAClosedSocket();
+            assertThat(next.arrive().awaitResponse(LONG).status()).isEqualTo(202);
+        }
     }
 
     @Test
@@ -198,11 +253,10 @@ class LateRequestTest {
         refuse(order);
         new HeldRequest(world, 1, order).fromAClosedSocket().arrive().awaitResponse(LONG);
 
-        assertThat(late.arrive().awaitResponse(LONG).text()).contains("unavailable");
+        assertThat(late.arrive().awaitResponse(LONG).text()).contains("stale_token");
         assertThat(orders()).isZero();
     }
 
-    /** Without that setting, no node can tell this try from the retry that {@link #aCallerWithoutATokenIsAcceptedAtOnceWhenThereIsRoomAgain} sends. */
     @Test
     void aTryThatAProxyHeldUpMakesNoOrderAfterARefusalWhereTokensAreRequired() {
         Wire.Server server = world.fleet.server(1);
@@ -218,18 +272,15 @@ class LateRequestTest {
     }
 
     @Test
-    @ExpectedToFail(value = "Tokens are optional, and it looks like a new try", withExceptions = KnownFailure.class)
     void aTryWithoutATokenThatAProxyHeldUpMakesNoOrderAfterARefusal() {
         HeldRequest inTheProxy = new HeldRequest(world, 1, order);
         refuse(order);
         inTheProxy.arrive();
 
-        int orders = orders();
-        KnownFailure.of(() -> assertThat(orders).isZero());
+        assertThat(orders()).isZero();
     }
 
     @Test
-    @ExpectedToFail(value = "The restored shard has forgotten the refusal", withExceptions = KnownFailure.class)
     void aTryWithATokenMakesNoOrderAfterARefusalAndARestore() {
         Shop shop = new Shop(world);
         HttpRequest held = new FencingTokens().addTo(order, 0);
@@ -240,24 +291,52 @@ class LateRequestTest {
         shop.restore(copy);
         send(1, held);
 
+        assertThat(orders()).isZero();
+    }
+
+    @Test
+    @ExpectedToFail(value = "The restored shard has forgotten the refusal", withExceptions = KnownFailure.class)
+    void aTryWithoutATokenMakesNoOrderAfterARefusalAndARestore() {
+        Backups.Copy copy = world.backups.take();
+        refuse(order);
+
+        new Shop(world).restore(copy);
+        send(1, order);
+
         int orders = orders();
         KnownFailure.of(() -> assertThat(orders).isZero());
     }
 
     @Test
-    @ExpectedToFail(value = "A refund carries no token of its caller", withExceptions = KnownFailure.class)
     void aRefundThatAProxyHeldUpPaysNothingAfterARefusal() {
         SeenOrder seen = afterALateTry(placed -> Clients.refunding(placed, "return", 1));
 
-        KnownFailure.of(() -> assertThat(seen.getAmountRefunded()).isZero());
+        assertThat(seen.getAmountRefunded()).isZero();
     }
 
     @Test
-    @ExpectedToFail(value = "A shipment carries no token of its caller", withExceptions = KnownFailure.class)
     void aShipmentThatAProxyHeldUpIsNotAddedAfterARefusal() {
         SeenOrder seen = afterALateTry(placed -> Clients.shipping(placed, "parcel"));
 
-        KnownFailure.of(() -> assertThat(seen.getShipmentsList()).isEmpty());
+        assertThat(seen.getShipmentsList()).isEmpty();
+    }
+
+    @Test
+    void aRefusedRefundAndShipmentGoThroughWithTheTokenThatTheyAreTold() {
+        Shop shop = new Shop(world);
+        SeenOrder placed = shop.placeHeldUpBy("refuse book");
+        List<HttpRequest> changes = List.of(
+                Requests.toHttp(Clients.refunding(placed, "return", 1), api),
+                Requests.toHttp(Clients.shipping(placed, "parcel"), api));
+        assertThat(changes).allMatch(change -> send(0, change).status() == 409);
+        shop.heal();
+        shop.awaitRest();
+
+        for (HttpRequest change : changes) {
+            FencingTokens tokens = new FencingTokens();
+            assertThat(tokens.renewFrom(send(1, tokens.addTo(change, 0)), 0)).isTrue();
+            assertThat(send(1, tokens.addTo(change, 0)).status()).isEqualTo(202);
+        }
     }
 
     /** The resend is refused while the order waits for its booking, and the first try arrives once it is charged. */

@@ -1,0 +1,22 @@
+# Healthy requests got 503 after another key's refusal, and in splits
+
+**Found by** the outside check, as seven 503s in three scenarios (K34).
+
+**Causes.** There were two.
+
+- A node lent no token if the key's row might have been raised since the request arrived. Keys share rows, and a new leader counts every row as just raised. So each split or take-back turned away requests in flight, for good, once a shard had refused enough.
+- A replay or dismissal was never sent on to a new leader, even if its key made that harmless.
+
+**Fix.** A shard [lists the refused keys themselves](../refusals-that-stand.md), and a replay or dismissal with a key is sent on.
+
+**On real processes.** `experiments/finds/refusals/healthy_requests.py` sends orders, refunds, shipments and replays without tokens to three nodes. These are the 503s of one run of each:
+
+| Phase | 0.4.0 | With the list | With both fixes |
+|---|---|---|---|
+| Calm | 9 of 3,943 | 0 of 6,170 | @1 |
+| Three shards become 24 | 105 of 7,438 | 5 of 8,318 | @2 |
+| A node stops and takes its shards back, three times | 68 of 20,787 | 2 of 22,959 | @3 |
+
+**Tests.** In `LateRequestTest`: `refundsAreAcceptedJustAfterThoseOfOtherKeysWereRefused`, `refusalsOutlastASplitAndNoOrderInFlightFailsForThem` and `noReplayWithAKeyFailsInASplit`.
+
+**Still open.** An erasure, or a replay or dismissal without a key, gets 503 if its leader changes while it is in flight. The old leader may have served it, and a second copy could act on something newer.

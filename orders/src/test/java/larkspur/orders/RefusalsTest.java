@@ -1,0 +1,156 @@
+package larkspur.orders;
+
+import static larkspur.orders.RulesBench.withFencingToken;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import larkspur.intake.orders.RefusedKeys;
+import larkspur.intake.v1.Order;
+import larkspur.intake.v1.Refusal;
+import larkspur.intake.v1.Reply;
+import larkspur.intake.v1.Request;
+import larkspur.platform.Releases;
+import larkspur.testkit.KnownFailure;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** A refusal stands against the tries that were sent before it. */
+class RefusalsTest {
+    private final RulesBench bench = new RulesBench(1, 1000);
+
+    @Test
+    void aKeyIsKeptForADayAfterItsLastTryAndDroppedWithinTwo() {
+        refuse("first");
+        passHours(23);
+        refuse("key");
+        for (int day = 0; day < 4; day++) {
+            passHours(23);
+            assertThat(bench.ask(plain("key")).getKeyWasRefused()).isTrue();
+        }
+
+        passHours(48);
+        int rows = bench.intake.rows.size();
+        refuse("key");
+        assertThat(bench.intake.rows).hasSize(rows + 1);
+        passHours(48);
+        assertThat(bench.intake.rows).hasSize(rows);
+        assertThat(bench.ask(own("key", 0)).getRefusal()).isEqualTo(Refusal.STALE_TOKEN);
+    }
+
+    @Test
+    @ExpectedToFail(value = "A refused key is dropped after a day or two", withExceptions = KnownFailure.class)
+    void aTryWithoutATokenThatIsHeldUpForDaysMakesNoOrder() {
+        refuse("key");
+        passHours(48);
+
+        Reply late = bench.ask(plain("key"));
+        KnownFailure.of(() -> assertThat(late.hasOrder()).isFalse());
+    }
+
+    @Test
+    void aShortDiskTakesOnlySoManyKeysAndGivesNoRefusalThatWouldNotStand() {
+        for (int key = 0; key < RefusedKeys.MOST_ON_A_SHORT_DISK; key++) {
+            refuse("key" + key);
+        }
+        int rows = bench.intake.rows.size();
+        bench.shortOfDisk = true;
+
+        assertThat(bench.ask(plain("more")).getRefusal()).isEqualTo(Refusal.NOT_RECORDED);
+        assertThat(bench.ask(plain("key0")).getRefusal()).isEqualTo(Refusal.STORAGE_FULL);
+        assertThat(bench.ask(own("fenced", 0)).getRefusal()).isEqualTo(Refusal.STORAGE_FULL);
+        assertThat(bench.intake.rows).hasSize(rows);
+
+        bench.shortOfDisk = false;
+        bench.upkeep();
+        assertThat(bench.ask(plain("more")).hasOrder()).isTrue();
+        assertThat(bench.ask(own("fenced", 0)).getRefusal()).isEqualTo(Refusal.STALE_TOKEN);
+        refuse("in the next spell");
+    }
+
+    @Test
+    void noTokenOfALostTimelinePassesForALaterOne() {
+        RulesBench restored = new RulesBench(1, 1000);
+        restored.timeline = 1;
+        refuse("key");
+        long lost = bench.ask(plain("key")).getFencingToken();
+
+        restored.shortOfDisk = true;
+        restored.ask(plain("other"));
+        restored.shortOfDisk = false;
+        assertThat(restored.insist(own("other", 0)).hasOrder()).isTrue();
+
+        assertThat(restored.ask(own("key", lost)).getRefusal()).isEqualTo(Refusal.STALE_TOKEN);
+        assertThat(restored.ask(plain("new")).hasOrder()).isTrue();
+    }
+
+    @Test
+    void lentTokensAreCheckedUntilNoTryFromBeforeTheUpgradeCanArrive() {
+        bench.clusterVersion = Releases.VERSION_5 - 1;
+        refuse("key");
+        Reply before = bench.ask(plain("key"));
+        assertThat(before.getRefusal()).isEqualTo(Refusal.STALE_TOKEN);
+        assertThat(before.getKeyWasRefused()).isFalse();
+
+        bench.clusterVersion = Releases.VERSION_5;
+        refuse("other");
+        assertThat(bench.ask(plain("key")).getRefusal()).isEqualTo(Refusal.STALE_TOKEN);
+        bench.elapsedMillis += RefusedKeys.LONGEST_TRANSIT.toMillis();
+        assertThat(bench.ask(plain("key")).hasOrder()).isTrue();
+
+        // The next leader may not have heard of the new version yet.
+        bench.clusterVersion = Releases.VERSION_5 - 1;
+        refuse("third");
+        assertThat(bench.ask(plain("third")).getKeyWasRefused()).isTrue();
+    }
+
+    @Test
+    void aLateTryOfARefusedReplayChargesNoNewCard() {
+        Order order = bench.place("key");
+        Request.Builder replay = Request.newBuilder()
+                .setReplay(RulesBench.nameOf(order))
+                .setPaymentToken("tok_new")
+                .setActionKey(7);
+        assertThat(bench.ask(replay).getRefusal()).isEqualTo(Refusal.CAPTURE_NOT_FAILED);
+        bench.failCapture();
+
+        bench.decide(replay);
+        assertThat(bench.payment.calls).isEmpty();
+        bench.insist(replay);
+        assertThat(bench.payment.calls).isNotEmpty();
+    }
+
+    @Test
+    void aLateTryOfARefusedDismissalDismissesNothing() {
+        Order order = bench.place("key");
+        Request.Builder dismiss =
+                Request.newBuilder().setDismiss(RulesBench.nameOf(order)).setActionKey(7);
+        assertThat(bench.ask(dismiss).getRefusal()).isEqualTo(Refusal.NOT_DISMISSIBLE);
+        Order failed = bench.failCapture();
+
+        bench.decide(dismiss);
+        assertThat(bench.read(order)).isEqualTo(failed);
+        assertThat(bench.insist(dismiss).hasOrder()).isTrue();
+    }
+
+    private void refuse(String key) {
+        bench.shortOfDisk = true;
+        assertThat(bench.ask(plain(key)).getRefusal()).isEqualTo(Refusal.STORAGE_FULL);
+        bench.shortOfDisk = false;
+    }
+
+    private void passHours(int hours) {
+        for (int hour = 0; hour < hours; hour++) {
+            bench.elapsedMillis += Duration.ofHours(1).toMillis();
+            bench.upkeep();
+        }
+    }
+
+    /** As a node passes on a try that came without a token. */
+    private static Request.Builder plain(String key) {
+        return own(key, 0).setTokenIsLent(true);
+    }
+
+    private static Request.Builder own(String key, long token) {
+        return withFencingToken(RulesBench.placing("ada", key, "tok"), token);
+    }
+}
