@@ -13,9 +13,9 @@
 
 | Phase | 0.4.0 | With the list | With both fixes |
 |---|---|---|---|
-| Calm | 9 of 3,943 | 0 of 6,170 | @1 |
-| Three shards become 24 | 105 of 7,438 | 5 of 8,318 | @2 |
-| A node stops and takes its shards back, three times | 68 of 20,787 | 2 of 22,959 | @3 |
+| Calm | 9 of 3,943 | 0 of 6,170 | 0 of 6,795 |
+| Three shards become 24 | 105 of 7,438 | 5 of 8,318 | 0 of 8,453 |
+| A node stops and takes its shards back, three times | 68 of 20,787 | 2 of 22,959 | 0 of 25,108 |
 
 **Tests.** In `LateRequestTest`: `refundsAreAcceptedJustAfterThoseOfOtherKeysWereRefused`, `refusalsOutlastASplitAndNoOrderInFlightFailsForThem` and `noReplayWithAKeyFailsInASplit`.
 

@@ -8,10 +8,10 @@ def story(c):
     refuse_many(c, "early", 6000)
     phase, seen, slowest = ["calm"], collections.defaultdict(collections.Counter), collections.Counter()
 
-    def note(send):
+    def note(kind, send):
         began = time.time()
         answer = send()
-        seen[phase[-1]][outcome(answer) + (answer[1]["detail"][:40] if answer[0] == 503 else "")] += 1
+        seen[phase[-1]][outcome(answer) + (" for " + kind if answer[0] == 503 else "")] += 1
         slowest[phase[-1]] = max(slowest[phase[-1]], time.time() - began)
         return answer
 
@@ -20,11 +20,11 @@ def story(c):
             if phase[-1] == "over":
                 return
             node = number % 2
-            status, order = note(lambda: c.place("c%d-%d" % (worker, number), "k", node=node, seconds=0))
+            status, order = note("orders", lambda: c.place("c%d-%d" % (worker, number), "k", node=node, seconds=0))
             time.sleep(0.2)
             if status == 202:
                 for key, verb, body in (("a", "refunds", {"amount": 10 ** 6}), ("b", "refunds", {"amount": 1}), ("c", "shipments", {"carrier": "C", "tracking_number": "1"}), ("d", "replay", None)):
-                    note(lambda: c.act(verb, order, body, key, seconds=0, node=node))
+                    note(verb, lambda: c.act(verb, order, body, key, seconds=0, node=node))
 
     for worker in range(32):
         threading.Thread(target=shop, args=[worker], daemon=True).start()

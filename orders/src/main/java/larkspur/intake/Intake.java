@@ -335,12 +335,17 @@ public final class Intake implements RequestHandler<Request, Reply> {
 
     @Override
     public boolean isWrite(Request request) {
-        return RequestHandler.super.isWrite(request) || request.hasRefund() || request.hasAddShipment();
+        return RequestHandler.super.isWrite(request)
+                || request.hasReplay()
+                || request.hasDismiss()
+                || request.hasRefund()
+                || request.hasAddShipment();
     }
 
     @Override
     public boolean isRepeatable(Request request) {
-        return !request.hasReplay() && !request.hasDismiss() && !Erasures.mayBeRefused(request);
+        boolean needsKey = request.hasReplay() || request.hasDismiss();
+        return (!needsKey || request.getActionKey() != 0) && !Erasures.mayBeRefused(request);
     }
 
     @Override

@@ -248,7 +248,7 @@ final class Clients {
         });
     }
 
-    private static String pathOf(SeenOrder order) {
+    static String pathOf(SeenOrder order) {
         return "/v1/customers/" + Urls.segment(order.getCustomer()) + "/orders/" + order.getId();
     }
 }

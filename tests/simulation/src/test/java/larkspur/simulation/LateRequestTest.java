@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import larkspur.api.HttpApi;
 import larkspur.client.ApiRequests;
@@ -15,6 +16,7 @@ import larkspur.load.v1.Exchange;
 import larkspur.load.v1.SeenOrder;
 import larkspur.testkit.KnownFailure;
 import larkspur.testkit.SimulatedProcess;
+import larkspur.transport.Headers;
 import larkspur.transport.HttpRequest;
 import larkspur.transport.HttpResponse;
 import org.junit.jupiter.api.BeforeEach;
@@ -25,6 +27,7 @@ import tools.jackson.databind.json.JsonMapper;
 /** Tries that outlive their callers. Node 0 leads the one shard. */
 class LateRequestTest {
     private static final Duration LONG = Duration.ofMinutes(1);
+    private static final Headers OPERATOR = Requests.bearer(Fleet.OPERATOR_KEY);
 
     private final World world = new World(1, Shop.small(LONG, Duration.ofSeconds(1), 2), Plant.NONE);
     private final ApiRequests api = new ApiRequests(Fleet.STOREFRONT_KEY);
@@ -85,18 +88,45 @@ class LateRequestTest {
 
     @Test
     void refusalsOutlastASplitAndNoOrderInFlightFailsForThem() {
-        Shop shop = new Shop(world);
         List<HttpRequest> refused = refuseManyOthers();
-        List<HeldRequest> inFlight = new ArrayList<>();
-        shop.askForShards(2);
-        for (int number = 0; number < 500; number++) {
-            inFlight.add(new HeldRequest(world, number % 3, newOrder(number)).arrive());
-            idle(10);
-        }
-        shop.awaitShards(2);
 
-        assertThat(statusesOf(inFlight)).containsOnly(202);
+        assertThat(statusesDuringSplits(this::newOrder)).containsOnly(202);
         assertThat(refused.subList(0, 20)).allMatch(late -> send(1, late).text().contains("stale_token"));
+    }
+
+    @Test
+    void noReplayWithAKeyFailsInASplit() {
+        String path = pathOfAReplay();
+
+        assertThat(statusesDuringSplits(
+                        number -> HttpRequest.post(path, OPERATOR.with("idempotency-key", "k" + number), new byte[0])))
+                .containsOnly(202);
+    }
+
+    @Test
+    @ExpectedToFail(value = "The old leader may have served it", withExceptions = KnownFailure.class)
+    void noReplayWithoutAKeyFailsInASplit() {
+        HttpRequest replay = HttpRequest.post(pathOfAReplay(), OPERATOR, new byte[0]);
+
+        List<Integer> statuses = statusesDuringSplits(_ -> replay);
+        assertThat(statuses).isSubsetOf(202, 503);
+        KnownFailure.of(() -> assertThat(statuses).containsOnly(202));
+    }
+
+    private String pathOfAReplay() {
+        return Clients.pathOf(new Shop(world).placeHeldUpBy()) + "/replay";
+    }
+
+    private List<Integer> statusesDuringSplits(IntFunction<HttpRequest> requests) {
+        Shop shop = new Shop(world);
+        List<HeldRequest> inFlight = new ArrayList<>();
+        shop.askForShards(16);
+        for (int number = 0; number < 5000; number++) {
+            inFlight.add(new HeldRequest(world, number % 3, requests.apply(number)).arrive());
+            idle(1);
+        }
+        shop.awaitShards(16);
+        return statusesOf(inFlight);
     }
 
     private List<HttpRequest> refuseManyOthers() {
