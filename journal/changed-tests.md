@@ -420,3 +420,7 @@ Model testers who wrote none of these changes read them, and ran none.
 | `ArchiveMoveTest` lost the three tests of the index rebuild. `fence.pml` lets payment take a note with one fence | Nobody else has read these | |
 | `StripeAdapterTest.aRefundIsPaidOnceIfStripeExecutesItsFirstRequestADayLate` keeps both assertions. The one on money passes, and the one on the look-up is now the known failure. `aRefundInDoubtIsPaidOnce` lost its case of a late request | [Both can't hold](bugs/bug-late-refund-is-paid-twice.md). Nobody else has read this | A new test has the late request with four amounts |
 | `aThrottledRefundDoesNotDenyWhatALookUpHasPaidMeanwhile` refunds 600, since a look-up no longer pays a smaller one meanwhile. It also counts the requests | As strict. Nobody else has read this | |
+| `RenewalTest`, `SameEndingTest`, `ErasureTest`, `OneHoldAReplayTest` and `DeadLettersIT` let a hold expire to get `charge: failed`, which [intake now replays](bugs/bug-06-shipped-unpaid.md#without-an-operator-k17). In the first three the hold now ends before its stated time, and in the others the second hold ends too | No assertion changed. Nobody else has read this | |
+| The outside check allows one replay that nobody asked for, after the ledger shows `no_hold` | Looser by that one replay. Nobody else has read this | |
+| `LostPeersTest.anOrderWhoseStepHasNoNodes…` demands attempt 2, where it demanded 3 or 4, which were never made | Stricter. Nobody else has read this | |
+| `StoredFormatsTest` expects a row for stock's outage clock too, which a failed call now writes | As strict. Nobody else has read this | |

@@ -20,9 +20,9 @@ So the build fails if the test passes, or fails in another way. Whoever fixes a 
 | K11, in part: [what a stop can't ship](bugs/bug-clean-stop-leaves-orders-unshipped.md) | None. A stop must end though the store is down, and the leader that runs on was only read in the code |
 | K13: a clone of the archive, and a lost file | `ArchiveLossTest.aCloneOfTheArchiveThatAllNodesShareIsNotWrittenTo`, `anOrderOutlastsTheLossOfItsFile` |
 | K14: a second copy of the cluster | `BeyondARestoreTest.theClusterBooksNothingThatItsTwinHasCancelled`, `aTwinDoesNotShutOutAClusterThatHasBeenIdleSinceTheCopy`. One key's free and priced orders have no script yet |
-| K15: a booking after its hold | `HoldExpiryTest.aSlowBookingDoesNotExecuteLateAtAWarehouseThatIgnoresItsDeadlineAndRefusesLookUps` |
-| K17: goods ship unpaid | `CostOfAnOutageTest.goodsThatHaveShippedArePaidForWithoutAReplay` |
 | K70, in part: [a restore, and a try without a token](refusals-that-stand.md#what-is-left) | `LateRequestTest.aTryWithoutATokenMakesNoOrderAfterARefusalAndARestore` |
+| K15, in part: [a booking after its hold](bugs/bug-13-holds-and-clocks.md#a-delay-behind-the-adapter-k15) | `HoldExpiryTest.aSlowBookingDoesNotExecuteLateAtAWarehouseThatIgnoresItsDeadlineAndRefusesLookUps` |
+| K17, in part: [the card is declined after its hold has ended](bugs/bug-06-shipped-unpaid.md#without-an-operator-k17) | `CostOfAnOutageTest.goodsThatHaveShippedArePaidForThoughTheCardIsNowDeclined` |
 | K98, in part: a node that runs through a second restore | `BackupTest.aNodeThatRunsOnThroughASecondRestoreIsKeptOut` |
 | K118: [one service is rolled back](bugs/bug-one-service-rolled-back.md) | `RecoveryTest.anOrderThatIsAcceptedWhileOneServiceIsRolledBackOutlastsTheRemedy` |
 | [Changes of regions that left no mark](former-regions.md#what-is-left) | None yet. They need a cluster that 0.4.0 has run, or a simulated provider that can be replaced |
@@ -42,7 +42,6 @@ So the build fails if the test passes, or fails in another way. Whoever fixes a 
 | K21: too late an `accepted_at` | `UnwitnessedTest.aRecoveredOrderKeepsItsTimeThoughTheClocksHadBeenSetBack` |
 | K22: the feed after a restore | `UnwitnessedTest.aConsumerHearsOnceThatAnOrderIsStuck`, `aConsumerHearsThatARecoveredOrderWasPlaced` |
 | K23: a hash that looks dated | `ClientKeysTest.aNewKeyIsTakenThoughItIsAHashThatLooksLikeAnOldDatedKey` |
-| K24: attempts without calls | `CostOfAnOutageTest.theAttemptStandsStillWhileItsStepHasNoNodes` |
 | K25: a repeated job takes later orders | `OperatorActionsTest.aShardThatStartsAJobLateLeavesWhatWasParkedMeanwhileThoughItsClockIsBehind` |
 | K46: a lowered limit is passed | `BacklogLimitTest.aLimitThatIsLoweredToTheBacklogHoldsAtOnce` |
 | K104: `verify` blames a sound restore | None yet. It needs real processes: a history does not say what was archived, so in a unit test it looks like a true loss |
@@ -82,7 +81,6 @@ So the build fails if the test passes, or fails in another way. Whoever fixes a 
 | [Voters wait for a dead learner](bugs/bug-voters-wait-for-a-dead-learner.md) | `ThirdMemberTest.threeVotersGoOnAfterAPowerCutWithoutTheirLearner` |
 | K89: a silent OAuth server, and dead brokers | None yet. It needs a real Kafka producer |
 | K110: a copy of the archive that is behind | `ArchiveMoveTest.aCopyThatIsBehindServesTheOrdersThatHaveNotChangedSince` |
-| [A reservation stays queued](bugs/bug-reservation-stays-queued.md) | None yet. Seed 9232916 shows it at d09c0a17 |
 | A new cluster is not ready after 90 s | None. Two scripts met it once each, at 793c9586 and c0dc1d05, and kept no logs. Over 180 further starts under load passed |
 | `status` is silent about a hung store | None yet. The simulated stores never hang |
 | An election starts `--repair-after` anew | None yet, for want of time |
@@ -93,7 +91,7 @@ So the build fails if the test passes, or fails in another way. Whoever fixes a 
 |---|---|
 | K48 to K50: faults at peak load | None, since simulated nodes never run short of CPU. `bench/fleet`, `bench/sick-node` and `bench/stress` show them |
 | K52: a late 503, and a slow link | None. They were seen only on real processes, where a test of them would be timed |
-| K53: a hold stands behind a hung call | `CostOfAnOutageTest.aCancelledOrdersHoldIsVoidedWhileItsReservationHangs` |
+| K53, in part: [a hold stands behind a hung booking](bugs/bug-hold-stands-behind-a-hung-call.md) | `CostOfAnOutageTest.aCancelledOrdersHoldIsVoidedWhileItsBookingHangs` |
 | K54: a cut-off broker, and a late `stuck` | None. One needs a real Kafka producer's time-outs, and the other 100,000 orders |
 | K55: bursts at a provider | `CostOfAnOutageTest.aNewLeaderDoesNotSendItsCapturesAtAProviderThatIsDown`, `CapacityTest.isNotOverrunThoughItIsTiny`. The fleet of 1,000 nodes has none |
 | [A large fleet's operations share one rate](whose-limit.md#what-is-left) | None yet. It was read in the code |

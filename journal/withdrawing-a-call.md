@@ -20,7 +20,7 @@ The step asks for the withdrawal in the transaction that takes the cancellation,
 
 ## What stays
 
-A call in doubt is not withdrawn. Its hold stands until the key is closed or the budget ends, since goods must not move without one. That is the case when the warehouse hangs rather than refuses, but only for the calls that left before the gate shut.
+A booking in doubt is not withdrawn, though [a reservation is](bugs/bug-hold-stands-behind-a-hung-call.md). Its hold stands until the key is closed or the budget ends, since goods must not move without one. That is the case when the warehouse hangs rather than refuses, but only for the calls that left before the gate shut.
 Calls that an earlier release queued have no index, and end at their turn.
 
 `CancelAndRefundTest` has both cases, with the services together and apart.

@@ -21,3 +21,24 @@ order whose ledger shows an attempt to capture.
 No replay can pay for it. An authorization needs the payment token, and I looked for it in each place that such an order has. Payment's row dropped it at the confirmation, the call's row went with its verdict, and the outbox trims
 `OrderPlaced` once it is taken. Intake keeps only a digest, the archive and the feed have none by design, and a look-up returns keys and results. The providers' API has no way to authorize by an earlier key. Only an old part of the log may
 still have it, by chance. An operator's way to supply a new token would be a new feature. `IntakeTest.anOrderThatAnEarlierReleaseConfirmedIsPaidByAReplay` is expected to fail.
+
+## Without an operator (K17)
+
+The goods still stayed unpaid until somebody replayed the order.
+
+**Fix.** Intake now makes that replay itself, once for an order, when a capture finds no hold and the hold's time was up. The charge reads `charging` throughout, and `replays` counts it.
+
+| Option | Result |
+|---|---|
+| Capture before the booking | A stuck order would be charged |
+| Unbook when the capture fails | `confirmed` is final, and the goods may have left |
+| Let payment renew the hold without intake | Recovery and both checkers explain each further hold by a replay. All three would need a second count |
+| Replay after any `no_hold` | A hold that went early was cancelled by somebody, perhaps for fraud. Or the adapter has lost its rows, and the card is already charged |
+| Show `failed`, and then replay | A shop that hears `payment.capture_failed` may collect the money by other means |
+| Intake replays, only after the expiry (chosen) | No new format or message |
+
+**Tests.** `CostOfAnOutageTest.goodsThatHaveShippedArePaidForWithoutAReplay`, and `RenewalTest.theReplayThatNeedsNoOperatorChargesOnceAcrossARestartOrARestore`. On real processes, `experiments/finds/money/holds.py unpaid`.
+Tests that used an expired hold to reach `charge: failed` [now get there otherwise](../changed-tests.md).
+
+**What is left.** The card may be declined by then. Money that is taken after the booking can always be refused, and money that is taken before it charges stuck orders, so no design has both (`goodsThatHaveShippedArePaidForThoughTheCardIsNowDeclined`).
+An operator is also needed if the hold went early, if the renewal spends its retry budget, if the second hold ends too, or if it is `recover` that finds the refused capture.

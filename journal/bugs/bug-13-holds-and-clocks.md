@@ -67,3 +67,18 @@ failing attempts make, and the order answers 503 until it can take it. Any answe
 
 **Cost.** After a restart of all nodes with both providers down, older unfinished orders and their customers' lists answer 503, where those that were moving showed the copy. New orders can be read by their ids. An order that
 finishes in that time is not archived until it has been read once. Two more flags in an order's row.
+
+## A delay behind the adapter (K15)
+
+**Cause.** The adapter read its clock only before it passed a booking on.
+
+**Fix.** `KeyProtocol` reads it again when the warehouse has answered. If the hold has ended by then, it calls the booking off and answers `blocked`. No node has heard of that booking, so the order is parked like any other whose hold has ended.
+The contract now asks the same of other adapters. A late reservation ships nothing, and is kept.
+
+**Test.** `WarehouseBackendTest.aBookingThatIsMadeAfterItsHoldsEndIsTakenBack`. The project has no program that runs a warehouse's adapter, so this was not shown on real processes.
+
+**Cost.** A booking that was made just in time, and answered late, is taken back too.
+
+**What is left.** A booking whose answer is lost is found by a look-up, which can't tell when it was made, and keeps it. And the nodes can't stand in for an adapter that ignores the header and answers no look-up.
+Besides a look-up, only an `unbook` closes a booking's key. A node that has had no answer can't tell a booking that is still to come from one that was made in time, so it would send the `unbook` in both cases.
+In the second, the order must then be booked again or never ship, and each breaks a promise. `RenewalTest` demands that such a booking is kept, with the origin `BOOKED_IN_DOUBT`. This was argued and not tried, and nobody else has read the argument.

@@ -1,7 +1,16 @@
 # A reservation stayed queued after every fault had ended
 
-**Found by** the simulation, in seed 9232916 at d09c0a17. It is open, and only partly traced.
+**Found by** the simulation, in seed 9232916 at d09c0a17. [The fix of K90](bug-cancelled-order-never-sticks.md) made it.
 
-**How it shows.** The services run apart, and payment throws on one customer's events until the storm ends. Three minutes later, stock still has a `reserve` of that customer in its queue of retries. The run never comes to rest, so nothing is replayed. The judge then also finds cancelled orders of that customer whose hold or reservation still stands.
+**How it showed.** The services ran apart, and payment threw on one customer's events until the storm ended. Three minutes later, stock still had a `reserve` of a cancelled order in its queue of retries. The run never came to rest, so nothing was replayed.
 
-**Probable cause.** A call whose cancellation waits for a note is held back, and counts as failing until its retry budget ends, which was 900 s here. Release 0.4.0 withdrew it at once. The word that ends the wait probably lies parked at payment. If so, a replay ends it. That was not confirmed.
+**Cause.** A call is held back while its order's cancellation waits for a note. Stock heard of the wish from intake, but of the note only through payment, which had parked the cancellation.
+So the call waited for its whole retry budget, or for a replay if it had never failed. Shipping had the same fault.
+
+**Fix.** Stock and shipping end such a call when they hear `OrderCancelled` from intake. The undoing still passes from step to step, and so waits for the replay of payment's dead letter.
+
+Treating that event as payment's word would have needed no new state. But each step would then pass the cancellation on twice, and the second could reach an order that has finished. The new state needs cluster version 5.
+
+**Test.** `CostOfAnOutageTest.aCancelledOrdersCallEndsThoughPaymentCannotHandleTheCancellation`. It was not shown on real processes, since no answer shows a queued call.
+
+**Cost.** Stock takes one more event for each cancelled order.

@@ -77,7 +77,8 @@ def _may_follow(a: View, b: View, failed_charges: int) -> bool:
         return False
     if a.status in FINAL:
         may_have_failed = a.charge == "failed" or (a.charge != "charged" and b.version > a.version + 1)
-        most_replays = failed_charges if a.status == "confirmed" and may_have_failed else 0
+        unasked = min(failed_charges, a.charge == "charging")
+        most_replays = failed_charges if a.status == "confirmed" and may_have_failed else unasked
         return (b.status, b.reason) == (a.status, a.reason) and b.replays - a.replays <= most_replays
     if a.status == "stuck" and b.status not in ("stuck", "cancelled"):
         return b.status != "pending" and b.replays > a.replays
@@ -200,7 +201,7 @@ def operators_are_obeyed(evidence: Evidence, verdicts: Verdicts) -> None:
                 verdicts.expect("P13", end.status != "stuck", "stuck at the end", end)
             asked = evidence.replays_asked(order)
             for seen in order.sightings:
-                replays = seen.view.replays - _ended_by_a_recovery(evidence, order, seen)
+                replays = seen.view.replays - _ended_by_a_recovery(evidence, order, seen) - order.own_replays(seen.end)
                 if replays > 1:
                     most = sum(call.start < seen.end for call in asked)
                     verdicts.expect("P13", replays <= most, "more replays than were asked for", most, seen)

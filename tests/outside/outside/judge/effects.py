@@ -23,7 +23,8 @@ def nothing_happens_twice(evidence: Evidence, verdicts: Verdicts) -> None:
             if not effects:
                 continue
             replays = _replays(evidence, order)
-            apart = all(max(a.until, evidence.asked("replay", order)) < b.entry.at for a, b in pairwise(effects))
+            replayed = min(evidence.asked("replay", order), order.first("no_hold"))
+            apart = all(max(a.until, replayed) < b.entry.at for a, b in pairwise(effects))
             verdicts.expect(promise, apart and len(effects) <= 1 + replays, f"{operation} twice", *order.entries)
             undos = [entry for entry in order.entries if entry.executed and entry.operation == UNDO[operation]]
             if undos:
@@ -41,7 +42,8 @@ def nothing_happens_twice(evidence: Evidence, verdicts: Verdicts) -> None:
 def _replays(evidence: Evidence, order: Order) -> int:
     if order.audited:
         return order.audited.replays
-    return sum((call.status or 202) in (202, 503) for call in evidence.replays_asked(order))
+    asked = sum((call.status or 202) in (202, 503) for call in evidence.replays_asked(order))
+    return asked + order.own_replays(math.inf)
 
 
 def status_is_honest(evidence: Evidence, verdicts: Verdicts) -> None:

@@ -56,6 +56,10 @@ class Order:
         """When a provider first gave one of these results."""
         return min((entry.at for entry in self.entries if entry.result in results), default=math.inf)
 
+    def own_replays(self, until: float) -> int:
+        """The cluster replays an order once by itself, after a capture has found its hold gone."""
+        return int(self.first("no_hold") < until)
+
     def decided(self) -> float:
         """When a provider decided its fate. A `check` is only advice, and an order goes on without a slow one."""
         went_on = any(entry.operation in UNDO for entry in self.entries)

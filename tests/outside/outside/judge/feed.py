@@ -72,6 +72,7 @@ def _flaws_of_content(order: Order, final: View, events: list[Event]) -> list[st
     placed = {"customer": final.customer, "lines": body["lines"], "total": total(body), "currency": body["currency"]}
     parcels = [event["data"] for event in firsts if _type(event) == "shipment.added"]
     courses = _courses(order, final)
+    replays_of_captures = types.count("payment.capture_failed") + order.own_replays(math.inf)
     if order.is_free():
         courses = [[kind for kind in course if not kind.startswith("payment.")] for course in courses]
     return _failed(
@@ -80,7 +81,7 @@ def _flaws_of_content(order: Order, final: View, events: list[Event]) -> list[st
         erased=types.count("order.erased") == final.erased,
         refunds=_refunds_told(firsts)
         == {(each.id, each.amount): REFUND_COURSES[each.status] for each in final.refunds},
-        replays=0 <= final.replays - types.count("order.replayed") <= types.count("payment.capture_failed"),
+        replays=0 <= final.replays - types.count("order.replayed") <= replays_of_captures,
         refused="payment.capture_failed" not in types or order.first("no_hold") < math.inf,
         stuck="order.stuck" in types or all(seen.view.status != "stuck" for seen in order.sightings),
         placed=(placed | details(body)).items() <= data.get("order.placed", {}).items(),

@@ -102,12 +102,22 @@ record KeyProtocol(KeyTable keys, Map<Operation, Action> actions, InstantSource 
     }
 
     private Optional<Row> send(Call call, Plan plan, Row sent) throws ProviderFailure {
-        boolean late = call.executeBefore()
+        if (isLate(call)) {
+            return keys.move(sent, State.CLOSED);
+        }
+        Verdict verdict = actionOf(call.operation()).execute(plan);
+        if (isLate(call) && call.operation() == Operation.BOOK) {
+            // The goods may have been booked after the hold's end. Nobody has heard of that, so it can be taken back.
+            keys.move(sent, State.CLOSING);
+            return Optional.of(close(call.key(), call.order()));
+        }
+        return keys.store(sent, verdict);
+    }
+
+    private boolean isLate(Call call) {
+        return call.executeBefore()
                 .filter(deadline -> !clock.instant().isBefore(deadline))
                 .isPresent();
-        return late
-                ? keys.move(sent, State.CLOSED)
-                : keys.store(sent, actionOf(call.operation()).execute(plan));
     }
 
     /** The plan is called off only after "closing" has won. Otherwise one look-up could cancel the hold that another has just reported. */

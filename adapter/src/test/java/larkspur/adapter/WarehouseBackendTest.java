@@ -3,11 +3,14 @@ package larkspur.adapter;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.time.Instant;
+import java.time.InstantSource;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import org.junit.jupiter.api.Test;
+import tools.jackson.databind.json.JsonMapper;
 
 /** Shows that another provider needs only its own calls. */
 class WarehouseBackendTest {
@@ -102,5 +105,29 @@ class WarehouseBackendTest {
             adapter.requireConformance("warehouse");
         }
         assertThat(warehouse.jobs).containsValue("cancelled").doesNotContainValue("started");
+    }
+
+    /** The clock passes the deadline while the warehouse has the call. */
+    @Test
+    void aBookingThatIsMadeAfterItsHoldsEndIsTakenBack() throws IOException, ProviderFailure {
+        Warehouse warehouse = new Warehouse();
+        Instant end = Instant.parse("2030-01-01T00:00:00Z");
+        InstantSource clock = () -> end.plusSeconds(warehouse.jobs.containsValue("started") ? 1 : -1);
+        Call late = new Call(
+                Operation.BOOK,
+                "late",
+                JsonMapper.shared()
+                        .createObjectNode()
+                        .put("order", TestAdapter.ORDER)
+                        .put("customer", "ada"),
+                Optional.of(end));
+        try (var postgres = new Postgres();
+                var adapter = new TestAdapter(warehouse, postgres.createDatabase())) {
+            var outcome = new KeyProtocol(new KeyTable(adapter.database), warehouse.actions(), clock).execute(late);
+
+            assertThat(warehouse.jobs).containsEntry("late", "cancelled");
+            assertThat(outcome).isEqualTo(KeyProtocol.Rejected.BLOCKED);
+            assertThat(adapter.closeKey("late")).isEqualTo("closed");
+        }
     }
 }

@@ -15,6 +15,9 @@ public final class Holds {
     /** The error of a dead letter. */
     public static final String EXPIRED = "the hold on the card has expired or is about to; a replay authorizes again";
 
+    /** The error of a capture that found no hold, if payment has the token for another. */
+    public static final String LAPSED = "capture was answered no_hold; a replay authorizes again";
+
     /** A booking and a capture must fit into the margin. At a healthy provider's slowest they take half of this. */
     private static final Duration LEAST_MARGIN = Duration.ofSeconds(3);
 

@@ -44,7 +44,9 @@ public final class Shipping implements StepRules {
         events.startOn(StockReserved.class, reserved -> CallRequest.onHoldUntil(reserved.holdExpiresAt()));
         events.on(OrderConfirmed.class, (step, _) -> step.forget());
         events.on(OrderCancelled.class, (step, cancelled) -> {
-            if (!cancelled.moving()) {
+            if (cancelled.moving()) {
+                step.dropHeldCall();
+            } else {
                 step.undo();
             }
         });

@@ -32,7 +32,7 @@ record Replaying(OpenStep step) {
         } else if (step.replay > step.hold.heldInReplay()) {
             renew(Objects.requireNonNull(CallRequest.in(capture).of()), authorization);
         } else {
-            refuse(capture.withDoubt(false), answer + "; a replay authorizes again");
+            refuse(capture.withDoubt(false), Holds.LAPSED);
         }
     }
 

@@ -230,6 +230,12 @@ public final class StepService implements Caller {
         return ((StepState) state).cancellation() == Cancellation.STOPPED;
     }
 
+    /** A release closes the reservation's key, and the hold need not wait for that. It must for a booking, which could ship. */
+    @Override
+    public boolean withdrawsInDoubt() {
+        return forwardOperation() == Operation.RESERVE;
+    }
+
     /** While an authorization waits, there is no hold that its withdrawal would free. */
     @Override
     public boolean withdrawsAtOnce() {

@@ -15,6 +15,7 @@ import larkspur.events.OrderEvent.NoteWanted;
 import larkspur.events.OrderEvent.StepParked;
 import larkspur.events.OrderWork;
 import larkspur.events.v1.Reason;
+import larkspur.platform.Releases;
 import larkspur.spi.Call;
 import larkspur.spi.CallKey;
 import larkspur.spi.Message;
@@ -100,6 +101,17 @@ public final class StepWork {
     public void heed(NoteWanted wanted) {
         if (wanted.decision() == Decision.CANCELLED && !step.isStopped()) {
             halt();
+        }
+    }
+
+    /** A call that was held back for the cancellation's note ends now. The step before may be slow to pass the cancellation on, or park it. */
+    public void dropHeldCall() {
+        if (step.phase() instanceof Calling
+                && step.cancellation != Cancellation.AWAITING_CALL
+                && step.tx.clusterVersion() >= Releases.VERSION_5) {
+            step.cancellation = Cancellation.NOTED;
+            step.amend(new Calling());
+            step.tx.withdrawCall(step.subject);
         }
     }
 

@@ -10,6 +10,7 @@ import larkspur.events.Operation.Result;
 import larkspur.events.OrderEvent;
 import larkspur.events.OrderEvent.CheckWanted;
 import larkspur.events.OrderEvent.NoteWanted;
+import larkspur.events.OrderEvent.OrderCancelled;
 import larkspur.events.OrderEvent.OrderConfirmed;
 import larkspur.events.OrderEvent.OutOfStock;
 import larkspur.events.OrderEvent.PaymentAuthorized;
@@ -48,6 +49,7 @@ public final class Stock implements StepRules {
         events.startOn(PaymentAuthorized.class, authorized -> CallRequest.onHoldUntil(authorized.holdExpiresAt()));
         events.startOn(PaymentWaived.class, waived -> CallRequest.toReserveFree(waived.currency(), waived.keyDigest()));
         events.on(OrderConfirmed.class, (step, _) -> step.forget());
+        events.on(OrderCancelled.class, (step, _) -> step.dropHeldCall());
         events.on(PaymentStopped.class, (step, _) -> step.stop());
         events.on(Undeliverable.class, (step, _) -> step.undo());
         events.on(ShipmentCancelled.class, (step, _) -> step.undo());

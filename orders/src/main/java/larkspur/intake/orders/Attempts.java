@@ -9,6 +9,7 @@ import larkspur.events.Steps;
 import larkspur.events.v1.Reason;
 import larkspur.events.v1.Step;
 import larkspur.intake.tables.Tables;
+import larkspur.platform.Releases;
 import larkspur.spi.Backoff;
 import larkspur.spi.Cell;
 import larkspur.spi.Transaction;
@@ -26,14 +27,38 @@ final class Attempts {
     /** Time for a call that leaves when it is due to fail, and for its news to come. */
     private static final long NEWS_SLACK_MILLIS = 1000;
 
+    /** A step that has calls to try again tells of its clock every second. One that is quiet for this long is making no attempts. */
+    private static final long QUIET_MILLIS = 2500;
+
     private Attempts() {}
 
     static void tick(Transaction tx, OutageTicked tick) {
         OutageClock now = tick.clock();
         OutageClock known = clock(tx, tick.step());
         if (now.getChanges() >= known.getChanges() && now.getDownMillis() >= known.getDownMillis()) {
-            clockOf(tick.step()).set(tx, now);
+            clockOf(tick.step()).set(tx, heard(tx, now, known));
         }
+    }
+
+    private static OutageClock heard(Transaction tx, OutageClock now, OutageClock known) {
+        if (tx.clusterVersion() < Releases.VERSION_5) {
+            return now;
+        }
+        boolean unbroken = tx.elapsedMillis() - known.getHeardAt() <= QUIET_MILLIS;
+        return now.toBuilder()
+                .setHeardAt(tx.elapsedMillis())
+                .setHeardSince(unbroken ? known.getHeardSince() : tx.elapsedMillis())
+                .build();
+    }
+
+    /** For how long the step of an order that waits for a provider has told nothing, or 0 if that isn't known. */
+    static long quietMillis(Transaction tx, OrderState order) {
+        if (!order.isMoving()) {
+            return 0;
+        }
+        OutageClock clock = clock(tx, countedStep(order));
+        boolean owesNews = clock.getDown() || order.retries.failingSince() != 0;
+        return owesNews && clock.getHeardAt() != 0 ? tx.elapsedMillis() - clock.getHeardAt() : 0;
     }
 
     /** The state as readers see it now. */
@@ -61,9 +86,14 @@ final class Attempts {
         long failing = failingMillis(order, clock);
         long rounds = (long) backoff.attemptAt(failing) - backoff.attemptAt(order.retries.failingMillis());
         order.version += rounds + clock.getChanges() - order.outage.changes();
-        order.reason = clock.getElsewhere()
-                ? Steps.unavailableElsewhere(countedStep(order))
-                : Steps.unavailable(countedStep(order));
+        // An order that has found its step quiet blames no provider until the clock runs again.
+        boolean blameless = order.reason == Reason.DELAYED && clock.getChanges() == order.outage.changes();
+        if (!blameless || clock.getDownMillis() != order.outage.downMillis()) {
+            order.version += blameless ? 1 : 0;
+            order.reason = clock.getElsewhere()
+                    ? Steps.unavailableElsewhere(countedStep(order))
+                    : Steps.unavailable(countedStep(order));
+        }
         long due = Math.min(backoff.nextAttemptAt(failing), mostFailingMillis(order, clock));
         long next = clock.getOrigin() + due - failingMillisAt(0, order, clock);
         boolean ahead =
@@ -101,6 +131,10 @@ final class Attempts {
 
     /** The order's own call has failed. */
     static void delay(Transaction tx, OrderState order, StepDelayed delay) {
+        OutageClock clock = clock(tx, delay.step());
+        if (tx.elapsedMillis() - clock.getHeardAt() > NEWS_SLACK_MILLIS && tx.clusterVersion() >= Releases.VERSION_5) {
+            clockOf(delay.step()).set(tx, heard(tx, clock, clock));
+        }
         order.reason = delay.elsewhere()
                 ? Steps.unavailableElsewhere(countedStep(order))
                 : Steps.unavailable(countedStep(order));
@@ -114,8 +148,8 @@ final class Attempts {
 
     /**
      * Once its own call has failed, an order's rounds go by although the gate may allow it no call and no outage clock runs. Returns
-     * the time until one ends with no news, which may be past. A step gives up at the end of the budget, so one that is silent after
-     * that makes no attempts, and may have no leader.
+     * the time until one ends with no news, which may be past. No round counts while the step itself is quiet, or past the end of the
+     * budget.
      */
     static OptionalLong millisUntilSilentRound(Transaction tx, ByteString key, OrderState order) {
         if (!order.isMoving() || order.retries.failingSince() == 0) {
@@ -123,15 +157,20 @@ final class Attempts {
         }
         long roundEnds =
                 Backoff.of(key).nextAttemptAt(settled(tx, key, order).retries.failingMillis());
-        return roundEnds > budgetMillis(tx)
+        return roundEnds > budgetMillis(tx) || quietMillis(tx, order) > QUIET_MILLIS
                 ? OptionalLong.empty()
-                : OptionalLong.of(order.retries.failingSince() + roundEnds + NEWS_SLACK_MILLIS - tx.elapsedMillis());
+                : OptionalLong.of(roundEnds + NEWS_SLACK_MILLIS - attendedMillis(tx, order));
     }
 
     static void countSilentRounds(Transaction tx, OrderState order) {
-        order.retries =
-                order.retries.counted(Math.min(tx.elapsedMillis() - order.retries.failingSince(), budgetMillis(tx)), 0);
+        order.retries = order.retries.counted(Math.min(attendedMillis(tx, order), budgetMillis(tx)), 0);
         countNow(tx, order, clock(tx, countedStep(order)));
+    }
+
+    /** For how long the order has been failing, without a time in which its step was quiet. */
+    private static long attendedMillis(Transaction tx, OrderState order) {
+        long resumed = clock(tx, countedStep(order)).getHeardSince() - order.retries.failingMillis();
+        return tx.elapsedMillis() - Math.max(order.retries.failingSince(), resumed);
     }
 
     static void noteBudget(Transaction tx, Duration retryBudget) {

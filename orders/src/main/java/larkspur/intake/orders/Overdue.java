@@ -21,9 +21,11 @@ final class Overdue {
     static OptionalLong millisUntilNext(StoredOrder order) {
         OrderState state = order.state();
         long now = order.tx().wallMillis();
+        long quiet = Attempts.quietMillis(order.tx(), state);
         return LongStream.of(
                         state.hasHoldThatMayLapse() ? state.holdExpiresAt - order.providerMillis() : 0,
                         state.retries.nextAttemptAt() - now,
+                        quiet == 0 ? 0 : LONGEST_SILENCE_MILLIS - quiet,
                         Attempts.millisUntilSilentRound(
                                         order.tx(), order.subject().key(), state)
                                 .orElse(0),
@@ -53,10 +55,17 @@ final class Overdue {
             order.change(next -> next.retries = next.retries.withoutNextAttempt());
         }
         // After the clock has been set back, the wait is of unknown length.
-        if (state.isMoving()
+        boolean unexplained = state.isMoving()
                 && Math.abs(tx.wallMillis() - state.countedAt) >= LONGEST_SILENCE_MILLIS
-                && Attempts.settled(tx, order.subject().key(), order.state()).reason == Reason.NO_REASON) {
+                && reasonOf(order) == Reason.NO_REASON;
+        if (unexplained
+                || (Attempts.quietMillis(tx, order.state()) >= LONGEST_SILENCE_MILLIS
+                        && reasonOf(order) != Reason.DELAYED)) {
             order.change(next -> next.reason = Reason.DELAYED);
         }
+    }
+
+    private static Reason reasonOf(StoredOrder order) {
+        return Attempts.settled(order.tx(), order.subject().key(), order.state()).reason;
     }
 }

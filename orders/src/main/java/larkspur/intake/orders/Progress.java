@@ -8,6 +8,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import larkspur.events.Decision;
 import larkspur.events.Events;
+import larkspur.events.Holds;
 import larkspur.events.OrderEvent;
 import larkspur.events.OrderEvent.FollowUpParked;
 import larkspur.events.OrderEvent.HoldReleased;
@@ -265,6 +266,10 @@ public final class Progress {
 
     private static void followUpParked(OrderWork work, FollowUpParked parked) {
         StoredOrder order = StoredOrder.get(work.tx(), work.subject());
+        if (parked.error().equals(Holds.LAPSED) && Replays.mayPayUnasked(order)) {
+            Replays.payUnasked(order);
+            return;
+        }
         order.change(state -> {
             DeadLetters.file(order, state, parked.step(), parked.reason(), parked.error(), false);
             // A later replay may have taken the capture up again.

@@ -40,7 +40,6 @@ final class RecoveredOrder {
     private static final List<Effect> EFFECTS = List.of(Effect.values());
 
     private static final String FOUND_STUCK = "recovery has found it stuck at this step; a replay takes it up";
-    private static final String FOUND_LAPSED = "capture was answered no_hold; a replay authorizes again";
 
     private final StoredOrder order;
     private final Ledger ledger;
@@ -183,7 +182,7 @@ final class RecoveredOrder {
                     order,
                     state,
                     letter -> letter.getStep() != Step.PAYMENT || stored.charge != Charge.FAILED || wentOn);
-            DeadLetters.file(order, state, Step.PAYMENT, Reason.PROVIDER_REFUSED, FOUND_LAPSED, false);
+            DeadLetters.file(order, state, Step.PAYMENT, Reason.PROVIDER_REFUSED, Holds.LAPSED, false);
             plans.onLatest(Effect.HOLD, Action.PARK_CAPTURE);
         }
     }

@@ -97,6 +97,31 @@ final class Replays {
         }
     }
 
+    /**
+     * Whether a capture that found no hold is replayed without an operator. That happens once, and only if the hold's time was up. One that
+     * went earlier was taken away by somebody, who may not want the card charged.
+     */
+    static boolean mayPayUnasked(StoredOrder order) {
+        OrderState state = order.state();
+        // A read that finds the hold expired makes it unknown, and a confirmed order then forgets the expiry.
+        boolean expired = state.hold == Hold.UNKNOWN
+                || Holds.hasExpired(Holds.latestDeadline(state.holdExpiresAt), order.providerMillis());
+        return expired
+                && state.charge == Charge.CHARGING
+                && state.trouble.letters().isEmpty()
+                && !History.has(state, Step.DONE, Outcome.REPLAYED);
+    }
+
+    /** The charge never reads failed meanwhile, or the shop might collect the money by other means too. */
+    static void payUnasked(StoredOrder order) {
+        order.change(state -> {
+            History.add(state, state.step, Outcome.REPLAYED, order.age());
+            state.replays = state.replays.next();
+            state.hold = Hold.UNKNOWN;
+        });
+        announce(order, Step.PAYMENT, Scope.FOLLOW_UPS, false);
+    }
+
     /** Whether a step that finds the hold at its end gets a new one. */
     static boolean mayRenew(StoredOrder order) {
         return order.state().replays.mayRenew()

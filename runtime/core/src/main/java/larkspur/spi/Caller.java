@@ -55,6 +55,11 @@ public interface Caller extends Service {
         return false;
     }
 
+    /** Whether a withdrawn call may end in doubt after all, since the service undoes whatever its key has made. */
+    default boolean withdrawsInDoubt() {
+        return false;
+    }
+
     /** Whether a withdrawn call must not end yet. It is not sent, but goes on waiting, and spends its budget once it has begun to. */
     default boolean holdsBack(Object state) {
         return false;
@@ -98,6 +103,6 @@ public interface Caller extends Service {
         return false;
     }
 
-    /** The forward operation went down, is still down, or came back. */
+    /** The forward operation went down, is still down, or came back. It is also called each second while calls wait to be tried again. */
     void onOutage(Transaction tx, OutageClock clock);
 }

@@ -52,6 +52,7 @@ final class Providers {
     private final Set<Provider> refusingAfterwards = EnumSet.noneOf(Provider.class);
     private Set<String> invalidPaths = Set.of();
     private boolean decliningEveryCard;
+    private boolean overstatingHolds;
     private long relistedMicros = Long.MIN_VALUE;
 
     Providers(Simulation simulation, Story story, Plan.Regions regions) {
@@ -198,6 +199,11 @@ final class Providers {
         decliningEveryCard = declining;
     }
 
+    /** From now on answers put each hold's end a century later. To the nodes, a hold that expires has then been taken away early. */
+    void overstateHolds() {
+        overstatingHolds = true;
+    }
+
     /** How many the nodes have sent. */
     long callsTo(Provider provider) {
         return sent.getOrDefault(provider, 0L);
@@ -209,6 +215,11 @@ final class Providers {
     }
 
     private HttpClient.Result passedBack(Provider provider, HttpClient.Result result) {
+        if (overstatingHolds && result instanceof HttpResponse answer) {
+            String body = new String(answer.body(), StandardCharsets.UTF_8)
+                    .replace("\"expires_at\":\"20", "\"expires_at\":\"21");
+            return new HttpResponse(answer.status(), answer.headers(), body.getBytes(StandardCharsets.UTF_8));
+        }
         if (!refusingAfterwards.contains(provider) || !(result instanceof HttpResponse) || !dice.chance(0.4)) {
             return result;
         }

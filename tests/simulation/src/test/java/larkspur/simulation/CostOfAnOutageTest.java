@@ -9,6 +9,8 @@ import java.util.List;
 import larkspur.load.v1.SeenOrder;
 import larkspur.testkit.KnownFailure;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The harm that an outage of a provider, or of some nodes, still does to orders. */
@@ -17,9 +19,6 @@ class CostOfAnOutageTest {
     private static final Plan PLAN = Shop.small(BUDGET, Duration.ofSeconds(1), 2);
 
     @Test
-    @ExpectedToFail(
-            value = "The capture comes last, and by then the hold has ended",
-            withExceptions = KnownFailure.class)
     void goodsThatHaveShippedArePaidForWithoutAReplay() {
         SeenOrder seen = BeyondARestoreTest.outcome(PLAN, Plant.NONE, shop -> {
             shop.world.providers.put(PAYMENT, "settings", "{'hold_lifetime_s':30}");
@@ -31,11 +30,30 @@ class CostOfAnOutageTest {
         });
 
         assertThat(seen.getStatus()).isEqualTo("confirmed");
+        assertThat(seen.getCharge()).isEqualTo("charged");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Money is taken only after the booking, or a stuck order would be charged",
+            withExceptions = KnownFailure.class)
+    void goodsThatHaveShippedArePaidForThoughTheCardIsNowDeclined() {
+        SeenOrder seen = Shop.outcome(PLAN, Plant.NONE, shop -> {
+            shop.world.providers.put(PAYMENT, "settings", "{'hold_lifetime_s':30}");
+            SeenOrder order = shop.placeHeldUpBy("refuse capture");
+            shop.idle(35);
+            shop.world.providers.declineEveryCard(true);
+            shop.heal();
+            shop.idle(120);
+            shop.world.providers.declineEveryCard(false);
+            return shop.read(order);
+        });
+
+        assertThat(seen.getReplays()).isOne();
         KnownFailure.of(() -> assertThat(seen.getCharge()).isEqualTo("charged"));
     }
 
     @Test
-    @ExpectedToFail(value = "Intake counts the rounds in which it hears nothing", withExceptions = KnownFailure.class)
     void theAttemptStandsStillWhileItsStepHasNoNodes() {
         Plan apart = Shop.apart(BUDGET);
         int rise = Shop.outcome(apart, Plant.NONE, shop -> {
@@ -51,7 +69,30 @@ class CostOfAnOutageTest {
         });
 
         assertThat(rise).isNotNegative();
-        KnownFailure.of(() -> assertThat(rise).isZero());
+        assertThat(rise).isZero();
+    }
+
+    /** With 40 orders the gate has found the provider down, and with one it has not. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 40})
+    void noProviderIsBlamedWhileTheStepHasNoNodes(int orders) {
+        Plan apart = Shop.apart(BUDGET, orders + 1);
+        Shop.run(apart, Plant.NONE, shop -> {
+            shop.fail("refuse authorize");
+            SeenOrder order = shop.place(orders).getFirst().getOrders(0);
+            shop.idle(orders == 1 ? 1 : 10);
+            apart.nodesOf("payment").forEach(shop.world.fleet.cluster()::kill);
+            shop.idle(300);
+            SeenOrder unattended = shop.read(order);
+            assertThat(unattended.getReason()).isEqualTo("delayed");
+
+            apart.nodesOf("payment").forEach(shop.world.fleet::startIfDead);
+            shop.awaitNodes();
+            assertThat(shop.read(order).getAttempt()).isLessThanOrEqualTo(unattended.getAttempt() + 2);
+            shop.idle(60);
+            assertThat(shop.read(order).getReason()).isEqualTo("payment_unavailable");
+            shop.heal();
+        });
     }
 
     @Test
@@ -71,7 +112,6 @@ class CostOfAnOutageTest {
     }
 
     @Test
-    @ExpectedToFail(value = "A call in doubt is not withdrawn", withExceptions = KnownFailure.class)
     void aCancelledOrdersHoldIsVoidedWhileItsReservationHangs() {
         SeenOrder seen = Shop.outcome(PLAN, Plant.NONE, shop -> {
             shop.world.providers.put(WAREHOUSE, "faults", "[{'fault':'hang'}]");
@@ -84,7 +124,43 @@ class CostOfAnOutageTest {
             return meanwhile;
         });
 
-        KnownFailure.of(() -> assertThat(seen.getHold()).isEqualTo("none"));
+        assertThat(seen.getHold()).isEqualTo("none");
+    }
+
+    /** The judge demands that nothing stays reserved. */
+    @ParameterizedTest
+    @ValueSource(strings = {"lose_reply reserve", "late reserve", "hang reserve"})
+    void aReservationThatIsWithdrawnInDoubtIsReleased(String fault) {
+        assertThat(holdOfAnOrderCancelledInDoubt(fault)).isEqualTo("none");
+    }
+
+    @Test
+    @ExpectedToFail(value = "The booking may yet execute, and must find a hold", withExceptions = KnownFailure.class)
+    void aCancelledOrdersHoldIsVoidedWhileItsBookingHangs() {
+        String hold = holdOfAnOrderCancelledInDoubt("hang book");
+
+        KnownFailure.of(() -> assertThat(hold).isEqualTo("none"));
+    }
+
+    /** Payment then never passes the cancellation on. */
+    @ParameterizedTest
+    @ValueSource(strings = {"reserve", "book"})
+    void aCancelledOrdersCallEndsThoughPaymentCannotHandleTheCancellation(String operation) {
+        Shop.run(Shop.apart(BUDGET), Plant.NONE, shop -> {
+            shop.fail("refuse " + operation);
+            SeenOrder order = shop.ask(shop.world.shoppers.newOrder(Fleet.POISONED_CUSTOMER))
+                    .getOrders(0);
+            shop.idle(2);
+            shop.world.fleet.poison().failEvents("payment", true);
+            shop.intervene("cancel", order);
+            shop.idle(20);
+            shop.world.fleet.poison().failEvents("payment", false);
+            shop.heal();
+            shop.idle(70);
+
+            assertThat(shop.read(order).getStatus()).isEqualTo("cancelled");
+            assertThat(shop.world.fleet.leaders().leftIn(Leaders.UNDER_WAY)).isEmpty();
+        });
     }
 
     /** The bound is the one that {@link RestartInOutageTest} sets for authorizations. */
@@ -107,5 +183,16 @@ class CostOfAnOutageTest {
         });
 
         KnownFailure.of(() -> assertThat(calls).isLessThan(150));
+    }
+
+    private static String holdOfAnOrderCancelledInDoubt(String fault) {
+        return Shop.outcome(PLAN, Plant.NONE, shop -> {
+            SeenOrder order = shop.placeHeldUpBy(fault, "refuse lookup", "refuse release", "refuse unbook");
+            assertThat(shop.intervene("cancel", order).getHttpStatus()).isEqualTo(202);
+            shop.idle(10);
+            String hold = shop.read(order).getHold();
+            shop.heal();
+            return hold;
+        });
     }
 }

@@ -93,6 +93,7 @@ class ErasureTest {
     @Test
     void aFailedCaptureKeepsItsTokenUntilItIsDismissed() {
         run(shop -> {
+            shop.world.providers.overstateHolds();
             shop.world.providers.put(Provider.PAYMENT, "settings", "{'hold_lifetime_s':30}");
             SeenOrder order = shop.placeHeldUpBy("refuse capture");
             shop.idle(35);

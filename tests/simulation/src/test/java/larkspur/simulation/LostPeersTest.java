@@ -79,7 +79,7 @@ class LostPeersTest {
         });
     }
 
-    /** The rounds end after 1, 3, 7 and 15 s at the latest, so a budget of 5 s ends in the third or the fourth. */
+    /** The step lives for the first round only. A budget of 5 s would end in the third or the fourth. */
     @Test
     void anOrderWhoseStepHasNoNodesCountsNoRoundsPastItsBudget() {
         Shop.run(stepsApart(Duration.ofSeconds(5)), Plant.NONE, shop -> {
@@ -90,7 +90,7 @@ class LostPeersTest {
             shop.heal();
             shop.idle(100);
 
-            assertThat(shop.read(order).getAttempt()).isBetween(3, 4);
+            assertThat(shop.read(order).getAttempt()).isEqualTo(2);
             STEPS.forEach(shop.world.fleet::startIfDead);
         });
     }

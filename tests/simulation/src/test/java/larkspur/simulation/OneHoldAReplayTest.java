@@ -99,12 +99,13 @@ class OneHoldAReplayTest {
     @Test
     void theReplayOfAFailedCaptureMakesOneHoldAcrossARestore() {
         assertOneHold("refuse capture", "refuse reserve", (shop, order) -> {
+            // So the hold of the replay that needs no operator ends too.
+            shop.world.providers.put(PAYMENT, "settings", "{'hold_lifetime_s':0.001}");
             shop.heal();
             shop.idle(70);
             shop.fail("refuse capture");
             shop.intervene("replay", order);
             shop.idle(1);
-            shop.world.providers.put(PAYMENT, "settings", "{'hold_lifetime_s':0.001}");
         });
     }
 

@@ -31,7 +31,7 @@ class RenewalTest {
         RESERVED_IN_DOUBT("lose_reply reserve", "refuse lookup"),
         SHIPPING("refuse book"),
         BOOKED_IN_DOUBT("lose_reply book", "refuse lookup"),
-        /** It is confirmed, and its capture came after the hold's end. */
+        /** It is confirmed, and its hold was taken away before its capture. */
         UNPAID("refuse capture");
 
         @SuppressWarnings("ImmutableEnumChecker")
@@ -263,6 +263,33 @@ class RenewalTest {
         SeedsTest.assertPassed(run);
     }
 
+    /** The copy is from before the capture found the hold gone. */
+    @ParameterizedTest
+    @ValueSource(strings = {"refuse void", "refuse authorize", "lose_reply authorize", "refuse reserve"})
+    void theReplayThatNeedsNoOperatorChargesOnceAcrossARestartOrARestore(String fault) {
+        for (boolean restored : List.of(false, true)) {
+            run(Layout.APART, shop -> {
+                setHoldLifetime(shop, 30);
+                SeenOrder order = shop.placeHeldUpBy("refuse capture");
+                shop.idle(35);
+                Backups.Copy copy = shop.world.backups.take();
+                setHoldLifetime(shop, 0);
+                shop.fail(fault);
+                shop.idle(SETTLING_SECONDS);
+                assertThat(shop.read(order).getReplays()).isOne();
+                if (restored) {
+                    restore(shop, copy);
+                } else {
+                    cutPower(shop);
+                }
+                shop.idle(SETTLING_SECONDS);
+                replay(shop, order);
+
+                assertPaidOnce(shop, order);
+            });
+        }
+    }
+
     /** The operator may have collected the money by other means. */
     @ParameterizedTest
     @ValueSource(strings = {"refuse book", "refuse capture", ""})
@@ -270,6 +297,7 @@ class RenewalTest {
         List<String> letters =
                 Shop.outcome(Shop.small(Duration.ofSeconds(5), Duration.ofSeconds(1), 2), Plant.NONE, shop -> {
                     setHoldLifetime(shop, 30);
+                    shop.world.providers.overstateHolds();
                     shop.fail(faultInCopy.isEmpty() ? "refuse capture" : faultInCopy);
                     SeenOrder order = shop.place(1).getFirst().getOrders(0);
                     shop.idle(1);
@@ -338,6 +366,7 @@ class RenewalTest {
         List<Object> ending =
                 Shop.outcome(Shop.small(Duration.ofSeconds(5), Duration.ofSeconds(1), 2), Plant.NONE, shop -> {
                     setHoldLifetime(shop, 30);
+                    shop.world.providers.overstateHolds();
                     shop.fail("refuse capture");
                     SeenOrder order = shop.ask(shop.world.shoppers.newOrder(Fleet.POISONED_CUSTOMER))
                             .getOrders(0);
@@ -361,6 +390,9 @@ class RenewalTest {
 
     /** Leaves an order with a dead letter and an expired hold. */
     private static SeenOrder strand(Shop shop, Origin origin) {
+        if (origin == Origin.UNPAID) {
+            shop.world.providers.overstateHolds();
+        }
         setHoldLifetime(shop, 30);
         shop.fail(origin.faults);
         SeenOrder order = shop.place(1).getFirst().getOrders(0);

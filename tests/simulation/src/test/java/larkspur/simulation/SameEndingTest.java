@@ -219,6 +219,7 @@ class SameEndingTest {
     @ValueSource(booleans = {false, true})
     void aConfirmedOrderWhoseCaptureWasRefusedStaysConfirmed(boolean stuckInCopy) {
         run(Layout.APART, shop -> {
+            shop.world.providers.overstateHolds();
             shop.world.providers.put(PAYMENT, "settings", "{'hold_lifetime_s':60}");
             shop.fail("refuse " + (stuckInCopy ? "authorize" : "reserve"));
             SeenOrder order = shop.place(1).getFirst().getOrders(0);

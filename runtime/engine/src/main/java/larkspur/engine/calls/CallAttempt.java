@@ -44,6 +44,7 @@ final class CallAttempt implements Runnable, Consumer<Answer> {
     final Task task;
     final long startMillis;
     final int bytes;
+    final boolean isRetry;
 
     private final CallContext context;
     private final ServiceStore store;
@@ -68,6 +69,7 @@ final class CallAttempt implements Runnable, Consumer<Answer> {
         this.startMillis = store.elapsedMillis();
         this.preparedMillis = startMillis;
         this.bytes = task.bytes();
+        this.isRetry = task.trouble.isFailing();
     }
 
     @Override

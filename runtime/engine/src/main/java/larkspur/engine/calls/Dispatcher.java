@@ -49,6 +49,7 @@ public final class Dispatcher {
     private final WaitingCalls waiting;
     private final Departures departures;
     private long forwardBytesInFlight;
+    private int retriesInFlight;
 
     /** @param providers every provider that any service of the group calls */
     public Dispatcher(
@@ -113,7 +114,7 @@ public final class Dispatcher {
         }
     }
 
-    /** Ends the subject's forward call if it waits, and is not in doubt. One that is in flight ends with its attempt. */
+    /** Ends the subject's forward call if it waits, and {@linkplain Task#isWithdrawn may end}. One that is in flight ends with its attempt. */
     public void withdraw(Slot subject) {
         TaskQueue.find(store, forward.queues, subject.key())
                 .filter(found -> endIfWithdrawn(found.task()))
@@ -146,6 +147,8 @@ public final class Dispatcher {
     /** Returns whether it has more to do at once. */
     public boolean upkeep() {
         outage.tick();
+        outage.repeatWhile(() -> retriesInFlight > 0
+                || (waiting.mayHaveAny() && operations.stream().anyMatch(Lanes::hasRetries)));
         // A health check must detect the end of an outage when no call can: none waits, or they are
         // held back, or the few that are let through may all be bad orders.
         if (!waiting.mayHaveAny() || forward.isEmpty() || laterSteps.mayHoldBack() || outage.isPacing()) {
@@ -255,6 +258,7 @@ public final class Dispatcher {
     private void ended(CallAttempt attempt, Outcome outcome) {
         Task task = attempt.task;
         addBytesInFlight(task.call, -attempt.bytes);
+        retriesInFlight -= attempt.isRetry ? 1 : 0;
         if (!store.isCurrent()) {
             return;
         }
@@ -402,6 +406,7 @@ public final class Dispatcher {
             task.subject = store.slots().pin(task.subject, task);
             task.attempt = new CallAttempt(context, task, permit, listener);
             addBytesInFlight(task.call, task.attempt.bytes);
+            retriesInFlight += task.attempt.isRetry ? 1 : 0;
             departures.add(task.attempt);
         }
     }

@@ -69,6 +69,16 @@ final class Lanes {
         return circuit.suspects(task);
     }
 
+    /** Whether any call waits because it has failed, or because others have. */
+    boolean hasRetries() {
+        return queues.stream()
+                .anyMatch(queue -> queue.nextDueMillis() != TaskQueue.NEVER
+                        && (queue.lane() == Lane.SECOND
+                                || queue.lane() == Lane.RETRY
+                                || queue.equals(held)
+                                || circuit.isDown()));
+    }
+
     boolean isEmpty() {
         return nextDueMillis() == TaskQueue.NEVER;
     }

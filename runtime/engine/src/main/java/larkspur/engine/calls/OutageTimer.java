@@ -1,6 +1,7 @@
 package larkspur.engine.calls;
 
 import com.google.protobuf.ByteString;
+import java.util.function.BooleanSupplier;
 import larkspur.engine.gate.Gate;
 import larkspur.engine.transactions.ServiceStore;
 import larkspur.spi.Table;
@@ -11,6 +12,7 @@ final class OutageTimer {
     private static final Table<OutageClock> CLOCK = new Table<>('C', OutageClock.getDefaultInstance());
     private static final long TICK_MILLIS = 250;
     private static final long PING_MILLIS = 1000;
+    private static final long REPEAT_MILLIS = 1000;
 
     /** Between calls in an inherited outage. The gate has then seen its run of failures within two seconds. */
     private static final long INHERITED_GAP_MILLIS = 100;
@@ -30,6 +32,7 @@ final class OutageTimer {
     private boolean originSet;
     private boolean pinging;
     private long pingedMillis;
+    private long repeatedMillis;
 
     OutageTimer(ServiceStore store, ProviderBinding binding, FencedCircuit circuit) {
         this.store = store;
@@ -116,6 +119,16 @@ final class OutageTimer {
         clock = next.build();
         CLOCK.put(store.rows(), ByteString.EMPTY, clock);
         store.attempt(tx -> binding.caller().onOutage(tx, clock));
+    }
+
+    /** Tells of a clock that stands still too, while calls wait to be tried again. Its hearers can then tell a wait from a store without a leader. */
+    void repeatWhile(BooleanSupplier hasRetries) {
+        if (!isDown() && store.elapsedMillis() - repeatedMillis >= REPEAT_MILLIS) {
+            repeatedMillis = store.elapsedMillis();
+            if (hasRetries.getAsBoolean()) {
+                store.attempt(tx -> binding.caller().onOutage(tx, clock));
+            }
+        }
     }
 
     /** Checks the provider's health. Once every call is parked, nothing else would show that the outage has ended. */

@@ -148,9 +148,9 @@ final class Task extends Slot.Pin implements Traits {
                 && call.deadline() <= time.millis(subject.key());
     }
 
-    /** Whether its service no longer wants it. A call in doubt must first have its key closed, and so is not withdrawn yet. */
+    /** Whether its service no longer wants it. A call in doubt must first have its key closed, unless the service does that. */
     boolean isWithdrawn(ServiceStore store) {
-        return hasState(store, Caller::hasWithdrawn);
+        return (!call.inDoubt() || binding.caller().withdrawsInDoubt()) && hasState(store, Caller::hasWithdrawn);
     }
 
     boolean isHeldBack(ServiceStore store) {
@@ -158,7 +158,7 @@ final class Task extends Slot.Pin implements Traits {
     }
 
     private boolean hasState(ServiceStore store, BiPredicate<Caller, Object> test) {
-        if (call.inDoubt() || !call.operation().equals(binding.caller().forwardOperation()) || !store.isCurrent()) {
+        if (!call.operation().equals(binding.caller().forwardOperation()) || !store.isCurrent()) {
             return false;
         }
         try {
