@@ -357,6 +357,11 @@ public final class Intake implements RequestHandler<Request, Reply> {
     }
 
     @Override
+    public Optional<Reply> insteadOfDenial(Request request, Reply reply) {
+        return Withholding.insteadOfDenial(request, reply);
+    }
+
+    @Override
     public boolean isServedWhileClosed(Request request) {
         return request.hasRecover()
                 || request.hasReadBacklog()

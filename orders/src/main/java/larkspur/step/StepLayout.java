@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A step's state as a record and as a row. */
 record StepLayout(Operation forward) implements Layout<StepState> {
-    private static final Table<StepRow> ROWS = new Table<>('s', StepRow.getDefaultInstance());
+    static final Table<StepRow> ROWS = new Table<>('s', StepRow.getDefaultInstance());
     private static final CallFormat CALLS = CallFormat.ORDERS;
 
     /** A record's first number is the phase and these bits. Formats before 4 have none of them. */

@@ -1,6 +1,7 @@
 package larkspur.step;
 
 import com.google.protobuf.ByteString;
+import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
 import larkspur.events.CallRequest;
@@ -50,6 +51,11 @@ final class StepRecovery implements Recoverable {
     @Override
     public boolean isOutcome(Message event) {
         return event.type() == OUTCOME_TYPE;
+    }
+
+    @Override
+    public List<Table<?>> unfinishedSubjects() {
+        return List.of(StepLayout.ROWS);
     }
 
     @Override

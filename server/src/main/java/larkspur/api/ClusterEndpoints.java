@@ -101,12 +101,19 @@ final class ClusterEndpoints {
                 .filter(replica -> !replica.hasLeader() && !replica.getLedLately())
                 .map(ClusterEndpoints::nameOf)
                 .toList();
+        // Whoever waits for a start to be ready must not then have orders accepted by a shard that is about to close.
+        List<String> comparing = report.getReplicasList().stream()
+                .filter(replica -> replica.getComparing() && !hasBeenReady)
+                .map(ClusterEndpoints::nameOf)
+                .toList();
         List<String> repairs = repairsThatMatter();
         if (!report.getDoubt().isEmpty() && (behind.isEmpty() || report.getRebuilding())) {
             return Optional.of(report.getDoubt());
         }
         return listing("These replicas have not caught up", behind)
+                .map(text -> (text + " " + report.getDoubt()).strip())
                 .or(() -> listing("These replicas have no leader", leaderless))
+                .or(() -> listing("These groups are being compared with their shards' other services", comparing))
                 .or(() -> listing("These groups lack a copy until their repair ends", repairs));
     }
 

@@ -157,7 +157,7 @@ final class Problem extends RuntimeException {
                         "Only a confirmed order whose capture has failed takes a new payment token.");
             case NOT_RECONCILED ->
                 unavailable(
-                        "All nodes of its shard have restarted, so the order is being checked with the providers. Ask again later.");
+                        "Most nodes of a shard have restarted, so its orders are being checked with the providers and the backup. Ask again later.");
             case NOT_DISMISSIBLE ->
                 new Problem(409, "not_dismissible", "Only a final order's refused capture or undo can be dismissed.");
             case ARCHIVE_UNAVAILABLE ->

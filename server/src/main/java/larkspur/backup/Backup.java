@@ -133,6 +133,10 @@ public final class Backup {
     public void lead(LedGroup group) {
         forgetEndedTerms();
         led.put(group.id(), group);
+        group.fence().awaitBackup(() -> {
+            Shipper shipper = shippers.get(group.id());
+            return !settings.isOn() || (shipper != null && shipper.hasFoundNoLaterHistory());
+        });
         ship(group);
     }
 

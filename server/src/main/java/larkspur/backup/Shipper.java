@@ -59,6 +59,7 @@ final class Shipper {
     private boolean busy;
     private boolean lastWriteFailed;
     private boolean overtaken;
+    private boolean foundNoLaterHistory;
     private boolean seekingSplit;
     private boolean seekingOthers;
 
@@ -110,6 +111,10 @@ final class Shipper {
 
     private boolean isRestorable(ChainStateOrBuilder state) {
         return RestorePoint.isRestorable(state) && storedSplit >= lastSplit && whole;
+    }
+
+    boolean hasFoundNoLaterHistory() {
+        return foundNoLaterHistory;
     }
 
     boolean hasBase() {
@@ -274,6 +279,7 @@ final class Shipper {
             group.fence().close("the backup in " + to.files() + " has a later history of it than its nodes do");
             return;
         }
+        foundNoLaterHistory = true;
         latest.flatMap(Survey::damage).ifPresent(to.segments()::complain);
         overtaken = latest.filter(Survey::overtaken).isPresent();
         busy = true;

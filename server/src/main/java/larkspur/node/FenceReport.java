@@ -14,8 +14,9 @@ record FenceReport(Saga saga) {
 
     void addTo(NodeReport.Builder report) {
         for (NodeReport.Replica.Builder replica : report.getReplicasBuilderList()) {
-            saga.fenceOf(new GroupId(replica.getService(), replica.getShard()))
-                    .ifPresent(fence -> describe(fence, replica, report));
+            GroupId group = new GroupId(replica.getService(), replica.getShard());
+            saga.fenceOf(group)
+                    .ifPresent(fence -> describe(fence, replica.setComparing(saga.isComparing(group)), report));
         }
     }
 

@@ -1,12 +1,16 @@
 package larkspur.intake.orders;
 
 import com.google.protobuf.ByteString;
+import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import larkspur.events.Decision;
 import larkspur.events.Effect;
@@ -41,6 +45,7 @@ import larkspur.spi.RecoveryRules.ListedCall;
 import larkspur.spi.Subject;
 import larkspur.spi.Transaction;
 import larkspur.spi.UnreadableException;
+import larkspur.spi.v1.OutageClock;
 import larkspur.spi.v1.RecoveryFindings;
 import larkspur.spi.v1.StoredRecovery;
 import larkspur.spi.v1.Verdict;
@@ -48,6 +53,7 @@ import larkspur.spi.v1.Verdict;
 /** Intake's rules for a recovery. They take orders, bring lost ones back with their keys, and have each decided by the {@link Ruling}. */
 public final class OrderRecovery implements RecoveryRules {
     private static final int LETTERS_AT_A_TIME = 256;
+    private static final int ORDERS_AT_A_TIME = 512;
     private static final int KEY_DIGEST_DIGITS = 28;
 
     /** Which of two orders keeps a key that both have, from the worst claim to the best. */
@@ -100,7 +106,9 @@ public final class OrderRecovery implements RecoveryRules {
     private static void take(Transaction tx, OrderRef order, ListedCall call) {
         boolean forward = Stream.of(Effect.values())
                 .anyMatch(effect -> effect.operation.word().equals(call.operation()));
-        UndecidedOrders.take(tx, order, note -> note.setWentOn(note.getWentOn() || forward));
+        // A call that a step has forgotten is no news to intake, and must not pass for the trace of a replay.
+        boolean wentOn = forward && !(RecoveryRow.read(tx).getRestartsStreams() && isStored(tx, order));
+        UndecidedOrders.take(tx, order, note -> note.setWentOn(note.getWentOn() || wentOn));
         if (Stream.of(Operation.REFUND, Operation.VOID, Operation.UNBOOK)
                 .anyMatch(operation -> operation.word().equals(call.operation()))) {
             UndecidedOrders.take(tx, order, note -> note.setMayLackChanges(true));
@@ -202,6 +210,34 @@ public final class OrderRecovery implements RecoveryRules {
             // The order stays undecided, and so holds up no other.
             return false;
         }
+    }
+
+    @Override
+    public Optional<ByteString> takeUnfinished(Transaction tx, ByteString from) {
+        List<ByteString> orders = new ArrayList<>();
+        OrderLayout.ROWS.scan(
+                tx, ByteString.EMPTY, from, (key, _) -> orders.add(key) && orders.size() < ORDERS_AT_A_TIME);
+        orders.stream()
+                .map(OrderRef::new)
+                .filter(order -> !isFinished(tx, order))
+                .forEach(order -> UndecidedOrders.take(tx, order, note -> note.setStepsMayLackEvents(true)));
+        return orders.isEmpty() ? Optional.empty() : Optional.of(Bytes.next(orders.getLast()));
+    }
+
+    private static boolean isFinished(Transaction tx, OrderRef order) {
+        try {
+            return StoredOrder.get(tx, order).state().isFinished();
+        } catch (UnreadableException _) {
+            return false;
+        }
+    }
+
+    @Override
+    public Map<Integer, OutageClock> outageClocks(Transaction tx) {
+        return IntStream.range(0, Tables.OUTAGE_CLOCKS.size())
+                .boxed()
+                .collect(Collectors.toMap(
+                        step -> step, step -> Tables.OUTAGE_CLOCKS.get(step).get(tx)));
     }
 
     @Override

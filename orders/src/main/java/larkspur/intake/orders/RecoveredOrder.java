@@ -144,7 +144,7 @@ final class RecoveredOrder {
             state.replays = state.replays.atLeast(ledger.holdsMade() - 1);
             if (ledger.isCaptured() || stored.charge == Charge.CHARGED) {
                 charged(state);
-            } else if (dismissed || failed || awaitsOperator) {
+            } else if (dismissed || failed || awaitsOperator || mayLackNewToken()) {
                 failCapture(state, dismissed);
             } else {
                 dropLettersAndWish(state);
@@ -153,6 +153,14 @@ final class RecoveredOrder {
                 plans.onLatest(Effect.HOLD, Action.CAPTURE);
             }
         });
+    }
+
+    /** A replay that payment has forgotten may have replaced the card, and the former one must not be charged unasked. */
+    private boolean mayLackNewToken() {
+        return note.getStepsMayLackEvents()
+                && note.getNewPaymentToken().isEmpty()
+                && stored.charge == Charge.CHARGING
+                && History.has(stored, Outcome.CAPTURE_FAILED);
     }
 
     private void charged(OrderState state) {

@@ -1,6 +1,7 @@
 package larkspur.intake.orders;
 
 import java.util.List;
+import java.util.Optional;
 import larkspur.events.OrderRef;
 import larkspur.events.PackedBasket;
 import larkspur.intake.recovery.UndecidedOrders;
@@ -8,9 +9,11 @@ import larkspur.intake.recovery.Versions;
 import larkspur.intake.v1.Charge;
 import larkspur.intake.v1.Hold;
 import larkspur.intake.v1.Order;
+import larkspur.intake.v1.OrderSearch;
 import larkspur.intake.v1.RecoveryNote;
 import larkspur.intake.v1.Refusal;
 import larkspur.intake.v1.Reply;
+import larkspur.intake.v1.Request;
 import larkspur.intake.v1.Status;
 import larkspur.spi.Transaction;
 
@@ -44,6 +47,22 @@ public final class Withholding {
             withheld |= !isBeyondDoubt(tx, order) && holdsUp(tx, refOf(order));
         }
         return withheld ? Storefront.refuse(Refusal.NOT_RECONCILED) : reply;
+    }
+
+    /** A list or an export denies every order that it leaves out. */
+    public static Optional<Reply> insteadOfDenial(Request request, Reply reply) {
+        OrderSearch search = request.getSearch();
+        boolean foundNowhere = search.hasStamp()
+                && reply.getOrders().getOrdersCount() == 0
+                && reply.getSearchedTo().equals(OrderKeys.startOf(search.getEndBucket()));
+        return isNotFound(reply) || request.hasList() || search.hasSpan() || foundNowhere
+                ? Optional.of(Storefront.refuse(Refusal.NOT_RECONCILED).build())
+                : Optional.empty();
+    }
+
+    /** That refusal is also what a reply without one gives. */
+    private static boolean isNotFound(Reply reply) {
+        return reply.hasRefusal() && reply.getRefusal() == Refusal.NOT_FOUND;
     }
 
     static boolean holdsUp(Transaction tx, OrderRef order) {

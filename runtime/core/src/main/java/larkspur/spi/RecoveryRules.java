@@ -2,8 +2,10 @@ package larkspur.spi;
 
 import com.google.protobuf.ByteString;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import larkspur.spi.v1.OutageClock;
 import larkspur.spi.v1.Verdict;
 
 /**
@@ -36,6 +38,12 @@ public interface RecoveryRules extends Recoverable {
      * @param doubted whether to take them. Otherwise the providers' lists have shown that nothing has happened to them
      */
     Optional<ByteString> takeParked(Transaction tx, ByteString from, boolean doubted);
+
+    /** Takes some of the subjects that are not finished, since another service may have forgotten them, and returns where to go on. */
+    Optional<ByteString> takeUnfinished(Transaction tx, ByteString from);
+
+    /** The other services' outage clocks as they were last heard, by service number. */
+    Map<Integer, OutageClock> outageClocks(Transaction tx);
 
     /** No subject so far has a higher stamp. Only these subjects can have calls from before a change of the providers' regions. */
     long lastStamp(Transaction tx);

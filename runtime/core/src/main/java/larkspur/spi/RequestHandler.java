@@ -75,6 +75,14 @@ public interface RequestHandler<Q extends MessageLite, R extends MessageLite> ex
         return false;
     }
 
+    /**
+     * If the reply says that something does not exist, or passes for all that does: one that decides nothing. It is sent instead while the
+     * store may be an old copy.
+     */
+    default Optional<R> insteadOfDenial(Q request, R reply) {
+        return Optional.empty();
+    }
+
     /** Whether a closed shard serves it, as it must a request to recover. Any other is answered as unavailable. */
     default boolean isServedWhileClosed(Q request) {
         return false;

@@ -2,6 +2,7 @@ package larkspur.directory;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
@@ -29,6 +30,8 @@ import larkspur.replication.Stores;
 import larkspur.replication.v1.LogPosition;
 import larkspur.storage.Worker;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * One node's part in the directory. It keeps the node's map, on disk too, and has the node hold the replicas that the map gives
@@ -36,6 +39,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Directory {
     public static final GroupId GROUP = new GroupId("directory", 0);
+
+    private static final Logger LOG = LoggerFactory.getLogger(Directory.class);
+    private static final Duration BETWEEN_WARNINGS = Duration.ofSeconds(15);
 
     /** How a command ended. */
     public sealed interface Outcome {}
@@ -104,6 +110,9 @@ public final class Directory {
         this.saver = new MapSaver(self.disk(), clusterMap, stores.newWorker("map"));
         this.planner = stores.newWorker("planner");
         this.restores = new RestoreCount(self.disk());
+        if (restores.wasMarked()) {
+            stores.noteRestored();
+        }
         this.disputes = new Disputes(self, clusterMap, heartbeatSender::ask, () -> settingsListener.run());
         this.catchUp = new MapCatchUp(self, clusterMap, heartbeatSender, stores, () -> settingsListener.run());
     }
@@ -133,6 +142,7 @@ public final class Directory {
         self.network().listen(Network.Topic.DIRECTORY, this::receive);
         heartbeatSender.start();
         catchUp.start();
+        self.loop().schedule(BETWEEN_WARNINGS, this::warnOfOldFolders);
     }
 
     /** Sets the one listener that hears, in sentences, that this node's folder or release does not suit the cluster in use. It must end the process. */
@@ -181,7 +191,24 @@ public final class Directory {
 
     /** Why this node lacks replicas that it should hold, or can't know that it doesn't. */
     public Optional<String> doubt() {
-        return inquiry.doubt().or(this::doubtOffHold);
+        return inquiry.doubt().or(this::doubtOfFolders).or(this::doubtOffHold);
+    }
+
+    private Optional<String> doubtOfFolders() {
+        return Optional.of(stores.nodesOnOldFolders())
+                .filter(nodes -> !nodes.isEmpty())
+                .map(
+                        nodes -> "Nodes " + nodes
+                                + " are on older folders than they last ran on, so their shards may lack orders, and don't start."
+                                + " Stop the nodes, and mount their disks. If these folders are the ones to keep, mark each with `larkspur restore --data-dir`.");
+    }
+
+    /** Replicas can come to wait for old folders at any time, as their last peer starts. */
+    private void warnOfOldFolders() {
+        doubtOfFolders().ifPresent(LOG::error);
+        if (stores.status().stream().anyMatch(replica -> !replica.ready())) {
+            self.loop().schedule(BETWEEN_WARNINGS, this::warnOfOldFolders);
+        }
     }
 
     private Optional<String> doubtOffHold() {

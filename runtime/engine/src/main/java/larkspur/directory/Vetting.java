@@ -186,7 +186,7 @@ final class Vetting {
         }
         // Two restores of one state can have one id. If this node has run in the other's history, that is the earlier
         // restore's.
-        if (!other.hasConfirmedMillis()
+        if (!hasBeenLedSinceThisStart(other)
                 && clusterMap.isJustRestored()
                 && news.getSeatsList().stream().anyMatch(seat -> seat.getNode() == self && seat.getDeclared())) {
             if (refused.add(node)) {
@@ -212,6 +212,13 @@ final class Vetting {
         }
         return contradicting(news).findAny().isEmpty()
                 && (holder || loop.nanoTime() - startedNanos > PATIENCE.toNanos());
+    }
+
+    /** A node that has run on through its peers' restore is still confirmed, and for a moment still believes that it is led. */
+    private boolean hasBeenLedSinceThisStart(Stamp other) {
+        Duration up = Duration.ofNanos(loop.nanoTime() - startedNanos);
+        return other.hasConfirmedMillis()
+                && (other.getConfirmedMillis() <= up.toMillis() || (other.getLed() && up.compareTo(recently()) > 0));
     }
 
     private static boolean holdsAnything(int node, Stream<GroupPlacement> groupPlacements) {

@@ -149,6 +149,11 @@ public final class Saga {
         return led(group).map(GroupRuntime::fence);
     }
 
+    /** See {@link larkspur.engine.messaging.SiblingGroups#isComparing}. */
+    public boolean isComparing(GroupId group) {
+        return led(group).filter(runtime -> runtime.siblings.isComparing()).isPresent();
+    }
+
     /** Has a group that this node leads look whether the map asks it to split, and returns what that waits for, or "". */
     public String promptSplit(GroupId group) {
         return led(group)

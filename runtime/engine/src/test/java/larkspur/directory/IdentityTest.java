@@ -288,7 +288,6 @@ class IdentityTest {
 
     /** Each node has once started before its mount, and was rebuilt under the mount point. */
     @Test
-    @ExpectedToFail(value = "Those folders pass for a backup that was restored", withExceptions = KnownFailure.class)
     void aTrioDoesNotServeFromFoldersThatLieUnderItsMountPoints() {
         Town town = new Town(1, 3);
         Map<Integer, SimulatedDisk> hidden = new TreeMap<>();
@@ -307,7 +306,46 @@ class IdentityTest {
         town.restore(hidden);
         FOUNDERS.forEach(town.cluster::start);
         town.run(60);
-        KnownFailure.of(() -> assertNoneTakesPart(town, List.of(0, 1)));
+        assertNoneTakesPart(town, List.of(0, 1));
+    }
+
+    /** Returns the true folders. Nodes 0 and 1 are on those of an earlier start, or node 1 on an empty one. */
+    private static Map<Integer, SimulatedDisk> startTwoOnOldFolders(Town town, boolean oneIsEmpty) {
+        town.run(5);
+        Map<Integer, SimulatedDisk> old = town.backUp(0, 1);
+        cutPower(town);
+        FOUNDERS.forEach(town.cluster::kill);
+        Map<Integer, SimulatedDisk> mounted = town.backUp(0, 1);
+        town.restore(old);
+        if (oneIsEmpty) {
+            town.destroy(1);
+        }
+        for (int start = 0; start < 2; start++) {
+            FOUNDERS.forEach(town.cluster::start);
+            town.run(60);
+            assertNoneTakesPart(town, FOUNDERS);
+            assertThat(town.directory(2).doubt()).get().asString().contains("Nodes [0, 1] are on older folders");
+            FOUNDERS.forEach(town.cluster::kill);
+        }
+        return mounted;
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void twoOldFoldersServeNothingUntilTheirDisksAreMounted(boolean oneIsEmpty) {
+        Town town = new Town(1, 3);
+        town.restore(startTwoOnOldFolders(town, oneIsEmpty));
+        FOUNDERS.forEach(town.cluster::start);
+        town.awaitSettledOn(0, 1, 2);
+    }
+
+    @Test
+    void twoOldFoldersServeNothingUntilAnOperatorMarksThem() {
+        Town town = new Town(1, 3);
+        startTwoOnOldFolders(town, false).keySet().forEach(node -> RestoreCount.mark(town.cluster.disk(node)));
+        FOUNDERS.forEach(town.cluster::start);
+        town.awaitSettledOn(0, 1, 2);
+        cutPower(town);
     }
 
     @Test

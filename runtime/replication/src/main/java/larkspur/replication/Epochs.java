@@ -36,7 +36,26 @@ final class Epochs {
     }
 
     static long latest(SharedLog log, String store, int node) {
-        GroupLog record = recordOf(log, store, node);
+        return epochIn(recordOf(log, store, node));
+    }
+
+    /** The latest epoch in which the node is known to have passed its gate. A start that never did can have forgotten nothing. */
+    long tookPartIn(int node) {
+        return epochIn(partRecordOf(node));
+    }
+
+    void noteTakingPart(int node) {
+        long epoch = latest(node);
+        if (epoch > tookPartIn(node)) {
+            partRecordOf(node).vote(countOf(epoch), (int) epoch);
+        }
+    }
+
+    private GroupLog partRecordOf(int node) {
+        return recordOf(log, group.name() + "@", node);
+    }
+
+    private static long epochIn(GroupLog record) {
         return record.term() == 0 ? NONE : epoch(record.term(), record.votedFor());
     }
 

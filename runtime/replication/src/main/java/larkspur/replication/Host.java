@@ -39,6 +39,9 @@ final class Host {
 
     boolean gatesHeld;
 
+    /** See {@link Stores#noteRestored}. */
+    boolean restored;
+
     private final List<Worker> readers;
     private int lastReader;
     private int replicas;

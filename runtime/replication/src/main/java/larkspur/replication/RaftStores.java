@@ -287,6 +287,20 @@ public final class RaftStores implements Stores {
     }
 
     @Override
+    public void noteRestored() {
+        host.restored = true;
+    }
+
+    @Override
+    public List<Integer> nodesOnOldFolders() {
+        return replicas.values().stream()
+                .flatMap(replica -> replica.gate().oldMajority().stream())
+                .distinct()
+                .sorted()
+                .toList();
+    }
+
+    @Override
     public List<Integer> forgetfulPeers(IntPredicate remembers) {
         return replicas.values().stream()
                 .flatMap(replica -> replica.gate().forgetfulPeers(remembers))

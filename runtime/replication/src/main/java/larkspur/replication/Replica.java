@@ -153,7 +153,8 @@ final class Replica {
                 host.machine.random(),
                 this::send,
                 this::forgetAcknowledgements,
-                newborn);
+                newborn,
+                host.restored);
     }
 
     private void forgetAcknowledgements(int node) {

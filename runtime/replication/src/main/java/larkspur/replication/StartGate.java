@@ -40,6 +40,8 @@ import larkspur.storage.Position;
  * <p>Another process may claim the same node's number, before or after this one started. Each gate therefore has an
  * {@link Epochs epoch}. A peer that knows of a later one gives this gate no ticket and takes none from it, and the replica must
  * then pass a new gate. The rules are checked in tests/models/.
+ *
+ * <p>All this makes up for one old disk. The gate stays shut if the answers show a majority of {@link OldFolders}.
  */
 final class StartGate {
     private static final long NO_TICKET = 0;
@@ -80,6 +82,7 @@ final class StartGate {
     private final long life;
     private final long epoch;
     private final boolean newborn;
+    private final OldFolders oldFolders = new OldFolders();
     private int highestTerm;
 
     /** The latest entry that this replica or any peer held when it opened. */
@@ -102,6 +105,7 @@ final class StartGate {
      * @param onPeerRestart told of a peer that may have restarted, so that nothing that it acknowledged counts any longer
      * @param newborn this process was a member of the group's parent before the group was forked from it. No earlier process can then have
      *     taken part in the group, so the gate waits for nobody
+     * @param restored an operator has marked this folder as a copy, and so knows that it is old
      */
     StartGate(
             Group group,
@@ -111,7 +115,8 @@ final class StartGate {
             RandomGenerator random,
             BiConsumer<Integer, Envelope.Builder> send,
             IntConsumer onPeerRestart,
-            boolean newborn) {
+            boolean newborn,
+            boolean restored) {
         this.newborn = newborn;
         this.group = group;
         this.log = log;
@@ -122,6 +127,9 @@ final class StartGate {
         this.onPeerRestart = onPeerRestart;
         this.life = random.nextLong();
         this.epoch = newborn ? epochs.takeFirst() : epochs.takeNext(random);
+        if (restored) {
+            epochs.noteTakingPart(group.self());
+        }
     }
 
     /** Asks the peers whose ticket this replica lacks, and those that it depends on. */
@@ -149,12 +157,16 @@ final class StartGate {
     private void ask(int node) {
         send.accept(
                 node,
-                Envelope.newBuilder().setAsk(Ask.newBuilder().setLife(life).setEpoch(epoch)));
+                Envelope.newBuilder()
+                        .setAsk(Ask.newBuilder().setLife(life).setEpoch(epoch).setTakesPart(open)));
     }
 
     void answer(int from, Ask ask) {
         if (!admitEpoch(from, ask.getEpoch())) {
             return;
+        }
+        if (ask.getTakesPart()) {
+            epochs.noteTakingPart(from);
         }
         Peer peer = peer(from);
         if (peer.ticketGiven == NO_TICKET || peer.life != ask.getLife()) {
@@ -168,6 +180,7 @@ final class StartGate {
                 .setLife(ask.getLife())
                 .setEpoch(epoch)
                 .addAllEpochs(epochsOfMembers())
+                .addAllTookPart(account())
                 .setTicket(peer.ticketGiven)
                 .setTerm(log.term())
                 .setLast(Positions.write(log.last()))
@@ -213,6 +226,22 @@ final class StartGate {
                 .toList();
     }
 
+    private List<NodeEpoch> account() {
+        return Stream.concat(Stream.of(group.self()), required().stream())
+                .map(node -> nodeEpoch(node, epochs.tookPartIn(node)))
+                .toList();
+    }
+
+    /** The majority of old disks for which the gate stays shut, if it does. */
+    List<Integer> oldMajority() {
+        if (open || newborn || !waitingFor().isEmpty()) {
+            return List.of();
+        }
+        oldFolders.hear(group.self(), account(), log.lastIndex() == 0);
+        gone.forEach(node -> oldFolders.hear(node, List.of(), true));
+        return oldFolders.majorityAmong(group.roster().committed().getVotersList());
+    }
+
     private static NodeEpoch nodeEpoch(int node, long epoch) {
         return NodeEpoch.newBuilder().setNode(node).setEpoch(epoch).build();
     }
@@ -246,6 +275,7 @@ final class StartGate {
         peer.stayedUp = votes && answer.getStayedUp() && (peer.stayedUp || !peer.answered);
         peer.answered = true;
         peer.epochs = answer.getEpochsList();
+        oldFolders.hear(from, answer.getTookPartList(), answer.getLast().getIndex() == 0);
         peer.members = answer.getEffective();
         peer.committedIndex = answer.getCommittedIndex();
         group.roster().learn(answer.getCommitted());
@@ -261,10 +291,11 @@ final class StartGate {
 
     /** Returns true once, when every peer has answered. Raft may then start. */
     boolean tryOpen() {
-        if (open || !waitingFor().isEmpty()) {
+        if (open || !waitingFor().isEmpty() || !oldMajority().isEmpty()) {
             return false;
         }
         open = true;
+        epochs.noteTakingPart(group.self());
         witnesses = newborn ? List.of() : List.copyOf(required());
         latestAtOpening = floor().reaches(log.last()) ? floor() : log.last();
         int term = Math.max(highestTerm, Math.max(log.term(), log.last().term()));
@@ -274,6 +305,8 @@ final class StartGate {
         int openedInTerm = Math.max(term, floor().term()) + (deposes ? 1 : 0);
         firstLiveTerm = Math.min(firstLiveTerm, openedInTerm + 1);
         log.vote(Math.max(openedInTerm, termAfterLeap()), group.self());
+        // Two followers exchange nothing else that would show each that the other has taken part.
+        witnesses.forEach(this::ask);
         return true;
     }
 

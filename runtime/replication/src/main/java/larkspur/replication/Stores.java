@@ -44,6 +44,12 @@ public interface Stores {
     /** While they are held, replicas that have just started answer their peers, but take no part. */
     void holdGates(boolean held);
 
+    /** An operator has marked this folder as a copy, so it does not count among {@link #nodesOnOldFolders}. Call it before any replica opens. */
+    void noteRestored();
+
+    /** The nodes whose folders are known to have gone back, where they are a majority of a group that therefore does not start. */
+    List<Integer> nodesOnOldFolders();
+
     /**
      * For a node that has lost its disk: the peers with which it may have gone on in a group and left a third node behind, and
      * that may have forgotten so too. It goes by what the start gates have heard, which may be later than any map.

@@ -43,6 +43,16 @@ public abstract class TappedStores implements Stores {
     }
 
     @Override
+    public void noteRestored() {
+        real.noteRestored();
+    }
+
+    @Override
+    public List<Integer> nodesOnOldFolders() {
+        return real.nodesOnOldFolders();
+    }
+
+    @Override
     public List<Integer> forgetfulPeers(IntPredicate remembers) {
         return real.forgetfulPeers(remembers);
     }

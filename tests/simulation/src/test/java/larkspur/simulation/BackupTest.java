@@ -477,9 +477,6 @@ class BackupTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "The two restores have one id, and only a starting peer's map is checked",
-            withExceptions = KnownFailure.class)
     void aNodeThatRunsOnThroughASecondRestoreIsKeptOut() throws IOException {
         Shop shop = new Shop(new World(1, ONE_SHARD, Plant.NONE));
         Fleet fleet = shop.world.fleet;
@@ -503,7 +500,7 @@ class BackupTest {
 
         int status = shop.readOnce(later).getHttpStatus();
         assertThat(status).isIn(200, 503);
-        KnownFailure.of(() -> assertThat(status).as("before any recovery").isEqualTo(503));
+        assertThat(status).as("before any recovery").isEqualTo(503);
     }
 
     static Restore.Choice before(Shop shop, Restore.DamageHandler onDamage) {

@@ -18,7 +18,6 @@ import larkspur.load.v1.SeenOrder;
 import larkspur.platform.Loop;
 import larkspur.simulators.Provider;
 import larkspur.spi.v1.RecoveryReport;
-import larkspur.testkit.KnownFailure;
 import larkspur.testkit.SimulatedCluster;
 import larkspur.transport.HttpClient;
 import org.junit.jupiter.api.Test;
@@ -27,7 +26,6 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What {@code recover} brings back that no backup holds, and when a shard needs it. */
 class RecoveryTest {
@@ -387,7 +385,6 @@ class RecoveryTest {
     }
 
     @Test
-    @ExpectedToFail(value = "The only remedy sets intake's folders aside too", withExceptions = KnownFailure.class)
     void anOrderThatIsAcceptedWhileOneServiceIsRolledBackOutlastsTheRemedy() {
         int status = Shop.outcome(apart("payment"), Plant.NONE, shop -> {
             Backups.Copy copy = shop.world.backups.take();
@@ -408,7 +405,7 @@ class RecoveryTest {
         });
 
         assertThat(status).isIn(200, 404);
-        KnownFailure.of(() -> assertThat(status).isEqualTo(200));
+        assertThat(status).isEqualTo(200);
     }
 
     @Test
@@ -592,7 +589,7 @@ class RecoveryTest {
                 .orElseThrow();
     }
 
-    private static Plan apart(String service) {
+    static Plan apart(String service) {
         Map<String, List<Integer>> nodes = Plan.SERVICES.stream()
                 .collect(Collectors.toMap(each -> each, each -> each.equals(service) ? ALONE : OTHERS));
         return Plan.scripted(

@@ -19,6 +19,7 @@ import larkspur.spi.Caller;
 import larkspur.spi.RecordReader;
 import larkspur.spi.Subject;
 import larkspur.spi.WorkTable;
+import larkspur.spi.v1.OutageClock;
 import org.jspecify.annotations.Nullable;
 
 /** Decides when a store's calls are made: it queues them, lets them through the gate, and gives up those that have waited too long. */
@@ -203,6 +204,10 @@ public final class Dispatcher {
     /** Takes the place of {@link #upkeep} while the group is not working. */
     public void standStill() {
         outage.standStill();
+    }
+
+    public void catchUpWith(OutageClock heard) {
+        outage.catchUpWith(heard);
     }
 
     public void deposed() {

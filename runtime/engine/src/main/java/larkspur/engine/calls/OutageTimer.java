@@ -89,6 +89,14 @@ final class OutageTimer {
         originSet = false;
     }
 
+    /** Takes a reading that the store has told of and then forgotten, since its listeners pass over any earlier one. No call may be waiting. */
+    void catchUpWith(OutageClock heard) {
+        if (heard.getChanges() > clock.getChanges() || heard.getDownMillis() > clock.getDownMillis()) {
+            clock = heard;
+            CLOCK.put(store.rows(), ByteString.EMPTY, clock);
+        }
+    }
+
     void tick() {
         boolean down = inherited || circuit.isDown();
         // The blame stays where it was once the outage is over, and while it is only inherited.

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 import larkspur.engine.v1.StoredFence;
 import larkspur.platform.Loop;
@@ -63,6 +64,7 @@ public final class GroupFence {
     private boolean upgrading;
     private SiblingState siblings = SiblingState.NONE;
     private long siblingFailedNanos;
+    private BooleanSupplier backupVouches = () -> true;
 
     /**
      * Call it before anything else writes in this term.
@@ -91,6 +93,7 @@ public final class GroupFence {
                 .setLineage(lineage.id())
                 .setFence(new Fence(hasData ? 1 : 0, hasData ? 2 : 1, random.nextLong()).text())
                 .setUpgrading(hasData)
+                .setUnvouched(hasData)
                 .build());
         this.inheritedIndex = store.lastWrite().getIndex();
         ForkedFence.undividedHalf(store, id, foundedShards).ifPresent(this::finishSplit);
@@ -107,6 +110,7 @@ public final class GroupFence {
             // Replicas that have run since they forked the group are no old copy, so no request waits to be shown that.
             row = FenceRow.afterColdStart(row).toBuilder()
                     .setRequestsReleased(store.isBirth())
+                    .setUnvouched(row.getUnvouched() || !store.isBirth())
                     .build();
             draw(fence.timeline());
         }
@@ -323,7 +327,21 @@ public final class GroupFence {
         return (siblings.paused() || siblings.fences() == SiblingState.Fences.AWAITED) && isOpen() && hasJustBegun();
     }
 
-    private boolean hasJustBegun() {
+    /**
+     * Whether every witness has answered since the last cold start, and knew of nothing that the group lacks. Until then the group may be
+     * an old copy, and can't know that a subject does not exist.
+     */
+    public boolean isVouchedFor() {
+        return !row.getUnvouched() || (holdsAll && isOpen() && !siblings.paused() && backupVouches.getAsBoolean());
+    }
+
+    /** Makes the backup's store a witness. Call it before the group serves a request. */
+    public void awaitBackup(BooleanSupplier vouches) {
+        backupVouches = vouches;
+    }
+
+    /** Whether the witnesses' first answers in this term may still be on their way. */
+    public boolean hasJustBegun() {
         return loop.nanoTime() - beganNanos < REQUESTS_WAIT.toNanos();
     }
 
@@ -370,6 +388,7 @@ public final class GroupFence {
                 .clearClosedReason()
                 .clearClaims()
                 .clearRestored()
+                .clearUnvouched()
                 .clearListedRegions()
                 .addAllListedRegions(list.toStore())
                 .setMovedThrough(Math.max(movedThrough, row.getMovedThrough()));
@@ -391,6 +410,9 @@ public final class GroupFence {
     /** Call it several times a second. */
     public void upkeep() {
         closeIfMarked();
+        if (row.getUnvouched() && isVouchedFor()) {
+            save(row.toBuilder().clearUnvouched());
+        }
         if ((!holdsAll || siblings.paused()) && !row.getRequestsReleased() && isOpen() && !hasJustBegun()) {
             save(row.toBuilder().setRequestsReleased(true));
         }

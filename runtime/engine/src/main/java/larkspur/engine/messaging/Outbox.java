@@ -1,5 +1,6 @@
 package larkspur.engine.messaging;
 
+import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -159,6 +160,14 @@ public final class Outbox {
         }
     }
 
+    /** Drops all batches, whose work a recovery has taken, and numbers the next one after any that a subscriber may have had. */
+    void restartAfter(long highestMark) {
+        BATCHES.deleteAll(store.rows(), ByteString.EMPTY);
+        header.emptyOutboxAt(Math.max(last(), highestMark));
+        committed = last();
+        relays.forEach(Relay::restart);
+    }
+
     long last() {
         return header.lastBatch();
     }
@@ -198,7 +207,7 @@ public final class Outbox {
         }
         BATCHES.insert(store.rows(), Bytes.of(sequence), batchOf(sequence, events));
         store.whenCommitted(() -> {
-            committed = sequence;
+            committed = Math.max(committed, sequence);
             offer(sequence, events);
         });
     }

@@ -83,6 +83,18 @@ public final class Relay {
         }
     }
 
+    /** The outbox has been emptied. */
+    void restart() {
+        goBackTo(outbox.last());
+    }
+
+    private void goBackTo(long batch) {
+        cursor = batch;
+        unacknowledged.clear();
+        unacknowledgedBytes = 0;
+        turnedDown = false;
+    }
+
     StoreId subscriber() {
         return subscriber;
     }
@@ -94,6 +106,10 @@ public final class Relay {
         }
         if (receipt.getMark() > outbox.last()) {
             // Only a deposed leader hears of a batch that it has not made.
+            return;
+        }
+        if (receipt.hasTimeline() && receipt.getTimeline() < store.header().recoveredIn()) {
+            // The subscriber may have forgotten that mark since, and would then turn down every later batch.
             return;
         }
         // Even the receipt of a repeat shows that the link is working through what was sent.
@@ -126,10 +142,7 @@ public final class Relay {
                 creditBytes = 1;
                 firstHop = ways.get((ways.indexOf(firstHop) + 1) % ways.size());
             }
-            cursor = settled();
-            unacknowledged.clear();
-            unacknowledgedBytes = 0;
-            turnedDown = false;
+            goBackTo(settled());
         }
         catchUp();
     }

@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import larkspur.engine.fence.GroupFence;
 import larkspur.engine.fence.RegionFence;
 import larkspur.engine.fence.SiblingState;
@@ -14,6 +15,7 @@ import larkspur.engine.transactions.StoreId;
 import larkspur.engine.transactions.TableByte;
 import larkspur.engine.v1.GroupStatement;
 import larkspur.engine.v1.SagaMessage;
+import larkspur.spi.RecoveryRules;
 
 /**
  * Ties together the Raft groups of a shard whose services have groups of their own.
@@ -74,9 +76,54 @@ public final class SiblingGroups {
         return heard.size() == siblings.size();
     }
 
-    /** Whether the group is older than another, which no recovery can mend. */
+    /** Whether the group is older than another. */
     public boolean hasForgottenEvents() {
         return stores.stream().anyMatch(this::hasForgotten);
+    }
+
+    /** Whether a recovery can plan all of the group's work anew. It needs the state of the service that has the rules for that. */
+    public boolean isReplaceable() {
+        return !fence.isUpgrading()
+                && stores.stream()
+                        .allMatch(store -> !store.header().hasLostEvents()
+                                && store.service()
+                                        .recovery()
+                                        .filter(service -> !(service instanceof RecoveryRules))
+                                        .isPresent());
+    }
+
+    /** Whether all others have spoken since this timeline's recovery stopped them, so that their marks are final. */
+    public boolean haveAllStopped() {
+        return hasHeardAll()
+                && heard.values().stream()
+                        .allMatch(other -> other.getTimeline() == fence.fence().timeline());
+    }
+
+    /** Makes the group's streams go on from where the others have them. A recovery must have taken all work that they carried. */
+    public void rejoin(Function<ServiceStore, Outbox> outboxOf) {
+        List<GroupStatement.Store> others = heard.values().stream()
+                .flatMap(statement -> statement.getStoresList().stream())
+                .toList();
+        for (ServiceStore own : stores) {
+            Header header = own.header();
+            long highestMark = 0;
+            for (GroupStatement.Store other : others) {
+                highestMark = Math.max(highestMark, other.getInboxMarks(own.number()));
+                header.mark(
+                        other.getNumber(),
+                        Math.max(header.markOf(other.getNumber()), other.getAcknowledged(own.number())));
+            }
+            if (highestMark > header.lastBatchHandedOut()) {
+                outboxOf.apply(own).restartAfter(highestMark);
+            }
+        }
+        noteChecked();
+    }
+
+    /** Whether the term has just begun, and the shard may be about to close for what this group finds, or has yet to tell the others. */
+    public boolean isComparing() {
+        boolean allKnow = hasHeardAll() && heard.values().stream().allMatch(GroupStatement::getKnowsOfClosing);
+        return fence.hasJustBegun() && (fence.ownClosedReason().isEmpty() ? awaitsCheck : !allKnow);
     }
 
     private boolean hasForgotten(ServiceStore own) {
@@ -89,9 +136,18 @@ public final class SiblingGroups {
     }
 
     private void closeFor(ServiceStore store) {
-        fence.close(store.id().service()
-                + " has forgotten events that it exchanged with the shard's other services. Its folders"
-                + " are older than theirs, so every node must be restored from one backup");
+        fence.close(
+                store.id().service()
+                        + " has forgotten events that it exchanged with the shard's other services. Its folders"
+                        + " are older than theirs, so mount the right ones, or run 'larkspur recover'. Only if that refuses, every node must be restored from one backup");
+    }
+
+    private void noteChecked() {
+        stores.forEach(store -> store.header().noteChecked());
+        first.whenCommitted(() -> {
+            awaitsCheck = false;
+            judge();
+        });
     }
 
     private void judge() {
@@ -99,11 +155,7 @@ public final class SiblingGroups {
                 stores.stream().filter(this::hasForgotten).toList();
         forgetful.forEach(this::closeFor);
         if (isUnchecked() && forgetful.isEmpty() && hasHeardAll()) {
-            stores.forEach(store -> store.header().noteChecked());
-            first.whenCommitted(() -> {
-                awaitsCheck = false;
-                judge();
-            });
+            noteChecked();
         }
         // A statement of an earlier timeline is from before the recovery that has opened this group.
         String closedReason = heard.values().stream()
@@ -170,6 +222,7 @@ public final class SiblingGroups {
                 .setFenced(!isUnchecked() && fence.regions().stream().allMatch(RegionFence::isHeld))
                 .setFenceFailing(fence.regions().stream()
                         .anyMatch(region -> region.lastFailed().isPresent()))
+                .setKnowsOfClosing(!fence.isOpen())
                 .setWantsAnswer(wantsAnswer);
         for (ServiceStore store : stores) {
             GroupStatement.Store.Builder part = statement.addStoresBuilder().setNumber(store.number());

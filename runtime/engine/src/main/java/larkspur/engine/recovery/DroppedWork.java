@@ -8,7 +8,9 @@ import java.util.Optional;
 import larkspur.engine.calls.Dispatcher;
 import larkspur.engine.messaging.Inbox;
 import larkspur.engine.messaging.Outbox;
+import larkspur.engine.transactions.ParkedMessages;
 import larkspur.engine.transactions.ServiceStore;
+import larkspur.spi.Bytes;
 import larkspur.spi.Message;
 import larkspur.spi.Recoverable;
 import larkspur.spi.Rows;
@@ -28,9 +30,12 @@ public final class DroppedWork {
     private final List<Part> parts;
     private final Rows rows;
     private final List<Sweep> sweeps = new ArrayList<>();
+    private final boolean keepsAll;
     private boolean begun;
 
-    DroppedWork(List<Part> parts) {
+    /** @param keepsAll whether to keep every subject that a service has not finished with, though it has no work outstanding */
+    DroppedWork(List<Part> parts, boolean keepsAll) {
+        this.keepsAll = keepsAll;
         this.parts = parts;
         this.rows = parts.getFirst().store.rows();
     }
@@ -96,6 +101,8 @@ public final class DroppedWork {
         private final long lastBatch;
         private long batch;
         private Optional<ByteString> nextFailed = Optional.of(ByteString.EMPTY);
+        private final List<Table<?>> unread = new ArrayList<>();
+        private ByteString nextSubject = ByteString.EMPTY;
 
         Sweep(Part part, Recoverable service, int timeline) {
             this.part = part;
@@ -103,6 +110,26 @@ public final class DroppedWork {
             this.lastTask = part.store.header().lastTask();
             this.lastBatch = part.store.header().lastBatch();
             part.store.header().supersede(timeline);
+            if (keepsAll) {
+                unread.addAll(service.unfinishedSubjects());
+                unread.add(ParkedMessages.WORK.table());
+            }
+        }
+
+        private void keepSomeUnfinished() {
+            List<ByteString> subjects = new ArrayList<>();
+            unread.getFirst()
+                    .encoded()
+                    .scan(
+                            part.store.rows(),
+                            ByteString.EMPTY,
+                            nextSubject,
+                            (key, _) -> subjects.add(key) && subjects.size() < AT_A_TIME);
+            subjects.forEach(DroppedWork.this::keep);
+            if (subjects.isEmpty()) {
+                unread.removeFirst();
+            }
+            nextSubject = subjects.isEmpty() ? ByteString.EMPTY : Bytes.next(subjects.getLast());
         }
 
         private void drop(Message event) {
@@ -122,6 +149,10 @@ public final class DroppedWork {
                     undelivered.forEach(this::drop);
                     events += undelivered.size();
                 }
+                return true;
+            }
+            if (!unread.isEmpty()) {
+                keepSomeUnfinished();
                 return true;
             }
             if (nextFailed.isPresent()) {

@@ -68,7 +68,8 @@ final class Fencing {
     private void describe() {
         run.askAll(RecoveryRequest.newBuilder(), replies -> {
             groups = replies;
-            if (groups.stream().anyMatch(RecoveryReply::getForgotEvents)) {
+            if (groups.stream()
+                    .anyMatch(group -> group.getForgotEvents() && !(group.getReplaceable() && isAtVersion5()))) {
                 run.finish(
                         Phase.NEEDS_WHOLE_RESTORE,
                         "one service's folders are older than another's, so every node must be restored from one backup");
@@ -95,7 +96,7 @@ final class Fencing {
 
     private void leaveOpen() {
         // A leader may have opened the shard and lost its term before it said so.
-        run.changeRow(row -> row.clearUnfinishedSince().clearDoubtsAll());
+        run.changeRow(row -> row.clearUnfinishedSince().clearDoubtsAll().clearRestartsStreams());
         run.finish(run.row().getUpgrading() ? Phase.UPGRADING : Phase.OPEN, "");
     }
 
@@ -146,7 +147,7 @@ final class Fencing {
         return groups.stream().anyMatch(RecoveryReply::getRestored) && hasMoved(surveys);
     }
 
-    private boolean canKeepFormerRegions() {
+    private boolean isAtVersion5() {
         return run.store.world().clusterVersion().getAsInt() >= Releases.VERSION_5;
     }
 
@@ -230,7 +231,7 @@ final class Fencing {
                     "since its data was written it has called a region that payment-url and warehouse-url don't lead to, or that has lost its fences."
                             + " Orders that only that region knows would be charged again. List every region that the cluster has had since");
         } else if (isRestoredAcrossAMove(first)
-                && !canKeepFormerRegions()
+                && !isAtVersion5()
                 && !run.row().getAsked().getForgetLostOrders()) {
             run.finish(
                     Phase.NEEDS_FORGET_LOST_ORDERS,
@@ -294,12 +295,17 @@ final class Fencing {
             // Once the new fence stands, a run that starts over could no longer tell.
             run.changeRow(row -> row.setDoubtsAll(true));
         }
+        if (groups.stream().anyMatch(RecoveryReply::getForgotEvents)) {
+            run.changeRow(row -> row.setRestartsStreams(true).setDoubtsAll(true));
+        }
         boolean moved = hasMoved(surveys);
         List<Survey> used = surveys.stream()
                 .filter(survey -> isCalled(survey.region()) || !survey.names().isEmpty())
                 .toList();
-        RecoveryRequest.Builder request = RecoveryRequest.newBuilder().setRaiseTo(timeline);
-        if (moved && canKeepFormerRegions()) {
+        RecoveryRequest.Builder request = RecoveryRequest.newBuilder()
+                .setRaiseTo(timeline)
+                .setRestartStreams(run.row().getRestartsStreams());
+        if (moved && isAtVersion5()) {
             used.forEach(survey -> request.addFormerRegions(survey.region().name()));
         }
         run.whenCommitted(() -> run.askAll(request, raised -> {

@@ -1,7 +1,9 @@
 package larkspur.engine.recovery;
 
+import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import larkspur.engine.fence.GroupFence;
 import larkspur.engine.fence.RegionFence;
 import larkspur.engine.messaging.SiblingGroups;
@@ -11,7 +13,9 @@ import larkspur.engine.transactions.StoreId;
 import larkspur.engine.v1.RecoveryReply;
 import larkspur.engine.v1.RecoveryRequest;
 import larkspur.engine.v1.SagaMessage;
+import larkspur.spi.Bytes;
 import larkspur.spi.Position;
+import larkspur.spi.v1.OutageClock;
 
 /** One Raft group's part in its shard's recovery, during one term. It does what the {@link ShardRecovery} asks, wherever that runs. */
 public final class GroupRecovery {
@@ -23,6 +27,7 @@ public final class GroupRecovery {
     private final SiblingGroups siblings;
     private final LeaderRouter router;
     private DroppedWork dropped;
+    private boolean restartsStreams;
 
     public GroupRecovery(List<DroppedWork.Part> parts, SiblingGroups siblings, LeaderRouter router) {
         this.siblings = siblings;
@@ -30,7 +35,7 @@ public final class GroupRecovery {
         this.store = parts.getFirst().store();
         this.fence = store.fence();
         this.router = router;
-        this.dropped = new DroppedWork(parts);
+        this.dropped = new DroppedWork(parts, false);
     }
 
     /** Once the group's services have started. */
@@ -41,16 +46,16 @@ public final class GroupRecovery {
     public void serve(int node, RecoveryRequest request) {
         RecoveryReply.Builder reply = RecoveryReply.newBuilder().setId(request.getId());
         switch (request.getKindCase()) {
-            case RAISE_TO -> raise(request.getRaiseTo(), request.getFormerRegionsList());
+            case RAISE_TO -> raise(request);
             case DROPPED_FROM -> {
                 if (dropped.isDone()) {
                     reply.addAllDropped(dropped.subjectsFrom(request.getDroppedFrom()));
                 }
             }
-            case OPEN_IN -> open(request.getOpenIn(), request.getMovedThrough());
+            case OPEN_IN -> open(request);
             case KIND_NOT_SET -> {}
         }
-        reply.setDropping(isPaused() && !dropped.isDone());
+        reply.setDropping(isPaused() && !mayOpen());
         String drawn = fence.fence().text();
         store.whenConfirmed(() -> {
             // A fence that was drawn meanwhile has not committed yet. The request will come again.
@@ -63,21 +68,42 @@ public final class GroupRecovery {
         });
     }
 
-    private void raise(int timeline, List<String> formerRegions) {
+    private void raise(RecoveryRequest request) {
+        int timeline = request.getRaiseTo();
         if (timeline > fence.fence().timeline()) {
             fence.raiseTimeline(timeline - 1);
-            fence.keepFormerRegions(formerRegions);
-            dropped = new DroppedWork(parts);
+            fence.keepFormerRegions(request.getFormerRegionsList());
+            restartsStreams = request.getRestartStreams();
+            dropped = new DroppedWork(parts, restartsStreams);
             drop(dropped);
         }
     }
 
-    private void open(int timeline, long movedThrough) {
-        if (isPaused() && dropped.isDone() && timeline == fence.fence().timeline()) {
+    private boolean mayOpen() {
+        return dropped.isDone() && (!restartsStreams || siblings.haveAllStopped());
+    }
+
+    private void restartStreams(Map<Integer, ByteString> clocks) {
+        siblings.rejoin(own -> parts.stream()
+                .filter(part -> part.store().equals(own))
+                .findAny()
+                .orElseThrow()
+                .outbox());
+        for (DroppedWork.Part part : parts) {
+            ByteString clock = clocks.getOrDefault(part.store().number(), ByteString.EMPTY);
+            part.dispatcher().ifPresent(calls -> calls.catchUpWith(Bytes.decode(OutageClock.parser(), clock)));
+        }
+    }
+
+    private void open(RecoveryRequest request) {
+        if (isPaused() && mayOpen() && request.getOpenIn() == fence.fence().timeline()) {
             dropped.forgetSubjects();
             fence.finishUpgrade();
             if (isRecovering()) {
-                fence.open(movedThrough);
+                if (restartsStreams) {
+                    restartStreams(request.getOutageClocksMap());
+                }
+                fence.open(request.getMovedThrough());
             }
         }
     }
@@ -123,6 +149,7 @@ public final class GroupRecovery {
                 .setRestored(fence.isRestored())
                 .setCompared(siblings.hasHeardAll())
                 .setForgotEvents(siblings.hasForgottenEvents())
+                .setReplaceable(siblings.isReplaceable())
                 .setOpen(fence.isOpen())
                 .setRecovering(isRecovering())
                 .setUpgrading(fence.isUpgrading())

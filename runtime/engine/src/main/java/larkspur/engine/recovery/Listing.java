@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -55,7 +56,14 @@ final class Listing {
         Run.<StoreId, Boolean>inTurn(
                 run.groups,
                 (group, next) -> takeDropped(group, ByteString.EMPTY, inStep, next),
-                _ -> takeParked(ByteString.EMPTY, doubtsParked, then));
+                _ -> takeUnfinished(
+                        Optional.of(ByteString.EMPTY).filter(_ -> run.row().getRestartsStreams()),
+                        () -> takeParked(ByteString.EMPTY, doubtsParked, then)));
+    }
+
+    private void takeUnfinished(Optional<ByteString> from, Runnable then) {
+        from.ifPresentOrElse(
+                key -> run.write(tx -> run.rules.takeUnfinished(tx, key), next -> takeUnfinished(next, then)), then);
     }
 
     private void list(Fencing.Caller caller, String cursor, Runnable then) {

@@ -14,6 +14,7 @@ import larkspur.engine.v1.RecoveryReply;
 import larkspur.engine.v1.RecoveryRequest;
 import larkspur.spi.RecoveryRow;
 import larkspur.spi.RecoveryRules;
+import larkspur.spi.Transaction;
 import larkspur.spi.v1.RecoveryReport;
 import larkspur.spi.v1.RecoveryReport.Phase;
 import larkspur.spi.v1.StoredRecovery;
@@ -186,16 +187,25 @@ public final class ShardRecovery {
     }
 
     private void open(Run run, Fencing.Fenced fenced) {
-        if (fenced.hasFormerRegions()) {
-            run.write(rules::lastStamp, last -> open(run, fenced.timeline(), last));
-        } else {
-            open(run, fenced.timeline(), 0);
-        }
+        run.write(tx -> opening(tx, fenced), request -> open(run, request));
     }
 
-    private void open(Run run, int timeline, long movedThrough) {
-        openGroups(run, timeline, movedThrough, () -> {
-            run.changeRow(row -> row.clearUnfinishedSince().clearDoubtsAll().clearUpgrading());
+    private RecoveryRequest.Builder opening(Transaction tx, Fencing.Fenced fenced) {
+        RecoveryRequest.Builder request = RecoveryRequest.newBuilder()
+                .setOpenIn(fenced.timeline())
+                .setMovedThrough(fenced.hasFormerRegions() ? rules.lastStamp(tx) : 0);
+        if (RecoveryRow.read(tx).getRestartsStreams()) {
+            rules.outageClocks(tx).forEach((service, clock) -> request.putOutageClocks(service, clock.toByteString()));
+        }
+        return request;
+    }
+
+    private void open(Run run, RecoveryRequest.Builder request) {
+        openGroups(run, request, () -> {
+            run.changeRow(row -> row.clearUnfinishedSince()
+                    .clearDoubtsAll()
+                    .clearRestartsStreams()
+                    .clearUpgrading());
             RecoveryReport report = run.row().getReport();
             LOG.info(
                     "Shard {} is recovered: {} unknown calls, {} orders decided, of which {} were lost, and {} undecided",
@@ -209,19 +219,16 @@ public final class ShardRecovery {
     }
 
     /** This leader's group opens last, so that it is still closed if the run has to start over. */
-    private void openGroups(Run run, int timeline, long movedThrough, Runnable then) {
+    private void openGroups(Run run, RecoveryRequest.Builder request, Runnable then) {
         Run.<StoreId, Boolean>inTurn(
                 run.groups,
-                (group, next) -> run.ask(
-                        group,
-                        RecoveryRequest.newBuilder().setOpenIn(timeline).setMovedThrough(movedThrough),
-                        reply -> {
-                            if (reply.getOpen() && !reply.getUpgrading()) {
-                                next.accept(true);
-                            } else {
-                                run.startOver(group + " has changed its leader, or has closed");
-                            }
-                        }),
+                (group, next) -> run.ask(group, request, reply -> {
+                    if (reply.getOpen() && !reply.getUpgrading()) {
+                        next.accept(true);
+                    } else {
+                        run.startOver(group + " has changed its leader, or has closed");
+                    }
+                }),
                 _ -> then.run());
     }
 
@@ -231,7 +238,11 @@ public final class ShardRecovery {
                 .takeOwnWork(
                         RecoveryReply::getOpen,
                         true,
-                        () -> openGroups(run, fence.fence().timeline(), 0, run::end));
+                        () -> openGroups(
+                                run,
+                                RecoveryRequest.newBuilder()
+                                        .setOpenIn(fence.fence().timeline()),
+                                run::end));
     }
 
     private void decideWhileOpen(Run run) {

@@ -129,10 +129,11 @@ public final class LeaderRouter {
         }
     }
 
-    private void hear(GroupId group, Leader leader) {
+    /** A group's terms go back with its folders, so the word of the presumed leader itself counts whatever its term. */
+    private void hear(int from, GroupId group, Leader leader) {
         if (placement.nodesOf(group).contains(leader.getNode())) {
             Leadership news = new Leadership(leader.getNode(), leader.getTerm());
-            hearsay.merge(group, news, (old, _) -> news.term() >= old.term() ? news : old);
+            hearsay.merge(group, news, (old, _) -> news.term() >= old.term() || from == old.node() ? news : old);
         }
     }
 
@@ -155,7 +156,7 @@ public final class LeaderRouter {
             silentSinceNanos.remove(from);
             if (message.hasLeader()) {
                 losses.hear(from, message.getTally());
-                hear(placement.groupOf(store), message.getLeader());
+                hear(from, placement.groupOf(store), message.getLeader());
             }
         } else {
             if (message.hasQuestion() || message.hasResponse()) {

@@ -209,6 +209,9 @@ public final class RequestServer<Q extends MessageLite, R extends MessageLite> {
                 awaitRoom();
                 return;
             }
+            if (!store.fence().isVouchedFor() && withholdsDenial(tx, reply)) {
+                return;
+            }
             long waitNanos = mayWait && !tx.awaited().isEmpty() ? waitUntilNanos - loop.recentNanos() : 0;
             long ageNanos = loop.recentNanos() - cameNanos;
             Optional<Q> followUp = service.followUp(request, reply);
@@ -242,6 +245,20 @@ public final class RequestServer<Q extends MessageLite, R extends MessageLite> {
                     }
                 });
             }
+        }
+
+        private boolean withholdsDenial(OpenTransaction tx, R reply) {
+            Optional<R> instead = service.insteadOfDenial(request, reply);
+            if (instead.isEmpty()) {
+                return false;
+            }
+            tx.drop();
+            if (store.fence().hasJustBegun() && loop.recentNanos() - cameNanos < GRACE.toNanos()) {
+                answerAfterAPause();
+            } else {
+                requester.whenConfirmed(store, () -> requester.reply(term, instead.get()));
+            }
+            return true;
         }
 
         /** The pauses grow with the request's age, so that a long wait costs few tries. */

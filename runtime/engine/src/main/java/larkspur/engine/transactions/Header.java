@@ -128,6 +128,11 @@ public final class Header {
         trimmed = batch;
     }
 
+    public void emptyOutboxAt(long batch) {
+        lastBatch = batch;
+        trimTo(batch);
+    }
+
     /** Whether an earlier release found that this store had been restored without the rest of its shard. */
     public boolean hasLostEvents() {
         return lostEvents;

@@ -1,0 +1,158 @@
+package larkspur.simulation;
+
+import larkspur.directory.RestoreCount;
+import static larkspur.simulators.Provider.PAYMENT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.LongStream;
+import larkspur.load.v1.Exchange;
+import larkspur.load.v1.SeenOrder;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** One step's folders go back alone. The judge is told of no rollback, so it holds every earlier answer to every promise. */
+class OldStepTest {
+    /** A copy of three nodes is a copy of the step only while its replicas stay on those, and have their data. */
+    private static final Set<Fault> MOVE_REPLICAS = EnumSet.of(
+            Fault.JOIN, Fault.DRAIN, Fault.DESTROYED_NODE, Fault.ZONE_OUTAGE, Fault.OLD_MAP, Fault.DIRECTORY_OUTAGE);
+
+    @ParameterizedTest
+    @CsvSource({"payment, capture", "payment, reserve", "stock, reserve", "stock, book", "shipping, book"})
+    void anOrderWhoseEventsAStepHasForgottenGoesOn(String step, String heldUpAt) {
+        Shop.run(RecoveryTest.apart(step), Plant.NONE, shop -> {
+            Backups.Copy copy = shop.world.backups.take();
+            SeenOrder finished = shop.placeHeldUpBy();
+            SeenOrder open = shop.placeHeldUpBy("refuse " + heldUpAt);
+
+            rollBack(shop.world, copy, step, shop::heal);
+            shop.awaitRecovery();
+            SeenOrder later = shop.placeHeldUpBy();
+            shop.awaitRest();
+
+            assertThat(List.of(finished, open, later))
+                    .extracting(order -> shop.read(order).getCharge())
+                    .containsOnly("charged");
+            assertThat(shop.executed()).hasSize(12);
+            shop.cutPower(() -> {});
+        });
+    }
+
+    /** The forgotten reservation is listed, which after a restore of intake would be the trace of a replay. */
+    @Test
+    void aStuckOrderStaysStuck() {
+        Shop.run(RecoveryTest.apart("stock"), Plant.NONE, shop -> {
+            Backups.Copy copy = shop.world.backups.take();
+            SeenOrder order = shop.placeHeldUpBy("lose_reply reserve", "refuse lookup");
+            RestoreTest.awaitStuck(shop, order);
+
+            rollBack(shop.world, copy, "stock", shop::heal);
+            shop.awaitRecovery();
+            shop.awaitRest();
+
+            assertThat(shop.read(order))
+                    .extracting(SeenOrder::getStatus, SeenOrder::getReplays)
+                    .containsExactly("stuck", 0);
+        });
+    }
+
+    @Test
+    void anOrderWhoseTokenOnlyPaymentHadIsStuckAndUnchargedUntilItIsCancelled() {
+        Shop.run(RecoveryTest.apart("payment"), Plant.NONE, shop -> {
+            Backups.Copy copy = shop.world.backups.take();
+            SeenOrder order = shop.placeHeldUpBy("refuse authorize");
+
+            rollBack(shop.world, copy, "payment", shop::heal);
+            shop.awaitRecovery();
+            shop.awaitRest();
+
+            assertThat(shop.read(order))
+                    .extracting(SeenOrder::getStatus, SeenOrder::getCharge)
+                    .containsExactly("stuck", "uncharged");
+            assertThat(shop.get("/v1/dead-letters").toString()).contains("cancel the order");
+            assertThat(shop.intervene("cancel", order).getHttpStatus()).isEqualTo(202);
+        });
+    }
+
+    @Test
+    void attemptsAreCountedInTheNextOutageThoughTheStepHasForgottenALongerOne() {
+        Shop.run(RecoveryTest.apart("payment"), Plant.NONE, shop -> {
+            Backups.Copy copy = shop.world.backups.take();
+            shop.takeDown(PAYMENT);
+            List<Exchange> earlier = shop.place(4);
+            shop.idle(120);
+            shop.heal();
+            earlier.forEach(placed -> shop.intervene("cancel", placed.getOrders(0)));
+            shop.idle(10);
+            rollBack(shop.world, copy, "payment", () -> {});
+            shop.awaitRecovery();
+
+            shop.cutPower(() -> shop.takeDown(PAYMENT));
+            SeenOrder order = shop.place(1).getFirst().getOrders(0);
+            shop.idle(4);
+
+            assertThat(shop.read(order).getAttempt()).isGreaterThan(1);
+            assertThat(shop.read(order).getReason()).isEqualTo("payment_unavailable");
+            shop.heal();
+        });
+    }
+
+    static LongStream seeds() {
+        return LongStream.range(0, Long.getLong("oldStepSeeds", 6));
+    }
+
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void everyPromiseHoldsIfAStepGoesBackToTheMiddleOfAStorm(long seed) {
+        String step = List.of("payment", "stock", "shipping").get((int) (seed % 3));
+        Plan drawn = LongStream.iterate(1000 * seed, next -> next + 1)
+                .mapToObj(Plan::of)
+                .filter(each -> each.founders().size() >= 6 && each.faults().contains(Fault.KILL))
+                .findFirst()
+                .orElseThrow();
+        Plan plan = drawn.with(
+                RecoveryTest.apart(step).serviceNodes(),
+                drawn.faults().stream()
+                        .filter(fault -> !MOVE_REPLICAS.contains(fault))
+                        .toList());
+        SeedsTest.assertPassed(Run.of(seed, plan, Plant.NONE, world -> {
+            // The directory first moves to the nodes that have least to do.
+            world.simulation.runFor(Duration.ofSeconds(15));
+            Backups.Copy[] copy = new Backups.Copy[1];
+            world.simulation.loop().schedule(plan.storm().dividedBy(2), () -> copy[0] = world.backups.take());
+            Run.weather(world);
+            // Where a node has restarted since the copy, the start gate may ask for that.
+            copy[0].disks().values().forEach(RestoreCount::mark);
+            rollBack(world, copy[0], step, () -> {});
+            Shop shop = new Shop(world);
+            shop.awaitRecovery();
+            shop.post("/v1/replays", "{}");
+            shop.idle(60);
+            shop.get(Operators.DEAD_LETTERS).get("dead_letters").valueStream()
+                    .filter(letter -> letter.get("error").asString().contains("its authorize must say has been lost"))
+                    .forEach(letter -> {
+                        assertThat(step).isEqualTo("payment");
+                        shop.intervene("cancel", Operators.orderOf(letter));
+                    });
+        }));
+    }
+
+    private static void rollBack(World world, Backups.Copy copy, String step, Runnable whileDown) {
+        Fleet fleet = world.fleet;
+        List<Integer> nodes = world.plan.nodesOf(step);
+        nodes.forEach(fleet.cluster()::kill);
+        world.simulation.runFor(Duration.ofSeconds(1));
+        whileDown.run();
+        fleet.closures().giveCause();
+        fleet.leaders().forgetTerms(nodes);
+        nodes.forEach(
+                node -> fleet.putBack(node, Objects.requireNonNull(copy.disks().get(node)), false));
+        nodes.forEach(fleet::startIfDead);
+    }
+}

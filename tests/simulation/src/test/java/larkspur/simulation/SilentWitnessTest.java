@@ -1,0 +1,93 @@
+package larkspur.simulation;
+
+import static larkspur.simulators.Provider.PAYMENT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.List;
+import larkspur.load.v1.Exchange;
+import larkspur.load.v1.ListPage;
+import larkspur.load.v1.SeenOrder;
+import larkspur.simulators.Provider;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What a shard answers after a cold start, while a witness that could show its folders to be old is silent. */
+class SilentWitnessTest {
+    private static final Duration BUDGET = Duration.ofMinutes(15);
+    private static final Plan SMALL = Shop.small(BUDGET, Duration.ofSeconds(1), 4);
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anOrderThatOnlyPaymentKnowsIsNotDeniedWhilePaymentIsDown(boolean servicesApart) {
+        Shop.run(servicesApart ? Shop.apart(BUDGET, 4) : SMALL, Plant.NONE, shop -> {
+            Backups.Copy copy = shop.world.backups.take();
+            SeenOrder lost = shop.placeHeldUpBy("refuse reserve");
+            shop.world.backups.rollBack(copy, () -> shop.takeDown(PAYMENT));
+            shop.awaitNodes();
+            shop.idle(30);
+
+            assertThat(readAndList(shop, lost)).containsOnly(503);
+            SeenOrder meanwhile = shop.place(1).getFirst().getOrders(0);
+            assertThat(shop.readOnce(meanwhile).getHttpStatus()).isEqualTo(200);
+
+            int leader = CutLinkTest.leaderOf(shop, "intake", List.of(0, 1, 2));
+            shop.world.fleet.cluster().kill(leader);
+            shop.idle(10);
+            shop.world.fleet.startIfDead(leader);
+            shop.awaitNodes();
+            assertThat(readAndList(shop, lost)).containsOnly(503);
+
+            shop.heal();
+            shop.awaitRecovery();
+            shop.awaitRest();
+            assertThat(readAndList(shop, lost)).containsOnly(200);
+            assertThat(shop.read(meanwhile).getCharge()).isEqualTo("charged");
+        });
+    }
+
+    @Test
+    void anOrderThatOnlyTheBackupKnowsIsNotDeniedWhileItsStoreIsDown() {
+        Shop shop = new Shop(new World(1, SMALL, Plant.NONE));
+        shop.awaitNodes();
+        BackupTest.turnOn(shop, Duration.ofDays(7), false);
+        Backups.Copy copy = shop.world.backups.take();
+        SeenOrder lost = shop.placeHeldUpBy("refuse authorize");
+        shop.idle(3);
+        shop.world.recoveries.stayAway();
+        shop.world.backups.rollBack(copy, () -> shop.world.backupStore.setTrouble(BackupStore.Trouble.DOWN));
+        shop.awaitNodes();
+        shop.idle(30);
+
+        assertThat(readAndList(shop, lost)).containsOnly(503);
+
+        shop.world.backupStore.setTrouble(BackupStore.Trouble.NONE);
+        shop.idle(5);
+        assertThat(shop.world.fleet.closures().closedShards()).containsExactly(0);
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void afterAPowerCutListsWaitOnlyForEachProvidersFirstAnswer(Provider down) {
+        Shop.run(SMALL, Plant.NONE, shop -> {
+            SeenOrder order = shop.placeHeldUpBy();
+            shop.cutPower(() -> shop.takeDown(down));
+            assertThat(readAndList(shop, order)).containsExactly(200, 503);
+
+            shop.heal();
+            shop.idle(2);
+            shop.takeDown(down);
+            shop.deploy(false);
+            assertThat(readAndList(shop, order)).containsOnly(200);
+        });
+    }
+
+    private static List<Integer> readAndList(Shop shop, SeenOrder order) {
+        Exchange.Builder list = Exchange.newBuilder()
+                .setCustomer(order.getCustomer())
+                .setList(ListPage.newBuilder().setLimit(10));
+        return List.of(shop.readOnce(order).getHttpStatus(), shop.askOnce(list).getHttpStatus());
+    }
+}
