@@ -1,6 +1,6 @@
 #!/bin/sh
 # Checks the models with Spin and a C compiler: each rule must hold, and must fail without any one of its parts.
-# Usage: tests/models/check.sh [quick | start-gate | cold-start | membership | twins | fence | split | rollback] [OPTION...]. The options go to every run, such as -DTERMS=3.
+# Usage: tests/models/check.sh [quick | start-gate | cold-start | old-folders | membership | twins | fence | split | rollback] [OPTION...]. The options go to every run, such as -DTERMS=3.
 set -eu
 models="$(cd "$(dirname "$0")" && pwd)"
 work="$(mktemp -d)"
@@ -32,6 +32,12 @@ start_gate() {
   check 1 "$@" -DNO_ASKING_AGAIN
   check 1 "$@" -DNO_OWN_SYNC -DONLY_KEPT
   check 1 "$@" -DONE_PEER -DONLY_KEPT
+  check 0 "$@"
+}
+
+old_folders() {
+  model=old-folders
+  check 1 "$@" -DEVERY_START_COUNTS
   check 0 "$@"
 }
 
@@ -157,10 +163,11 @@ case "${1:-}" in
   quick) quick ;;
   start-gate) shift; start_gate "$@" ;;
   cold-start) shift; cold_start "$@" ;;
+  old-folders) shift; old_folders "$@" ;;
   membership) shift; membership "$@" ;;
   twins) shift; twins "$@" ;;
   fence) shift; fence "$@" ;;
   split) shift; split "$@" ;;
   rollback) shift; rollback "$@" ;;
-  *) start_gate "$@"; cold_start "$@"; membership "$@"; twins "$@"; fence "$@"; split "$@"; rollback "$@" ;;
+  *) start_gate "$@"; cold_start "$@"; old_folders "$@"; membership "$@"; twins "$@"; fence "$@"; split "$@"; rollback "$@" ;;
 esac

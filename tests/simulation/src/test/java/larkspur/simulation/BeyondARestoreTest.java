@@ -114,6 +114,21 @@ class BeyondARestoreTest {
         KnownFailure.of(() -> assertThat(closed).isZero());
     }
 
+    @Test
+    void anIdleClusterThatItsTwinHasShutOutStopsDenyingTheTwinsOrders() {
+        int status = outcome(SMALL, Plant.NONE, shop -> {
+            shop.world.recoveries.stayAway();
+            Fleet twin = shop.world.backups.startTwin(shop.world.backups.take(), false);
+            shop.world.clients.shareWith(twin, 1);
+            SeenOrder order = shop.placeHeldUpBy();
+            shop.world.clients.shareWith(twin, 0);
+            shop.idle(35);
+            return shop.readOnce(order).getHttpStatus();
+        });
+
+        assertThat(status).isEqualTo(503);
+    }
+
     /** Payment is down for the twin, so it never learns of the decline. */
     @Test
     void aRecoveryRaisesASettledOrdersVersionAboveWhatATwinHasShown() {
@@ -144,19 +159,26 @@ class BeyondARestoreTest {
 
     @Test
     void theClusterMayBookWhatItsTwinHasCancelledButCannotChargeForIt() {
-        assertThat(executedAfterATwinsCancellation()).contains("book", "unbook").doesNotContain("capture");
+        assertThat(executedAfterATwinsCancellation(true))
+                .contains("book", "unbook")
+                .doesNotContain("capture");
     }
 
     @Test
-    @ExpectedToFail(value = "Each provider has a fence of its own", withExceptions = KnownFailure.class)
     void theClusterBooksNothingThatItsTwinHasCancelled() {
-        List<String> executed = executedAfterATwinsCancellation();
+        assertThat(executedAfterATwinsCancellation(false)).doesNotContain("book");
+    }
+
+    @Test
+    @ExpectedToFail(value = "Bookings go on while payment is down", withExceptions = KnownFailure.class)
+    void theClusterBooksNothingThatItsTwinHasCancelledThoughPaymentIsDown() {
+        List<String> executed = executedAfterATwinsCancellation(true);
 
         KnownFailure.of(() -> assertThat(executed).doesNotContain("book"));
     }
 
     /** The twin has payment's fence, and the cluster still has the warehouse's. */
-    private static List<String> executedAfterATwinsCancellation() {
+    private static List<String> executedAfterATwinsCancellation(boolean paymentGoesDown) {
         return Shop.outcome(SMALL, Plant.NONE, shop -> {
             SeenOrder order = shop.placeHeldUpBy("refuse reserve");
             RestoreTest.awaitStuck(shop, order);
@@ -169,6 +191,9 @@ class BeyondARestoreTest {
             shop.world.clients.shareWith(twin, 1);
             assertThat(shop.intervene("cancel", order).getHttpStatus()).isEqualTo(202);
             shop.world.backups.stopTwin(twin);
+            if (paymentGoesDown) {
+                shop.takeDown(PAYMENT);
+            }
 
             shop.intervene("replay", order);
             shop.idle(20);

@@ -1,6 +1,5 @@
 package larkspur.simulation;
 
-import larkspur.directory.RestoreCount;
 import static larkspur.simulators.Provider.PAYMENT;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -10,6 +9,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.LongStream;
+import larkspur.directory.RestoreCount;
 import larkspur.load.v1.Exchange;
 import larkspur.load.v1.SeenOrder;
 import org.junit.jupiter.api.Test;
@@ -134,7 +134,9 @@ class OldStepTest {
             shop.awaitRecovery();
             shop.post("/v1/replays", "{}");
             shop.idle(60);
-            shop.get(Operators.DEAD_LETTERS).get("dead_letters").valueStream()
+            shop.get(Operators.DEAD_LETTERS)
+                    .get("dead_letters")
+                    .valueStream()
                     .filter(letter -> letter.get("error").asString().contains("its authorize must say has been lost"))
                     .forEach(letter -> {
                         assertThat(step).isEqualTo("payment");

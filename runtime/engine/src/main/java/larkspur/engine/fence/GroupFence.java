@@ -410,6 +410,7 @@ public final class GroupFence {
     /** Call it several times a second. */
     public void upkeep() {
         closeIfMarked();
+        regions.forEach(RegionFence::lookIfIdle);
         if (row.getUnvouched() && isVouchedFor()) {
             save(row.toBuilder().clearUnvouched());
         }

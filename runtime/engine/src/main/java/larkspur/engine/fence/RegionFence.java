@@ -19,6 +19,15 @@ public final class RegionFence {
     /** As often as a gate probes for orders that are about to be given up. */
     private static final Duration LONGEST_PAUSE = Duration.ofSeconds(1);
 
+    /** A group that sends a region nothing for this long looks whether another copy of the cluster has taken its place there. */
+    private static final Duration IDLE = Duration.ofSeconds(30);
+
+    /** The same before a call to the other provider that rests on this fence. A healthy order's own calls are closer together. */
+    private static final Duration STALE = Duration.ofSeconds(3);
+
+    /** How long such calls wait for that look, since they must go on while this provider is down. */
+    private static final Duration PATIENCE_WITH_A_LOOK = Duration.ofMillis(500);
+
     private final GroupFence group;
     private final Loop loop;
     private final Region region;
@@ -31,6 +40,12 @@ public final class RegionFence {
     private int round;
 
     private long askedSinceNanos;
+    /** When a request last left whose answer would show that the region has another fence. */
+    private long triedNanos;
+
+    private boolean looking;
+    private long lookedNanos;
+    private boolean lastLookFailed;
     private @Nullable Failure lastFailure;
     private boolean lost;
     private @Nullable Origin origin;
@@ -67,6 +82,7 @@ public final class RegionFence {
 
     /** For a request that leaves now. */
     public Origin origin() {
+        triedNanos = loop.recentNanos();
         LogPosition write = group.lastWrite();
         if (origin == null || write.getIndex() != position.index()) {
             Position next = new Position(group.fence(), write.getTerm(), write.getIndex());
@@ -114,14 +130,51 @@ public final class RegionFence {
         return lost;
     }
 
+    /** Whether calls to the other provider that rest on this fence should wait, since it is being looked at. That may begin now. */
+    public boolean isBeingLookedAt() {
+        lookAfter(STALE);
+        return looking && !lastLookFailed && loop.recentNanos() - lookedNanos < PATIENCE_WITH_A_LOOK.toNanos();
+    }
+
+    void lookIfIdle() {
+        lookAfter(IDLE);
+    }
+
+    private void lookAfter(Duration silence) {
+        if (!held || looking || loop.recentNanos() - triedNanos < silence.toNanos()) {
+            return;
+        }
+        looking = true;
+        lookedNanos = loop.recentNanos();
+        int own = round;
+        region.witness().fences(caller, answer -> {
+            if (own != round) {
+                return;
+            }
+            looking = false;
+            triedNanos = loop.recentNanos();
+            lastLookFailed = answer instanceof Witness.Failed;
+            if (answer instanceof Witness.Fences found) {
+                found.fences().stream()
+                        .filter(each -> each.caller().equals(caller))
+                        .map(Witness.CallerFence::fence)
+                        .filter(current -> !current.equals(group.fence()) && !current.isOlderThan(group.fence()))
+                        .forEach(current -> group.close(conflict(Optional.of(current))));
+            }
+            group.changed();
+        });
+    }
+
     void hold() {
         suspend();
+        triedNanos = loop.recentNanos();
         held = true;
         lost = false;
     }
 
     void suspend() {
         round++;
+        looking = false;
         held = false;
         origin = null;
         lastFailure = null;
