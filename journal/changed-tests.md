@@ -424,3 +424,4 @@ Model testers who wrote none of these changes read them, and ran none.
 | The outside check allows one replay that nobody asked for, after the ledger shows `no_hold` | Looser by that one replay. Nobody else has read this | |
 | `LostPeersTest.anOrderWhoseStepHasNoNodes…` demands attempt 2, where it demanded 3 or 4, which were never made | Stricter. Nobody else has read this | |
 | `StoredFormatsTest` expects a row for stock's outage clock too, which a failed call now writes | As strict. Nobody else has read this | |
+| `BeyondARestoreTest.theClusterMayBookWhatItsTwinHasCancelledButCannotChargeForIt` now has payment down during the replay | The same assertions. With payment up the cluster no longer books | Nobody else has read this |

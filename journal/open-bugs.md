@@ -10,7 +10,7 @@ So the build fails if the test passes, or fails in another way. Whoever fixes a 
 | K2: an adapter restored with its fences | `BeyondARestoreTest.noCallIsRepeatedAtAnAdapterThatWasRestoredWithItsFences`. A planted bug stands for the lost rows |
 | K3: a cluster of two nodes | `TwinsTest.twoVotersLoseNothingIfAReplacedProcessAnswersAPeerThatLostItsDisk` |
 | K4: an upgrade on an old log | `UpgradedLogTest.anOldLogThatIsLaterThanEveryCheckpointIsRefused`, `anOldLogBesideStoresThatAreAsOldIsRefused` |
-| K5: old folders under mount points | `IdentityTest.aTrioDoesNotServeFromFoldersThatLieUnderItsMountPoints` |
+| K5, in part: [old folders that no witness can expose](bugs/bug-folders-under-mount-points.md) | `SilentWitnessTest.anOrderThatNoWitnessKnowsIsNotDenied`, `anOrderOfTheCopyDoesNotGoBackWhileTheProvidersAreDown` |
 | K6: two clusters after a restore | `IdentityTest.restoredNodesServeNothingWhileTheLaterNodesAreOutOfReach` |
 | K7: a forgotten key | `ClientKeysTest.aKeyLastsForAsLongAsItsOrderCanBeRead` |
 | K8, in part: [a try without a token that is held for days](refusals-that-stand.md#what-is-left) | `RefusalsTest.aTryWithoutATokenThatIsHeldUpForDaysMakesNoOrder` |
@@ -19,12 +19,11 @@ So the build fails if the test passes, or fails in another way. Whoever fixes a 
 | K64, in part: [a shard with no sound full copy](bugs/bug-damaged-full-copy-passes.md) | `BackupTest.aShardWithoutASoundBaseDoesNotStopTheRestoreOfTheOthers` |
 | K11, in part: [what a stop can't ship](bugs/bug-clean-stop-leaves-orders-unshipped.md) | None. A stop must end though the store is down, and the leader that runs on was only read in the code |
 | K13: a clone of the archive, and a lost file | `ArchiveLossTest.aCloneOfTheArchiveThatAllNodesShareIsNotWrittenTo`, `anOrderOutlastsTheLossOfItsFile` |
-| K14: a second copy of the cluster | `BeyondARestoreTest.theClusterBooksNothingThatItsTwinHasCancelled`, `aTwinDoesNotShutOutAClusterThatHasBeenIdleSinceTheCopy`. One key's free and priced orders have no script yet |
+| K14, in part: [a second copy of the cluster](bugs/bug-second-copy-of-the-cluster.md) | `BeyondARestoreTest.theClusterBooksNothingThatItsTwinHasCancelledThoughPaymentIsDown`, `aTwinDoesNotShutOutAClusterThatHasBeenIdleSinceTheCopy`. One key's free and priced orders have no script yet |
 | K70, in part: [a restore, and a try without a token](refusals-that-stand.md#what-is-left) | `LateRequestTest.aTryWithoutATokenMakesNoOrderAfterARefusalAndARestore` |
 | K15, in part: [a booking after its hold](bugs/bug-13-holds-and-clocks.md#a-delay-behind-the-adapter-k15) | `HoldExpiryTest.aSlowBookingDoesNotExecuteLateAtAWarehouseThatIgnoresItsDeadlineAndRefusesLookUps` |
 | K17, in part: [the card is declined after its hold has ended](bugs/bug-06-shipped-unpaid.md#without-an-operator-k17) | `CostOfAnOutageTest.goodsThatHaveShippedArePaidForThoughTheCardIsNowDeclined` |
-| K98, in part: a node that runs through a second restore | `BackupTest.aNodeThatRunsOnThroughASecondRestoreIsKeptOut` |
-| K118: [one service is rolled back](bugs/bug-one-service-rolled-back.md) | `RecoveryTest.anOrderThatIsAcceptedWhileOneServiceIsRolledBackOutlastsTheRemedy` |
+| K118, in part: [intake is rolled back alone](bugs/bug-one-service-rolled-back.md) | `OldStepTest.anOrderThatAnOldIntakeAcceptsWhileTheStepsAreDownOutlastsTheRemedy`. A directory that is lost with a step's folders has none |
 | [Changes of regions that left no mark](former-regions.md#what-is-left) | None yet. They need a cluster that 0.4.0 has run, or a simulated provider that can be replaced |
 | [A mount that changes just before a deletion](archive-only-copy.md) | None yet. The simulated store has no cue at a deletion |
 | [Late archive files give no baskets](bugs/bug-late-files-give-no-baskets.md) | `ArchiveMoveTest.filesThatAreCopiedInAfterTheAllClearGiveLostOrdersTheirBaskets` |

@@ -1,14 +1,45 @@
-# Folders that lie under the mount points pass for a restore (open)
+# Folders that lie under the mount points pass for a power cut (partly fixed)
 
-**Found by** an independent model tester of the operator's tools, by reading. It was then reproduced in the simulation.
+**Found by** an independent model tester of the operator's tools, by reading (K5). It was then reproduced in the simulation, and on real processes.
 
-**How it shows.** Each of three nodes has once started before its disk was mounted, and was rebuilt under the mount point. If all three later start before their mounts, they serve the latest of those folders.
-Orders since then read 404, and their keys charge again. All three disks are rolled back at once, which the promises exclude. The real folders are unharmed, and `deploy/larkspur.service` waits for its mount.
+**How it showed.** All of a shard's nodes started on old folders without `restore`, as before their disks were mounted. Later orders read 404 until a provider or the backup objected, which might be never.
 
-**Why no fix can cover it.** If the three folders were left there at one moment, as when data is copied to new disks and the original stays behind, they are byte for byte a backup, at the place where one is restored.
-The nodes can't refuse the one and serve the other.
+**Cause.** Requests waited 3 s for the providers, and not at all for the backup's store. The nodes also never compared what their folders remembered of each other.
 
-**What was considered for folders of different moments.** A node whose peers know a later epoch of it could go on hold, as an empty one does. But a peer says so only if its epoch is later than the *new* one, and after one lost start
-the two have the same count, so that chance decides. The gate's answer would have to name the epoch that the peer knew before. That changes the protocol which Spin has checked, and was not built.
+## Fix 1: a shard denies nothing until every witness has answered
 
-**Test.** `IdentityTest.aTrioDoesNotServeFromFoldersThatLieUnderItsMountPoints` is expected to fail.
+A cold start marks the group's fence row `unvouched`, so the mark outlasts its leader. It goes once every region has taken the fence, the shard's other groups have too, and the backup's store, if there is one, has shown no later history.
+Until then a 404, a list and an export become 503. Orders are accepted and are read by their ids as before, and `recover` keeps them if the shard then closes.
+
+| Option | Why not |
+|---|---|
+| Hold every request until the witnesses answer | A power cut during an outage of payment would stop sales |
+| Withhold only the 404 | A list without the order denies it too, and a storefront that reconciles by an export would act on that |
+| Stop waiting for the store after some time | A mount that is missing is the likeliest cause of both the old folders and the silent store |
+
+## Fix 2: a majority of folders that are known to be old does not start
+
+Each replica stores the last epoch in which it passed its gate, and then tells its peers, which store it too. A gate's answer carries that account. A disk that lacks an epoch which a peer has of it has gone back, and no gate opens while most voters' have (`OldFolders`).
+`/readyz` and the log name the nodes. The operator mounts the disks, or marks the folders with `restore`. This needs no provider, so it also covers orders that none has heard of.
+
+My first design compared the epochs that the gate already keeps. Those rise at every start, also at one that is kept out, so the true disks would have looked old once they were mounted. `old-folders.pml` fails in just that way with `EVERY_START_COUNTS`,
+and has no violation in 4,078,532 states without it. I wrote it after the code. The rule only keeps gates shut, so the other models' safety stands. The second design took any Raft message for the sign that a peer takes part, but two followers send each other none.
+
+The accounts are votes of logs without entries, as epochs are, and the messages only gain fields. Release 0.4.0 passes over both and counts as a sound disk, so neither waits for cluster version 5.
+
+**Tests.** `SilentWitnessTest`, and in `IdentityTest` `aTrioDoesNotServeFromFoldersThatLieUnderItsMountPoints` and `twoOldFolders…`. On real processes, `silent_witness.py` and `folders_of_different_starts.py` in `experiments/finds/old-folders/`.
+
+**Cost.** After most of a shard's nodes have restarted together, its lists and exports answer 503 for as long as a provider or the backup's store stays down. Each start of a replica costs four more messages and three small records.
+Copies that were taken node by node, with restarts between them, must now each be marked.
+
+## What is left, and why
+
+**An order that no witness has.** In run A all nodes are copied at time t and lose power. In run B they go on, accept an order whose call payment never stores, with no backup or before the next segment, and are then started on the copy.
+The folders, the providers' tables and the store are equal in both, so the nodes answer alike. In A, lists must come back by themselves. So B denies the order. The only way out is a write to a witness before each 202. At payment that ends sales in its outage.
+At the store it is `--backup-wait`. A mark at the *warehouse* for each batch of orders that payment has not taken would narrow this to an outage of both, and was not built. Folders of one start, or of which only one is known to be old, give fix 2 nothing to see.
+`SilentWitnessTest.anOrderThatNoWitnessKnowsIsNotDenied` is expected to fail.
+
+**The status of an order that the copy has.** Take A as above with both providers down afterwards, and B in which the order was charged before the rollback. Again the nodes see the same. In A the brief demands that the order shows its attempts, and then `stuck` and uncharged.
+So B shows that too, until a provider answers. `anOrderOfTheCopyDoesNotGoBackWhileTheProvidersAreDown` is expected to fail. For the same reason a lost order's key gets a second 202, and recovery cancels that order.
+
+Two more cases were only read in the code. A cluster's very first start waits for no witness, or a new cluster with payment down would list nothing. And a 404 that the archive gives is not withheld, which matters only if the store stays silent until orders from after the start are archived.

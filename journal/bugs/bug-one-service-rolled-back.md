@@ -1,12 +1,34 @@
-# Orders that are accepted while one service is rolled back are lost by the remedy
+# Orders that were accepted while one service was rolled back were lost by the remedy
 
-**Found by** a model tester, on real processes (K118). **It is not fixed, and no fix was built.**
+**Found by** a model tester, on real processes (K118).
 
-**How it shows.** With `--service-nodes`, payment's folders alone are put back. Orders get 202 until payment has a leader that shows this. `status` then demands a restore of every node, after which they read 404.
+**How it showed.** With `--service-nodes`, payment's folders alone were put back. Orders got 202 until payment had a leader that showed this. `status` then demanded a restore of every node, after which they read 404.
 
-**Cause.** Intake can't tell a service that is down from one that is about to start on old folders, and it must accept orders while one is down. `recover` refuses a shard whose groups have forgotten events.
+**Cause.** Intake can't tell a service that is down from one that is about to start on old folders, and it must accept orders while one is down. `recover` refused a shard whose groups had forgotten events.
 
-**The way to try.** If intake is not the old one, let `recover` restart the streams and plan every open order anew. That needs a scan for open orders whose events the old service has forgotten, and an ending for those whose
-payment token only it had. [An earlier attempt](bug-37-orders-that-never-finish.md) came before fences.
+**Fix.** From cluster version 5, `recover` mends an old step. Recovery already replaces all that a step knows of an order, so it only had to find every order, and to join the streams again.
 
-**Test.** `RecoveryTest.anOrderThatIsAcceptedWhileOneServiceIsRolledBackOutlastsTheRemedy` is expected to fail.
+- It takes each order that intake has not finished, and each that any step has a row or a parked event of. The providers' lists are not enough: a stock that is sound may wait for word that shipping has forgotten.
+- Before the old group opens, it raises its inbox's marks to what the others saw acknowledged, and numbers its next batch after their marks. Lowering the others' marks would have been shorter, but any late message could then undo it.
+- A listed call does not count as the trace of a lost replay, since intake knew of it. A stuck order would otherwise be charged with no operator.
+- The step takes intake's reading of its outage clock. Intake passes over earlier readings, so attempts would stand still in the next outage.
+- A confirmed order whose failed capture was being replayed reads `failed` again, since that replay may have brought a new card.
+
+A node that starts is also not ready while a group that it leads is being compared, or has closed and has yet to hear that the others know. That wait ends after 3 s, so a service that is down keeps no other from being ready.
+
+**What storms found.** I rolled one step back to the middle of a storm, and told the judge of no rollback. The first 90 seeds showed two more bugs:
+
+| Seeds | Bug | Fix |
+|---|---|---|
+| 2 | Intake kept asking the step's former leader, since the new one had a lower term | The presumed leader's own word replaces the guess |
+| 1 | A stream stood still after the recovery, in a run with late packets. By the code, a late receipt of the dead step raises a mark that the step has forgotten | A receipt names its timeline |
+
+**Tests.** `RecoveryTest.anOrderThatIsAcceptedWhileOneServiceIsRolledBackOutlastsTheRemedy` and `OldStepTest`. On real processes, `experiments/finds/old-folders/one_step_goes_back.py`.
+
+**Cost.** Such a recovery reads all orders on intake's nodes once. An order whose payment token only the lost folders had reads `stuck` and uncharged, and its dead letter says to cancel it. An added service misses the old step's events that it had not taken.
+
+## What is left
+
+- If *intake* is the old one, `recover` still refuses, since no group knows from which position to list the orders that intake has lost. An old intake accepts orders only while it can reach none of the newer groups, and the restore then loses those.
+  `OldStepTest.anOrderThatAnOldIntakeAcceptsWhileTheStepsAreDownOutlastsTheRemedy` is expected to fail. The way to try: have receipts carry the step's position, and intake store it.
+- If the directory moved onto the step's three nodes after the copy, as it does in a cluster's first seconds, all its replicas are lost with their folders. Those nodes then never become ready, and every node must be restored. 7 of 150 seeds met that.

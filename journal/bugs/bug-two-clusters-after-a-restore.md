@@ -35,3 +35,19 @@ the archive and Kafka are optional, and orders are accepted while they and the p
 The same holds for a call that is more than three heartbeats late, and for two sides that start piecemeal and get their last nodes within a second or two of each other. They then serve side by side for up to 5 s.
 
 **Cost.** A cold start of a cluster of several nodes takes 3 s longer. The directory's leader dials each silent node once a second, for good, and so does a node that knows no leader, for up to 16 that have left. They log nothing when those don't answer.
+
+## With the providers and the backup as witnesses (K6)
+
+The proof above is older than fences, and its "Larkspur has none" no longer holds. Today:
+
+| The restored founders | What they serve |
+|---|---|
+| Were marked by `restore`, as the manual says | Nothing until `recover`, which asks for `--take-over` if the later nodes are calling |
+| Were not, and a witness has heard from the later nodes since the copy | They close when it answers, and [deny no order](bug-folders-under-mount-points.md) until then |
+| Were not, and no witness has | Everything. They take the fences |
+
+In the first and last row the later nodes are shut out. While they had no call to make they never noticed, and answered 404 for the other cluster's orders for good. A group now [looks at an idle fence](bug-second-copy-of-the-cluster.md) every 30 s, and closes.
+
+**What is left.** Run A is a power cut just after the copy. In run B the cluster moves house, makes no call, has no backup, and is then out of reach. The founders' disks and the providers' tables are equal in both, so the founders serve in both.
+Telling the providers of each change of the map would separate these two runs, and was not built. It would not separate them while the providers are down, and A must accept orders then. The expected failure has no providers at all, which is that case:
+it asks that no replica takes part, and `IdentityTest.cutPower` asks the opposite of the same disks and messages.

@@ -15,3 +15,23 @@ every checkpoint's term and index. The stores of 0.1.0 are not checked, since th
 **Tests.** `UpgradedLogTest`, of which `anOldLogThatIsLaterThanEveryCheckpointIsRefused` and `anOldLogBesideStoresThatAreAsOldIsRefused` are expected to fail.
 
 **Cost.** Such a crash or backup needs an operator, once.
+
+## Why today's witnesses don't help (K4)
+
+In run A a cluster of 0.2.0 stops at time t, and is upgraded. In run B its `log/` and `stores/` are copied to mounts at t, it runs on, stops, and is upgraded before the mounts. Each thing that the first start can read is equal in both:
+
+| It reads | Why it is equal |
+|---|---|
+| `log/` and `stores/` | They are those of t |
+| The rest of the folder, and its files' times | By 0.2.0's source, it saves the map only when a seat or one of the node's groups changes, which B need not do |
+| The peers | All did the same. If only one did, the start gate makes up for it. 0.2.0 kept no [account of its starts](bug-folders-under-mount-points.md) |
+| The providers' fences and lists | 0.2.0 sent no caller and no position, so its calls are in no list |
+| Look-ups | They go by an order's id, and the folders lack the later ids. If no order was open at t, there is none to make |
+| The backup's store | 0.2.0 had none |
+
+So a start that refuses B refuses A. The two expected failures are such a B, and the tests beside them demand that A starts.
+
+The one witness left is the operator. Demanding a word before every upgrade from 0.2.0 would make both tests pass, by refusing all sound folders too. It would tell nothing apart: the steps of that upgrade already say to mount the disks first. It was not built.
+A read of a lost id could ask the providers, but 0.2.0 told them no key, so the order could not come back with it.
+
+What has changed is that an upgrade's first start [denies no order](bug-folders-under-mount-points.md) until both providers have taken its fence. That covers old folders that are started after the true ones were upgraded.

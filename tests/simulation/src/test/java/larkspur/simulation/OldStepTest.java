@@ -1,5 +1,8 @@
 package larkspur.simulation;
 
+import larkspur.spi.v1.RecoveryReport;
+import larkspur.testkit.KnownFailure;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static larkspur.simulators.Provider.PAYMENT;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -100,6 +103,50 @@ class OldStepTest {
             assertThat(shop.read(order).getAttempt()).isGreaterThan(1);
             assertThat(shop.read(order).getReason()).isEqualTo("payment_unavailable");
             shop.heal();
+        });
+    }
+
+    @Test
+    @ExpectedToFail(value = "The only remedy sets intake's folders aside too", withExceptions = KnownFailure.class)
+    void anOrderThatAnOldIntakeAcceptsWhileTheStepsAreDownOutlastsTheRemedy() {
+        int status = BeyondARestoreTest.outcome(Shop.apart(Duration.ofMinutes(15), 4), Plant.NONE, shop -> {
+            Backups.Copy copy = shop.world.backups.take();
+            shop.placeHeldUpBy();
+            List<Integer> steps = shop.world.plan.nodesOf("payment");
+            steps.forEach(shop.world.fleet.cluster()::kill);
+            shop.world.backups.rollBackAlone(copy, "intake");
+            SeenOrder accepted = shop.placeHeldUpBy();
+            steps.forEach(shop.world.fleet::startIfDead);
+            shop.world.recoveries.attend();
+            shop.idle(30);
+            if (shop.world.recoveries.reports().getLast().getPhase() == RecoveryReport.Phase.NEEDS_WHOLE_RESTORE) {
+                shop.restore(copy);
+            }
+            return shop.readOnce(accepted).getHttpStatus();
+        });
+
+        assertThat(status).isIn(200, 404);
+        KnownFailure.of(() -> assertThat(status).isEqualTo(200));
+    }
+
+    /** Each cold start leaps in terms, so the step's new leader has a lower term than the one that intake last heard of. */
+    @Test
+    void aStepIsFoundThoughItsTermsHaveGoneBack() {
+        Shop.run(RecoveryTest.apart("stock"), Plant.NONE, shop -> {
+            Backups.Copy copy = shop.world.backups.take();
+            shop.cutPower(() -> {});
+            shop.cutPower(() -> {});
+            shop.world.fleet.cluster().kill(CutLinkTest.leaderOf(shop, "stock", shop.world.plan.nodesOf("stock")));
+            shop.idle(3);
+            shop.placeHeldUpBy();
+            shop.idle(3);
+
+            rollBack(shop.world, copy, "stock", () -> {});
+            shop.awaitRecovery();
+
+            SeenOrder later = shop.placeHeldUpBy();
+            shop.awaitRest();
+            assertThat(shop.read(later).getCharge()).isEqualTo("charged");
         });
     }
 

@@ -1,5 +1,7 @@
 package larkspur.simulation;
 
+import larkspur.testkit.KnownFailure;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static larkspur.simulators.Provider.PAYMENT;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -82,6 +84,39 @@ class SilentWitnessTest {
             shop.deploy(false);
             assertThat(readAndList(shop, order)).containsOnly(200);
         });
+    }
+
+    @Test
+    @ExpectedToFail(value = "Nothing outside the true folders has heard of it", withExceptions = KnownFailure.class)
+    void anOrderThatNoWitnessKnowsIsNotDenied() {
+        List<Integer> statuses = Shop.outcome(SMALL, Plant.NONE, shop -> {
+            Backups.Copy copy = shop.world.backups.take();
+            SeenOrder lost = shop.placeHeldUpBy("refuse authorize");
+            shop.world.backups.rollBack(copy, shop::heal);
+            shop.awaitRecovery();
+            return readAndList(shop, lost);
+        });
+
+        KnownFailure.of(() -> assertThat(statuses).doesNotContain(404));
+    }
+
+    @Test
+    @ExpectedToFail(value = "It must be shown after a power cut in an outage", withExceptions = KnownFailure.class)
+    void anOrderOfTheCopyDoesNotGoBackWhileTheProvidersAreDown() {
+        List<SeenOrder> shown = Shop.outcome(SMALL, Plant.NONE, shop -> {
+            SeenOrder order = shop.placeHeldUpBy("refuse authorize");
+            Backups.Copy copy = shop.world.backups.take();
+            shop.heal();
+            shop.awaitRest();
+            shop.world.backups.rollBack(copy, () -> shop.takeDown(Provider.values()));
+            shop.awaitNodes();
+            Exchange read = shop.readOnce(order);
+            shop.heal();
+            shop.awaitRecovery();
+            return read.getOrdersList();
+        });
+
+        KnownFailure.of(() -> assertThat(shown).extracting(SeenOrder::getStatus).doesNotContain("pending"));
     }
 
     private static List<Integer> readAndList(Shop shop, SeenOrder order) {

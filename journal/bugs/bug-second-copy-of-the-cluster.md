@@ -1,0 +1,24 @@
+# A second copy of the cluster books what the first cancelled, or shuts it out (partly fixed)
+
+**Found by** the simulation's twins (K14). [Judging a recovery](../judging-a-recovery.md) has the seed.
+
+**How it showed.** A twin took payment's fence and cancelled an order there. The cluster still had the warehouse's fence, and booked the order. And a cluster that had lost both fences went on answering from its own data for as long as it had no call to make.
+
+**Cause.** A group learnt that it had lost a fence only from a call to that very region.
+
+**Fix.** `RegionFence` reads the region's fence, which changes nothing there, and closes the group if it finds a later one. It does so after 30 s without a call to that region. Before a booking or a capture it does so after 3 s without a call to the *other* provider.
+Those calls wait for the answer for at most half a second, and not at all if the last look failed.
+
+**Tests.** `BeyondARestoreTest.theClusterBooksNothingThatItsTwinHasCancelled` and `anIdleClusterThatItsTwinHasShutOutStopsDenyingTheTwinsOrders`. The second is `experiments/finds/old-folders/idle_copy_is_shut_out.py` on real processes.
+
+**Cost.** An idle group makes one `GET /v1/fences` for each region every 30 s, which is 1.6 a second for 24 shards. A busy one makes none. Each booking and capture compares two times.
+
+## What is left, and why
+
+**A booking while payment can't be asked.** In run A payment goes down after it has authorized an order, and the order is booked. In run B a twin has first cancelled it at payment. The cluster and the warehouse see the same in both.
+So either A's booking waits for payment, or B's cancellation waits for the warehouse. The twin can't tell itself from a cluster after a power cut, so the second brings back [K126](bug-cancellation-needs-both-providers.md).
+The first is possible: it needs a *write* at payment before each booking, since a twin can come between any read and the booking. It would make every booking wait out payment's outages, and was not built.
+The same gap is open for the 3 s after a call to payment, and with shipping on nodes of its own, which call only the warehouse. `theClusterBooksNothingThatItsTwinHasCancelledThoughPaymentIsDown` is expected to fail.
+
+**A twin shuts out an idle cluster.** To the twin and the providers, a cluster that has been silent since the copy is one that has lost power, so the twin must get its fence.
+ATTEMPT
