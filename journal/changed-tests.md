@@ -425,3 +425,4 @@ Model testers who wrote none of these changes read them, and ran none.
 | `LostPeersTest.anOrderWhoseStepHasNoNodes…` demands attempt 2, where it demanded 3 or 4, which were never made | Stricter. Nobody else has read this | |
 | `StoredFormatsTest` expects a row for stock's outage clock too, which a failed call now writes | As strict. Nobody else has read this | |
 | `BeyondARestoreTest.theClusterMayBookWhatItsTwinHasCancelledButCannotChargeForIt` now has payment down during the replay | The same assertions. With payment up the cluster no longer books | Nobody else has read this |
+| `BeyondARestoreTest.aRecoveryRaisesASettledOrdersVersionAboveWhatATwinHasShown` no longer places an order to make the cluster notice its twin | Stricter: it must notice by itself, and would now refuse that order | Nobody else has read this |

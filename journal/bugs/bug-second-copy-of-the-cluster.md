@@ -21,4 +21,8 @@ The first is possible: it needs a *write* at payment before each booking, since 
 The same gap is open for the 3 s after a call to payment, and with shipping on nodes of its own, which call only the warehouse. `theClusterBooksNothingThatItsTwinHasCancelledThoughPaymentIsDown` is expected to fail.
 
 **A twin shuts out an idle cluster.** To the twin and the providers, a cluster that has been silent since the copy is one that has lost power, so the twin must get its fence.
-ATTEMPT
+I built a way back for the cluster: when a call is refused for a fence of the very next start, it draws a later one that replaces the twin's, which a region takes only if the twin has made no call there.
+`aTwinDoesNotShutOutAClusterThatHasBeenIdleSinceTheCopy` then passed. But a twin can serve without any call, as while payment is down. The cluster then never closed, so no recovery raised its versions:
+in `aRecoveryRaisesASettledOrdersVersionAboveWhatATwinHasShown` an order fell from version 10 to 4 for good. An idle twin and one that has served leave the same tables at the providers, so the cluster must close for both. The change was undone.
+
+The other way is for a live cluster to write to the providers more often than a twin can start, which is every 3 s. That was not built. One key's free and priced orders were not looked at again.

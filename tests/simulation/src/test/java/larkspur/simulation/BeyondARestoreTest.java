@@ -148,7 +148,6 @@ class BeyondARestoreTest {
             long twinsVersion = shop.read(order).getVersion();
             shop.world.backups.stopTwin(twin);
             shop.heal();
-            shop.place(1);
             shop.idle(5);
             shop.awaitRecovery();
 

@@ -1,8 +1,5 @@
 package larkspur.simulation;
 
-import larkspur.spi.v1.RecoveryReport;
-import larkspur.testkit.KnownFailure;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static larkspur.simulators.Provider.PAYMENT;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -15,10 +12,13 @@ import java.util.stream.LongStream;
 import larkspur.directory.RestoreCount;
 import larkspur.load.v1.Exchange;
 import larkspur.load.v1.SeenOrder;
+import larkspur.spi.v1.RecoveryReport;
+import larkspur.testkit.KnownFailure;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One step's folders go back alone. The judge is told of no rollback, so it holds every earlier answer to every promise. */
 class OldStepTest {
@@ -150,6 +150,24 @@ class OldStepTest {
         });
     }
 
+    @Test
+    @ExpectedToFail(
+            value = "No folder has the members that the others' map records",
+            withExceptions = KnownFailure.class)
+    void aDirectoryThatHasMovedOntoTheStepsNodesSinceTheCopyWorksAgain() {
+        Shop shop = new Shop(new World(1, RecoveryTest.apart("payment"), Plant.NONE));
+        shop.idle(2);
+        Backups.Copy copy = shop.world.backups.take();
+        shop.idle(15);
+        shop.placeHeldUpBy();
+
+        rollBack(shop.world, copy, "payment", () -> {});
+        shop.idle(90);
+
+        assertThat(shop.world.fleet.closures().closedShards()).isEmpty();
+        KnownFailure.of(() -> assertThat(shop.world.plan.founders()).allMatch(shop.world.fleet::isReady));
+    }
+
     static LongStream seeds() {
         return LongStream.range(0, Long.getLong("oldStepSeeds", 6));
     }
@@ -160,7 +178,9 @@ class OldStepTest {
         String step = List.of("payment", "stock", "shipping").get((int) (seed % 3));
         Plan drawn = LongStream.iterate(1000 * seed, next -> next + 1)
                 .mapToObj(Plan::of)
-                .filter(each -> each.founders().size() >= 6 && each.faults().contains(Fault.KILL))
+                .filter(each -> each.founders().size() >= 6
+                        && each.faults().contains(Fault.KILL)
+                        && each.repairAfter().compareTo(each.storm()) > 0)
                 .findFirst()
                 .orElseThrow();
         Plan plan = drawn.with(

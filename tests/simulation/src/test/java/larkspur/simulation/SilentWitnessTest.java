@@ -1,7 +1,5 @@
 package larkspur.simulation;
 
-import larkspur.testkit.KnownFailure;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static larkspur.simulators.Provider.PAYMENT;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -11,10 +9,12 @@ import larkspur.load.v1.Exchange;
 import larkspur.load.v1.ListPage;
 import larkspur.load.v1.SeenOrder;
 import larkspur.simulators.Provider;
+import larkspur.testkit.KnownFailure;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a shard answers after a cold start, while a witness that could show its folders to be old is silent. */
 class SilentWitnessTest {
