@@ -45,6 +45,7 @@ Each bug that was fixed has its story in [bugs](bugs/).
 - [Telling other systems about orders](feed.md)
 - [Getting finished orders off the nodes](archive.md)
 - [Keeping the archive's only copy through moves, sweeps and losses](archive-only-copy.md)
+- [Knowing what a lost batch of the archive held](archive-provenance.md)
 - [Where finished orders are kept](finished-orders.md)
 - [Cancelling an order that is still moving](cancelling.md)
 - [Withdrawing a call that waits](withdrawing-a-call.md)

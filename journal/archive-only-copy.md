@@ -42,7 +42,7 @@ One gap is left: a mount that changes between the last check of the label and th
 
 The nodes can't know which orders the lost files held, nor which copies are outdated. The rebuild showed such copies all the same, and asked the providers before one changed. I had taken that for safe.
 But a changed copy began a second history of the order, and when the lost files came back, the higher version won. A tester [had 4,998 refunded on a total of 3,998](bugs/bug-outdated-archive-copy-is-changed.md).
-So the orders in a copy that is behind get 503 again, as in 0.4.0, and K110 stays open.
+So the orders in a copy that is behind got 503 again, as in 0.4.0, until the shards [recorded what each batch held](archive-provenance.md).
 
 ## On real stores
 

@@ -79,7 +79,7 @@ So the build fails if the test passes, or fails in another way. Whoever fixes a 
 | K46: a dead shard keeps its loans | `BacklogLimitTest.aBorrowerThatGoesDownInTheOutageLeavesTheOtherShardsTheirShares` |
 | [Voters wait for a dead learner](bugs/bug-voters-wait-for-a-dead-learner.md) | `ThirdMemberTest.threeVotersGoOnAfterAPowerCutWithoutTheirLearner` |
 | K89: a silent OAuth server, and dead brokers | None yet. It needs a real Kafka producer |
-| K110: a copy of the archive that is behind | `ArchiveMoveTest.aCopyThatIsBehindServesTheOrdersThatHaveNotChangedSince` |
+| K110, in part: [a lost index from before cluster version 5](bugs/bug-archive-copy-serves-nothing.md) | None in the build, since it needs 0.4.0's processes. `version_4_never_checks_a_move.py` in [the finds](../experiments/finds/archive/REPORT.md) shows it |
 | A new cluster is not ready after 90 s | None. Two scripts met it once each, at 793c9586 and c0dc1d05, and kept no logs. Over 180 further starts under load passed |
 | `status` is silent about a hung store | None yet. The simulated stores never hang |
 | An election starts `--repair-after` anew | None yet, for want of time |

@@ -16,4 +16,4 @@ So an older copy passed for the latest, and an absent order for none. The last c
 
 **Test.** `ArchiveMoveTest.anOrderWhoseLatestCopyIsAwayIsNeitherShownNorChanged`.
 
-**Cost.** K110 is open again: a copy that is behind serves few or none of its orders until the missing files are back.
+**Cost.** K110 was open again, until [a second fix](../archive-provenance.md).

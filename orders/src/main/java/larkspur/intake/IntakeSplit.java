@@ -81,7 +81,13 @@ final class IntakeSplit {
                         StoredOrder.tallyOfRow(tx, key).ifPresent(tally -> childs.put(new OrderRef(key), tally)));
         backlogs.divide(tx, half, childs);
 
-        Stream.of(Tables.ORDERS, Tables.CLIENT_KEYS, Tables.SOUGHT_KEYS, Tables.LATE_EVENTS)
+        Stream.of(
+                        Tables.ORDERS,
+                        Tables.CLIENT_KEYS,
+                        Tables.SOUGHT_KEYS,
+                        Tables.LATE_EVENTS,
+                        Tables.COPY_NOTES,
+                        Tables.DEPARTURES)
                 .forEach(table -> half.dropByBucket(tx, table, ByteString.EMPTY));
         KeyEpochs.divide(tx, half);
         RefusedKeys.divide(tx, half);

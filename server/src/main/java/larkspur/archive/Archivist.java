@@ -75,7 +75,12 @@ final class Archivist {
         this.sizes = sizes;
         this.labels = labels;
         this.shelver = new Shelver(intakes, labels, witnesses, archiveWorker);
-        this.moves = new MoveCheck(loop, intakes, archiveWorker, this::searchAgain);
+        this.moves = new MoveCheck(
+                loop,
+                intakes,
+                archiveWorker,
+                new IndexRepair(random, intakes, shelver, archiveWorker, sizes),
+                this::searchAgain);
         this.archiveWorker = archiveWorker;
         loop.execute(this::takeTurn);
     }
@@ -251,7 +256,11 @@ final class Archivist {
                                         .mapToLong(copy -> new OrderRef(copy.getKey()).stamp())
                                         .max()
                                         .orElseThrow());
-                        return Optional.of(new Written(shelve, Packer.newestIndex(slices.getFirst())));
+                        ByteString index = Packer.newestIndex(slices.getFirst());
+                        if (first.getNoted()) {
+                            shelve.setOrigin(Packer.originOf(index, begun));
+                        }
+                        return Optional.of(new Written(shelve, index));
                     },
                     written -> written.flatMap(files -> files).ifPresentOrElse(this::shelve, this::giveUp));
         }
@@ -266,8 +275,9 @@ final class Archivist {
                 return;
             }
             int to = Math.min(from + RELEASED_AT_ONCE, copies.size());
-            Copies.Builder shelved =
-                    Copies.newBuilder().setUsualAgeMillis(usualAge.get().toMillis());
+            Copies.Builder shelved = Copies.newBuilder()
+                    .setEdition(first.getEdition() + 1)
+                    .setUsualAgeMillis(usualAge.get().toMillis());
             copies.subList(from, to)
                     .forEach(copy -> shelved.addCopies(copy.toBuilder().clearRow()));
             ask(ArchiveRequest.newBuilder().setRelease(shelved), _ -> {

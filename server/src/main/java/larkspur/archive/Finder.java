@@ -48,6 +48,27 @@ final class Finder {
 
     /** Blocks. Any thread may call it. Once it has an order, it asks before each further block whether to stop. */
     Found find(int shard, Lookup lookup, BooleanSupplier hurried) throws IOException {
+        try {
+            return findDirectly(shard, lookup, hurried);
+        } catch (IOException e) {
+            // A lost index is tried first, since it may be back at any moment.
+            Detour detour = Detour.of(lookup);
+            if (detour.lookup().equals(lookup)) {
+                throw e;
+            }
+            Found found = findDirectly(shard, detour.lookup(), hurried);
+            if (found.copies().isEmpty() && detour.mayMiss()) {
+                throw e;
+            }
+            return found;
+        }
+    }
+
+    static boolean seeksOneOrder(Lookup lookup) {
+        return lookup.getTo().equals(Bytes.next(lookup.getFrom()));
+    }
+
+    private Found findDirectly(int shard, Lookup lookup, BooleanSupplier hurried) throws IOException {
         ObjectStore objectStore = currentStore.run();
         ShardFiles orders = ShardFiles.orders(objectStore, lookup.getArchive(), shard);
         ShardFiles indexes = ShardFiles.indexes(objectStore, lookup.getArchive(), shard);
@@ -127,7 +148,7 @@ final class Finder {
             throws IOException {
         ByteString from = Collections.max(List.of(slice.getFrom(), lookup.getFrom()), Bytes::compare);
         ByteString to = Collections.min(List.of(slice.getTo(), lookup.getTo()), Bytes::compare);
-        boolean oneOrder = lookup.getTo().equals(Bytes.next(lookup.getFrom()));
+        boolean oneOrder = seeksOneOrder(lookup);
         List<Walk> walks = new ArrayList<>();
         for (Run run : Index.parseFrom(slice.getIndex()).getRunsList()) {
             ShardFiles.Source file = block -> indexes.read(

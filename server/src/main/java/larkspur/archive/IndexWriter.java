@@ -1,10 +1,12 @@
 package larkspur.archive;
 
 import com.google.protobuf.ByteString;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import larkspur.archive.v1.Entry;
 import larkspur.archive.v1.Place;
+import larkspur.archive.v1.Run;
 
 /** Builds a tree of blocks over entries that come in order. The root is written last. */
 final class IndexWriter {
@@ -25,6 +27,21 @@ final class IndexWriter {
         }
         leaf.add(entry);
         keys++;
+    }
+
+    void addAll(List<Walk> newestFirst) throws IOException {
+        for (Entry entry = Walk.next(newestFirst); entry != null; entry = Walk.next(newestFirst)) {
+            add(entry);
+        }
+    }
+
+    /** Finishes the file, and returns once it is durable. */
+    Run storeIn(ShardFiles indexes) throws IOException {
+        Place.Builder root = finish().toBuilder();
+        return Run.newBuilder()
+                .setRoot(root.setFile(indexes.store(file.bytes())))
+                .setKeys(keys)
+                .build();
     }
 
     /** Returns the root, which is never a leaf. */

@@ -35,14 +35,16 @@ final class MoveCheck {
     private final Loop loop;
     private final Intakes intakes;
     private final StoreWorker worker;
+    private final IndexRepair repair;
     private final IntConsumer onWhole;
     private final Map<Integer, Pass> passes = new HashMap<>();
 
     /** @param onWhole told of each shard that has found all its files */
-    MoveCheck(Loop loop, Intakes intakes, StoreWorker worker, IntConsumer onWhole) {
+    MoveCheck(Loop loop, Intakes intakes, StoreWorker worker, IndexRepair repair, IntConsumer onWhole) {
         this.loop = loop;
         this.intakes = intakes;
         this.worker = worker;
+        this.repair = repair;
         this.onWhole = onWhole;
     }
 
@@ -128,6 +130,17 @@ final class MoveCheck {
                 if (more) {
                     run(lookup, check);
                 } else {
+                    mend(lookup, check);
+                }
+            });
+        }
+
+        /** A slice that has changed is checked again at the next turn. */
+        private void mend(Lookup lookup, SliceCheck check) {
+            repair.mend(home, shard, lookup, check.lostIndexes(), changed -> {
+                if (changed) {
+                    then.run();
+                } else {
                     check.lacking().ifPresent(this::noteLacking);
                     pass(lookup);
                 }
@@ -135,7 +148,7 @@ final class MoveCheck {
         }
 
         private void noteLacking(String path) {
-            String trouble = ("%s has lacked an intact %s since it became the archive, so older orders may get 503."
+            String trouble = ("%s has lacked an intact %s since it became the archive, so some orders get 503."
                             + " Copy the missing files there, and replace the damaged ones")
                     .formatted(home.address(), path);
             if (lacking.isEmpty()) {

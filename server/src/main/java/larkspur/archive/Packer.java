@@ -10,6 +10,7 @@ import larkspur.archive.v1.Index;
 import larkspur.archive.v1.Place;
 import larkspur.archive.v1.Run;
 import larkspur.intake.v1.Copy;
+import larkspur.intake.v1.IndexOrigin;
 import larkspur.intake.v1.Slice;
 
 /**
@@ -64,13 +65,10 @@ record Packer(ShardFiles orders, ShardFiles indexes, Sizes sizes, ByteString non
         walks.addFirst(new Walk(storeOrders(begun), _ -> List.of(), slice.getFrom(), slice.getTo(), _ -> false));
         try (Blocks file = new Blocks(nonce)) {
             IndexWriter index = new IndexWriter(file, sizes.fanOut());
-            for (Entry entry = Walk.next(walks); entry != null; entry = Walk.next(walks)) {
-                index.add(entry);
-            }
-            Place.Builder root = index.finish().toBuilder();
-            Run.Builder run = Run.newBuilder().setRoot(root.setFile(indexes.store(file.bytes())));
+            index.addAll(walks);
+            Run.Builder run = index.storeIn(indexes).toBuilder();
             if (index.keys() <= sizes.sliceKeys()) {
-                return List.of(indexed(slice.toBuilder(), run.setKeys(index.keys()), kept));
+                return List.of(indexed(slice.toBuilder(), run, kept));
             }
             // The halves share the file until each has merged its part into another.
             run.setKeys(index.keys() / 2);
@@ -83,6 +81,20 @@ record Packer(ShardFiles orders, ShardFiles indexes, Sizes sizes, ByteString non
     /** The index file that {@link #finish} wrote for a slice that it returned. */
     static ByteString newestIndex(Slice slice) throws IOException {
         return Index.parseFrom(slice.getIndex()).getRuns(0).getRoot().getFile();
+    }
+
+    /** Of the index that {@link #finish} wrote for a batch. */
+    static IndexOrigin originOf(ByteString index, Begun begun) throws IOException {
+        List<Run> runs = Index.parseFrom(begun.slice.getIndex()).getRunsList();
+        return IndexOrigin.newBuilder()
+                .setIndex(index)
+                .setOrders(begun.file.name())
+                .setTakenIn(indexOf(runs.subList(0, begun.older.size())))
+                .build();
+    }
+
+    static ByteString indexOf(List<Run> newestFirst) {
+        return Index.newBuilder().addAllRuns(newestFirst).build().toByteString();
     }
 
     /** Returns the file of orders, and adds each order's place in it to the list. */

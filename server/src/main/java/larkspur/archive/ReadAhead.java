@@ -43,6 +43,8 @@ final class ReadAhead implements ShardFiles.Source {
             windows.pollFirstEntry();
         }
         int from = block.getOffset() - window.offset;
-        return Blocks.decode(path, Arrays.copyOfRange(window.bytes, from, from + block.getLength()));
+        // In a rebuilt index, a file's last block reaches past the file's end.
+        int to = Math.min(from + block.getLength(), window.bytes.length);
+        return Blocks.decode(path, Arrays.copyOfRange(window.bytes, from, to));
     }
 }

@@ -20,7 +20,7 @@ record ShardFiles(ObjectStore objectStore, String folder) {
     private static final int NAME_BYTES = 16;
     private static final Pattern NAME = Pattern.compile("([0-9a-f]{32})(\\.zst)?");
     /** A batch ends with the gathering that passes its size, and one gathering is far smaller. */
-    private static final int MOST_ORDERS_BYTES = 2 * Sizes.PRODUCTION.batchBytes();
+    static final int MOST_ORDERS_BYTES = 2 * Sizes.PRODUCTION.batchBytes();
 
     static ShardFiles orders(ObjectStore objectStore, String archive, int shard) {
         return new ShardFiles(objectStore, archive + "/orders/" + shard);
@@ -42,6 +42,11 @@ record ShardFiles(ObjectStore objectStore, String folder) {
         ByteString file = checksum(bytes);
         ObjectStore.Upload upload = objectStore.beginUpload(pathOf(file));
         return new Pending() {
+            @Override
+            public ByteString name() {
+                return file;
+            }
+
             @Override
             public String path() {
                 return pathOf(file);
@@ -81,8 +86,12 @@ record ShardFiles(ObjectStore objectStore, String folder) {
 
     /** Fetches a whole file in one request. Its blocks are then read from memory. */
     Source fetch(Place lastBlock) throws IOException {
-        String path = pathOf(lastBlock.getFile());
-        byte[] bytes = readIntact(lastBlock.getFile(), lastBlock.getOffset() + lastBlock.getLength());
+        return inMemory(
+                pathOf(lastBlock.getFile()),
+                readIntact(lastBlock.getFile(), lastBlock.getOffset() + lastBlock.getLength()));
+    }
+
+    static Source inMemory(String path, byte[] bytes) {
         return block -> Blocks.decode(
                 path, Arrays.copyOfRange(bytes, block.getOffset(), block.getOffset() + block.getLength()));
     }
@@ -160,6 +169,8 @@ record ShardFiles(ObjectStore objectStore, String folder) {
 
     /** A file whose upload has begun. */
     interface Pending {
+        ByteString name();
+
         String path();
 
         /** As {@link ShardFiles#store}. */

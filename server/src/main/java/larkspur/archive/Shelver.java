@@ -8,7 +8,6 @@ import larkspur.intake.v1.Shelve;
 record Shelver(Intakes intakes, Labels labels, PeerReadCheck witnesses, StoreWorker worker) {
     /** @param index the last file that was written */
     void shelve(Home home, int shard, Shelve.Builder shelve, ByteString index, Runnable then, Runnable otherwise) {
-        ArchiveRequest.Builder request = ArchiveRequest.newBuilder().setShelve(shelve);
         witnesses.confirm(shelve.getArchive(), shard, index, found -> {
             if (!found) {
                 worker.complain("other nodes don't find what this one has written to " + home.address()
@@ -18,15 +17,20 @@ record Shelver(Intakes intakes, Labels labels, PeerReadCheck witnesses, StoreWor
             }
             labels.confirm(home, stillHome -> {
                 if (stillHome) {
-                    intakes.ask(
-                            shard,
-                            request,
-                            reply -> reply.filter(answer -> answer.getChore().getDone())
-                                    .ifPresentOrElse(_ -> then.run(), otherwise));
+                    ask(shard, shelve, then, otherwise);
                 } else {
                     otherwise.run();
                 }
             });
         });
+    }
+
+    /** By itself, only for slices that name no new file. */
+    void ask(int shard, Shelve.Builder shelve, Runnable then, Runnable otherwise) {
+        intakes.ask(
+                shard,
+                ArchiveRequest.newBuilder().setShelve(shelve),
+                reply -> reply.filter(answer -> answer.getChore().getDone())
+                        .ifPresentOrElse(_ -> then.run(), otherwise));
     }
 }

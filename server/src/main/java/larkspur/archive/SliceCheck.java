@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Deque;
 import java.util.List;
@@ -43,6 +44,7 @@ final class SliceCheck {
 
     private final Findings findings;
     private final Deque<StoreWorker.Task> steps = new ArrayDeque<>();
+    private final List<Run> lostIndexes = new ArrayList<>();
     private Optional<String> lacking = Optional.empty();
 
     SliceCheck(ShardFiles orders, ShardFiles indexes, Slice slice, ShardRange range, Findings findings) {
@@ -71,6 +73,10 @@ final class SliceCheck {
         return lacking;
     }
 
+    List<Run> lostIndexes() {
+        return lostIndexes;
+    }
+
     private void checkIndex(Run index) throws IOException {
         ByteString name = index.getRoot().getFile();
         try {
@@ -87,6 +93,7 @@ final class SliceCheck {
                     .forEach(file -> steps.addFirst(() -> checkOrders(file)));
         } catch (NoSuchFileException | DamagedFileException _) {
             findings.lostIndexes.add(name);
+            lostIndexes.add(index);
             lacking = Optional.of(indexes.pathOf(name));
         }
     }

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
 import larkspur.archive.v1.Entry;
+import larkspur.archive.v1.Place;
 import larkspur.archive.v1.Run;
 import larkspur.intake.v1.Slice;
 import larkspur.spi.Bytes;
@@ -56,8 +57,11 @@ final class Walk {
 
     /** Fetches one of a slice's indexes, to walk all that it has of the slice. */
     static Walk whole(ShardFiles indexes, Slice slice, Run index) throws IOException {
-        ShardFiles.Source file = indexes.fetch(index.getRoot());
-        return new Walk(file.read(index.getRoot()), file, slice.getFrom(), slice.getTo(), _ -> false);
+        return whole(indexes.fetch(index.getRoot()), slice, index.getRoot());
+    }
+
+    static Walk whole(ShardFiles.Source file, Slice slice, Place root) throws IOException {
+        return new Walk(file.read(root), file, slice.getFrom(), slice.getTo(), _ -> false);
     }
 
     /** The files of orders that one of a slice's indexes names. */

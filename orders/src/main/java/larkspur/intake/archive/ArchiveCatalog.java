@@ -48,14 +48,23 @@ final class ArchiveCatalog {
                         tx, SliceEnds.newBuilder().addAllEnds(ends).build());
             }
         }
-        Tables.CATALOG.set(
-                tx,
-                catalog.toBuilder()
-                        .setArchive(shelve.getArchive())
-                        .setStampLead(ArchiveLookups.stampLeadIn(catalog))
-                        .setEdition(catalog.getEdition() + 1)
-                        .setNewestStamp(Math.max(catalog.getNewestStamp(), shelve.getNewestStamp()))
-                        .build());
+        Catalog.Builder next = catalog.toBuilder()
+                .setArchive(shelve.getArchive())
+                .setStampLead(ArchiveLookups.stampLeadIn(catalog))
+                .setEdition(catalog.getEdition() + 1)
+                .setNewestStamp(Math.max(catalog.getNewestStamp(), shelve.getNewestStamp()));
+        if (shelve.hasOrigin()) {
+            Tables.INDEX_ORIGINS.put(
+                    tx,
+                    shelve.getOrigin().getIndex(),
+                    shelve.getOrigin().toBuilder().setEdition(next.getEdition()).build());
+        } else if (catalog.hasUnnotedThroughStamp()) {
+            next.setUnnotedThroughStamp(Math.max(catalog.getUnnotedThroughStamp(), shelve.getNewestStamp()));
+        }
+        if (shelve.getHasGap()) {
+            next.setLossEdition(next.getEdition());
+        }
+        Tables.CATALOG.set(tx, next.build());
         return true;
     }
 

@@ -17,6 +17,7 @@ import larkspur.intake.v1.Copies;
 import larkspur.intake.v1.Copy;
 import larkspur.intake.v1.Gather;
 import larkspur.intake.v1.Gathered;
+import larkspur.intake.v1.IndexOrigin;
 import larkspur.intake.v1.OrderRow;
 import larkspur.intake.v1.Reply;
 import larkspur.spi.Bytes;
@@ -69,6 +70,10 @@ public final class ArchiveRequests {
                         ArchiveCatalog.noteChecked(tx, archiveRequest.getCheckedHome());
                         yield result.setDone(true);
                     }
+                    case ORIGIN_OF -> {
+                        IndexOrigin origin = Tables.INDEX_ORIGINS.get(tx, archiveRequest.getOriginOf());
+                        yield origin == null ? result.setDone(false) : result.setOrigin(origin);
+                    }
                     case RESTORE -> result.setDone(ArchivedOrderEvents.restore(tx, archiveRequest.getRestore()));
                     case KIND_NOT_SET -> throw new IllegalArgumentException("a chore that this version doesn't know");
                 });
@@ -109,6 +114,7 @@ public final class ArchiveRequests {
             }
             return true;
         });
+        Provenance.noteGathered(tx, gathered);
         return gathered;
     }
 
@@ -128,6 +134,7 @@ public final class ArchiveRequests {
                     && mayLeave(tx, copy.getKey(), row, Long.MAX_VALUE)
                     && !inSlot) {
                 Tables.ORDERS.delete(tx, copy.getKey());
+                Provenance.noteReleased(tx, copy, shelved.getEdition());
                 ArchiveCatalog.noteStampLead(tx, row.getStampAheadMillis());
                 ClientKeys.retire(tx, new OrderRef(copy.getKey()), row.getKeyDigest(), shelved.getUsualAgeMillis());
             }

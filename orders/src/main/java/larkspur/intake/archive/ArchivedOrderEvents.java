@@ -96,6 +96,7 @@ public final class ArchivedOrderEvents {
     private static void putBack(Transaction tx, Copy copy) {
         OrderRow row = Bytes.decode(OrderRow.parser(), copy.getRow());
         OrderRef order = new OrderRef(copy.getKey());
+        Provenance.noteRecalled(tx, copy.getKey());
         ByteString digest = ClientKeys.recall(tx, order, row.getKeyDigest());
         Tables.ORDERS.put(
                 tx, copy.getKey(), row.toBuilder().setKeyDigest(digest).build());

@@ -23,7 +23,14 @@ import larkspur.spi.Transaction;
  */
 public final class ArchiveLookups {
 
+    /** So a cluster has at most 17 million such rows, however many customers it has. */
+    private static final int DEPARTURES_KEY_BYTES = 3;
+
     private ArchiveLookups() {}
+
+    public static ByteString departuresKeyOf(ByteString order) {
+        return order.substring(0, Math.min(order.size(), DEPARTURES_KEY_BYTES));
+    }
 
     /** Whether the archive may hold an order with this stamp, or a later one. */
     public static boolean reach(Transaction tx, long stamp) {
@@ -56,8 +63,14 @@ public final class ArchiveLookups {
 
     public static Lookup lookup(Transaction tx, ByteString from, ByteString to, int limit) {
         Catalog catalog = Tables.CATALOG.get(tx);
-        return Lookup.newBuilder()
-                .setArchive(catalog.getArchive())
+        Lookup.Builder lookup = Lookup.newBuilder();
+        if (catalog.getLossEdition() > 0
+                && from.size() > DEPARTURES_KEY_BYTES
+                && to.startsWith(departuresKeyOf(from))) {
+            lookup.setDepartures(Tables.DEPARTURES.getOrEmpty(tx, departuresKeyOf(from)))
+                    .setLatestCopyEdition(Tables.COPY_NOTES.getOrEmpty(tx, from).getLatestEdition());
+        }
+        return lookup.setArchive(catalog.getArchive())
                 .setEdition(catalog.getEdition())
                 .setNewestStamp(catalog.getNewestStamp())
                 .setCheckedHome(catalog.getCheckedHome())

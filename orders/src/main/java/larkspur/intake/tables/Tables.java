@@ -7,12 +7,15 @@ import java.util.stream.Stream;
 import larkspur.intake.v1.Action;
 import larkspur.intake.v1.AwaitedCheck;
 import larkspur.intake.v1.Catalog;
+import larkspur.intake.v1.CopyNote;
+import larkspur.intake.v1.Departures;
 import larkspur.intake.v1.Erasure;
 import larkspur.intake.v1.ErasureBounds;
 import larkspur.intake.v1.FeedBounds;
 import larkspur.intake.v1.FeedEvent;
 import larkspur.intake.v1.FeedNote;
 import larkspur.intake.v1.FenceBounds;
+import larkspur.intake.v1.IndexOrigin;
 import larkspur.intake.v1.JobBook;
 import larkspur.intake.v1.KeyEpoch;
 import larkspur.intake.v1.KeyRow;
@@ -102,6 +105,16 @@ public final class Tables {
 
     /** Every list finds its slice here, in memory, since a scan for it would cost more than the rest of the list. */
     public static final Cell<SliceEnds> SLICE_ENDS = new Cell<>('y', SliceEnds.getDefaultInstance());
+
+    /** By the name of an index file. */
+    public static final Table<IndexOrigin> INDEX_ORIGINS =
+            new Table<>('y', IndexOrigin.getDefaultInstance()).inSection('o');
+
+    /** By order. */
+    public static final Table<CopyNote> COPY_NOTES = new Table<>('y', CopyNote.getDefaultInstance()).inSection('c');
+
+    /** By the first bytes of a customer's keys. */
+    public static final Table<Departures> DEPARTURES = new Table<>('y', Departures.getDefaultInstance()).inSection('d');
 
     /** Events that wait for their order to be brought back, by order. */
     public static final Table<LateEvents> LATE_EVENTS = new Table<>('l', LateEvents.getDefaultInstance());

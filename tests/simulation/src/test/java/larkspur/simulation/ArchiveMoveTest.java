@@ -95,9 +95,6 @@ class ArchiveMoveTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "A lost index may name a later copy of any older order",
-            withExceptions = KnownFailure.class)
     void aCopyThatIsBehindServesTheOrdersThatHaveNotChangedSince() {
         List<Integer> statuses = new ArrayList<>();
         withArchivedOrder((shop, _) -> {
@@ -113,7 +110,7 @@ class ArchiveMoveTest {
         });
 
         assertThat(statuses).hasSize(30).isSubsetOf(200, 503);
-        KnownFailure.of(() -> assertThat(statuses).containsOnly(200));
+        assertThat(statuses).containsOnly(200);
     }
 
     @Test

@@ -24,6 +24,9 @@ class GrowthTest {
     private static final char ARCHIVED_ORDERS_KEYS = 'f';
     /** The archive's slices, which stand for a dozen orders each here, and for half a million on a real node. */
     private static final char SLICES = 'x';
+    /** Which batches took whose orders. It grows with customers, up to a bound, and with batches, which have a few orders each here. */
+    private static final char PROVENANCE = 'y';
+
     /** The row with the inbox's marks. */
     private static final char INBOX = 'H';
 
@@ -71,6 +74,9 @@ class GrowthTest {
 
             Map<Character, Integer> late = rowsAtRest(shop);
             early.put(SLICES, late.get(SLICES));
+            early.put(PROVENANCE, late.get(PROVENANCE));
+            assertThat((long) late.get(PROVENANCE))
+                    .isLessThanOrEqualTo(shop.world.plan.shards() + shop.backlog("accepted") + batches(shop));
             assertThat(late).isEqualTo(early).doesNotContainKeys(ORDERS, KEYS, ARCHIVED_ORDERS_KEYS);
             assertThat(shop.read(List.of(oldest)).getFirst().getCharge()).isEqualTo("charged");
         });
@@ -97,6 +103,24 @@ class GrowthTest {
             shop.idle(2 * WINDOW_SECONDS + 1);
             assertThat(shop.world.fleet.leaders().rows()).doesNotContainKey(ARCHIVED_ORDERS_KEYS);
         });
+    }
+
+    @Test
+    void aCustomersArchivedOrdersLeaveOneRowAndOneForEachBatch() {
+        ArchiveTest.withArchivedOrder((shop, _) -> {
+            ArchiveTest.placeOrders(shop, 100);
+            ArchiveTest.awaitOrdersOnNodes(shop, 0);
+
+            assertThat(batches(shop)).isLessThan(50);
+            // The list of the shard's slices shares the table.
+            assertThat(shop.world.fleet.leaders().rows()).containsEntry(PROVENANCE, 2 + (int) batches(shop));
+        });
+    }
+
+    private static long batches(Shop shop) {
+        return shop.world.objectStores.files().keySet().stream()
+                .filter(name -> name.contains("/index/"))
+                .count();
     }
 
     /** Returns the first order's request. */

@@ -1,0 +1,97 @@
+package larkspur.intake.archive;
+
+import com.google.protobuf.ByteString;
+import larkspur.events.OrderRef;
+import larkspur.intake.orders.ArchiveLookups;
+import larkspur.intake.tables.Tables;
+import larkspur.intake.v1.Catalog;
+import larkspur.intake.v1.Copy;
+import larkspur.intake.v1.CopyNote;
+import larkspur.intake.v1.Departures;
+import larkspur.intake.v1.Editions;
+import larkspur.intake.v1.Gathered;
+import larkspur.platform.Releases;
+import larkspur.spi.Transaction;
+
+/**
+ * Remembers enough about which batch took which orders to say what a lost batch can't have held. So the archive's other files are served, with no
+ * outdated copy shown and no order denied.
+ */
+final class Provenance {
+    private Provenance() {}
+
+    /** Any copy that is gathered may be shelved, though its order then changes and stays on the nodes. */
+    static void noteGathered(Transaction tx, Gathered.Builder gathered) {
+        if (!isKept(tx)) {
+            if (tx.clusterVersion() < Releases.VERSION_5) {
+                return;
+            }
+            Catalog catalog = Tables.CATALOG.get(tx);
+            Tables.CATALOG.set(
+                    tx,
+                    catalog.toBuilder()
+                            .setUnnotedThroughStamp(catalog.getNewestStamp())
+                            .build());
+        }
+        gathered.setNoted(true);
+        for (Copy copy : gathered.getCopiesList()) {
+            if (Tables.COPY_NOTES.get(tx, copy.getKey()) == null) {
+                Tables.COPY_NOTES.put(
+                        tx,
+                        copy.getKey(),
+                        CopyNote.newBuilder().setFirstVersion(copy.getVersion()).build());
+            }
+        }
+    }
+
+    static void noteRecalled(Transaction tx, ByteString order) {
+        if (isKept(tx) && Tables.COPY_NOTES.get(tx, order) == null) {
+            Tables.COPY_NOTES.put(
+                    tx, order, CopyNote.newBuilder().setLatestEdition(0).build());
+        }
+    }
+
+    /** @param edition the one that shelved the copy */
+    static void noteReleased(Transaction tx, Copy copy, long edition) {
+        if (!isKept(tx)) {
+            return;
+        }
+        Catalog catalog = Tables.CATALOG.get(tx);
+        CopyNote note = Tables.COPY_NOTES.getOrEmpty(tx, copy.getKey());
+        if (note.hasFirstVersion()
+                && note.getFirstVersion() == copy.getVersion()
+                && new OrderRef(copy.getKey()).stamp() > catalog.getUnnotedThroughStamp()) {
+            Tables.COPY_NOTES.delete(tx, copy.getKey());
+        } else {
+            Tables.COPY_NOTES.put(
+                    tx,
+                    copy.getKey(),
+                    CopyNote.newBuilder()
+                            .setLatestEdition(Math.max(edition, note.getLatestEdition()))
+                            .build());
+        }
+        ByteString customers = ArchiveLookups.departuresKeyOf(copy.getKey());
+        Departures before = Tables.DEPARTURES.getOrEmpty(tx, customers);
+        Departures after = including(edition, before, catalog.getLossEdition());
+        if (!after.equals(before)) {
+            Tables.DEPARTURES.put(tx, customers, after);
+        }
+    }
+
+    private static boolean isKept(Transaction tx) {
+        return Tables.CATALOG.get(tx).hasUnnotedThroughStamp();
+    }
+
+    /** No span grows across a loss, which would then seem to have touched these customers. */
+    private static Departures including(long edition, Departures before, long lossEdition) {
+        Departures.Builder after = before.toBuilder();
+        int last = before.getSpansCount() - 1;
+        if (last >= 0 && before.getSpans(last).getLast() > lossEdition) {
+            Editions.Builder span = after.getSpansBuilder(last);
+            span.setFirst(Math.min(span.getFirst(), edition)).setLast(Math.max(span.getLast(), edition));
+        } else if (last < 0 || before.getSpans(last).getLast() != edition) {
+            after.addSpansBuilder().setFirst(edition).setLast(edition);
+        }
+        return after.build();
+    }
+}
