@@ -26,7 +26,7 @@ Deletions are safe if they follow one order, in which nobody deletes the last. R
 | **Delete only for a version that you wrote after reading the others** | The order is that of creation. A sweeper's own write is also known to be synced |
 
 A store that refuses deletions would then get a copy at each try, so a node remembers the deletions that it owes.
-One gap is left: a mount that changes between the last check of the label and the deletion itself. In a move, step 3 mends that.
+A mount could still change between the last check of the label and the deletion, so [the deletion now keeps to one open folder](bugs/bug-mount-changes-before-a-deletion.md).
 
 ## What does a copy that is behind serve?
 

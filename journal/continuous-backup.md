@@ -75,5 +75,4 @@ With every node killed and its folder deleted under 300 orders a second, the res
 ## Left undone
 
 - A base uploads every file again. Sharing files between bases would need them to be counted before a deletion, and replicas merge differently anyway.
-- A change of leader abandons an unfinished base, so a large group whose leader keeps changing gets none. An alert covers that.
 - The nodes only sample old files. A rehearsed restore is the one full check.

@@ -14,10 +14,9 @@ So the build fails if the test passes, or fails in another way. Whoever fixes a 
 | K6: two clusters after a restore | `IdentityTest.restoredNodesServeNothingWhileTheLaterNodesAreOutOfReach` |
 | K7: a forgotten key | `ClientKeysTest.aKeyLastsForAsLongAsItsOrderCanBeRead` |
 | K8, in part: [a try without a token that is held for days](refusals-that-stand.md#what-is-left) | `RefusalsTest.aTryWithoutATokenThatIsHeldUpForDaysMakesNoOrder` |
-| K12: the backup's newest files | `BackupTest.aBackupThatHasLostItsNewestFilesIsRefused`, `aRecentCopyOfTheStoreUnderItsMountPointIsNotWrittenTo` |
-| K12: no full copy under changing leaders | None yet. It needs a store that takes longer to copy than a term lasts |
-| K64, in part: [a shard with no sound full copy](bugs/bug-damaged-full-copy-passes.md) | `BackupTest.aShardWithoutASoundBaseDoesNotStopTheRestoreOfTheOthers` |
-| K11, in part: [what a stop can't ship](bugs/bug-clean-stop-leaves-orders-unshipped.md) | None. A stop must end though the store is down, and the leader that runs on was only read in the code |
+| K12, in part: [a store that is rolled back as a whole](bugs/bug-backup-lacks-its-newest-files.md) | `BackupTest.aBackupThatWasRolledBackAsAWholeIsRefused`. The copy from a leader's last seconds has none |
+| K64, in part: [a shard that was split off, with no sound full copy](bugs/bug-damaged-full-copy-passes.md) | `BackupTest.aShardThatWasSplitOffAndHasNoSoundBaseDoesNotStopTheRestoreOfTheOthers` |
+| K11, in part: [what a stop can't ship](bugs/bug-clean-stop-leaves-orders-unshipped.md) | `BackupTest.aCleanStopLeavesNothingOutOfASlowStore`. The place that only one node tries has none |
 | K13: a clone of the archive, and a lost file | `ArchiveLossTest.aCloneOfTheArchiveThatAllNodesShareIsNotWrittenTo`, `anOrderOutlastsTheLossOfItsFile` |
 | K14, in part: [a second copy of the cluster](bugs/bug-second-copy-of-the-cluster.md) | `BeyondARestoreTest.theClusterBooksNothingThatItsTwinHasCancelledThoughPaymentIsDown`, `aTwinDoesNotShutOutAClusterThatHasBeenIdleSinceTheCopy`. One key's free and priced orders have no script yet |
 | K70, in part: [a restore, and a try without a token](refusals-that-stand.md#what-is-left) | `LateRequestTest.aTryWithoutATokenMakesNoOrderAfterARefusalAndARestore` |
@@ -25,10 +24,7 @@ So the build fails if the test passes, or fails in another way. Whoever fixes a 
 | K17, in part: [the card is declined after its hold has ended](bugs/bug-06-shipped-unpaid.md#without-an-operator-k17) | `CostOfAnOutageTest.goodsThatHaveShippedArePaidForThoughTheCardIsNowDeclined` |
 | K118, in part: [intake is rolled back alone, or a step from before a move](bugs/bug-one-service-rolled-back.md) | `OldStepTest.anOrderThatAnOldIntakeAcceptsWhileTheStepsAreDownOutlastsTheRemedy`, `aDirectoryThatHasMovedOntoTheStepsNodesSinceTheCopyWorksAgain` |
 | [Changes of regions that left no mark](former-regions.md#what-is-left) | None yet. They need a cluster that 0.4.0 has run, or a simulated provider that can be replaced |
-| [A mount that changes just before a deletion](archive-only-copy.md) | None yet. The simulated store has no cue at a deletion |
-| [Late archive files give no baskets](bugs/bug-late-files-give-no-baskets.md) | `ArchiveMoveTest.filesThatAreCopiedInAfterTheAllClearGiveLostOrdersTheirBaskets` |
 | K3 after an upgrade with a node lost | None in the build, since it needs 0.4.0's processes. `upgrade_keeps_two_voters.py` in [the finds](../experiments/finds/README.md) shows it |
-| A clock that jumps ahead expires backups | None yet. It was read in the code, and no fix was tried |
 | K71: the feed's numbers fall after an upgrade from 0.3.0 | None yet. No fix was tried |
 | Emptied fences at both adapters hide a split | None yet, for want of time |
 
@@ -81,7 +77,6 @@ So the build fails if the test passes, or fails in another way. Whoever fixes a 
 | K89: a silent OAuth server, and dead brokers | None yet. It needs a real Kafka producer |
 | K110, in part: [a lost index from before cluster version 5](bugs/bug-archive-copy-serves-nothing.md) | None in the build, since it needs 0.4.0's processes. `version_4_never_checks_a_move.py` in [the finds](../experiments/finds/archive/REPORT.md) shows it |
 | A new cluster is not ready after 90 s | None. Two scripts met it once each, at 793c9586 and c0dc1d05, and kept no logs. Over 180 further starts under load passed |
-| `status` is silent about a hung store | None yet. The simulated stores never hang |
 | An election starts `--repair-after` anew | None yet, for want of time |
 
 ## Delays

@@ -30,3 +30,9 @@ so it announces neither a copy of that place nor a later return to it. A clone o
 **Test.** `ArchiveTest.aCopyOfTheArchiveThatHasItsLabelGetsNoOrder`.
 
 **Cost.** Two reads of one byte and a round trip for each batch, and a new kind of message. Nothing is archived while neither peer can read the archive, or while any of the shard's nodes sees a copy or has been down since it saw one. A batch that nobody finds within a minute leaves its two files behind.
+
+**A clone that all nodes see, and a lost file (K13),** are still open. Take a run in which all nodes see a clone and then the original again, and one in which they see the original, which then loses its newest files. Every call to the store returns the same in both.
+In the second run the nodes must release the orders, or nothing would ever be archived. So they do in the first, and no check can help. Only a second copy in another store can, and none was built: the backup would need its own sweeps for erased data, and a way to put files back.
+
+The loss is now seen sooner. Each shard [knows its batches](../archive-provenance.md), and `RollCall` compares them with a listing, after a rest of a hundred times what that took, between a minute and an hour.
+`ArchiveGapTest.aFileThatIsLostOrWentToACloneIsNamedWithinMinutesThoughNobodyReadsIt` shows it. That costs up to 513 listings a shard each time, and more where they have several pages. Damage, and files from before cluster version 5, still wait for the weekly check.

@@ -22,6 +22,6 @@ The row is replicated and backed up, so it holds across failovers, cold starts a
 | Forget the row while the backup is off | A node can miss a short spell of `off` |
 | Compare the map's version of the setting | A restored cluster numbers its maps anew, which would pass for a request |
 
-A copy of the store that was made since the group's last change of leader still passes for the store. Telling those apart would take a replicated write for each segment.
+A copy of the store that was made since the group's last change of leader still passed for the store, until [a later fix](bug-backup-lacks-its-newest-files.md).
 
 **Tests.** In `BackupTest`: `aStoreThatWasUnmountedForAWhileGetsWhatItHasMissed`, `withBackupWaitNoOrderGetsA202WhileTheStoreIsUnmounted` and `anOldCopyOfTheStoreUnderItsMountPointIsNotWrittenTo`.

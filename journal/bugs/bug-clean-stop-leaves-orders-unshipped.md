@@ -12,4 +12,7 @@
 
 **Cost.** A stop can wait for an heir's next segment, which takes up to a second, and waits 3 s more if the store is down. It still ends within 8 s.
 
-**What is left.** After those 3 s the node logs a warning and stops. By the code, a leader that is not itself stopping can lose its majority before its next segment. Only the node that takes the change of settings tries the place, and a `--backup` at the first start is not tried.
+**A leader that ran on** after its peers had stopped dropped what it had not yet shipped, and had no heir to do that. It now goes on for 30 s after its term, with the entries that it had collected. A restore already allowed for a deposed leader's late segment.
+`aLeaderWhosePeersHaveStoppedStillShipsWhatItHadCommitted` shows it.
+
+**What is left.** After those 3 s the node logs a warning and stops, since a stop must end before its supervisor kills it. Only the node that takes the change of settings tries the place, and a `--backup` at the first start is not tried. `status` shows the failure in both cases.

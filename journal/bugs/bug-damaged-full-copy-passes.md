@@ -12,4 +12,8 @@
 
 **Cost.** Up to 8 MB of reads a minute for each group, and one more read of each base.
 
-**What is left.** Damage to one part of a 1 GB base can take four hours to find. A restore still gives up on all shards if one has no sound base. Restoring that shard empty was not tried.
+**One shard stopped the restore of all.** With `--skip-damaged`, a founding shard that has no sound base now comes back with only its fence. It claims to know no call, so recovery lists all of its calls, and asks for `--forget-lost-orders` if an adapter has deleted any.
+`aShardWithoutASoundBaseDoesNotStopTheRestoreOfTheOthers` and `aShardWithoutASoundBaseGetsBackWhatTheProvidersKnowAndChargesNoKeyTwice` show it.
+
+**What is left.** The same was tried for a shard that had been split off, and the second test failed: its orders from before the split did not come back. Their calls are under the parent's name, which the child's recovery does not list, so a repeated key could be charged again.
+Such a shard therefore still stops the restore. Damage to one part of a 1 GB base can take four hours to find.

@@ -10,7 +10,7 @@
 
 **Test.** `ArchiveMoveTest.filesThatAreCopiedInAfterTheAnnouncementGiveLostOrdersTheirBaskets`.
 
-**Still open.** No index names the files from after the backup, so nothing waits for them. Those that arrive after `has all its files` are not searched.
-`ArchiveMoveTest.filesThatAreCopiedInAfterTheAllClearGiveLostOrdersTheirBaskets` is expected to fail.
+**Files that came later still** were not searched, since no index names the files from after the backup, and nothing can wait for them. A recovered shard in an announced home now repeats its search after 1, 4 and 16 minutes and so on, up to once a day.
+A repeat reads only the files of orders that it has not listed before. `ArchiveMoveTest.filesThatAreCopiedInAfterTheAllClearGiveLostOrdersTheirBaskets` shows it.
 
-**Cost.** A recovered shard may search twice after a move. It needs cluster version 5.
+**Cost.** Each repeat lists the shard's files and reads its indexes, and the node archives nothing meanwhile. The repeats start anew with each process, for good, in a cluster that has had both a restore and a move.

@@ -30,6 +30,7 @@ public final class Archive {
             Reply.newBuilder().setRefusal(Refusal.ARCHIVE_UNAVAILABLE).build();
 
     private static final int READERS = 32;
+    private static final String ARCHIVING_FAILS = "Orders stay on the nodes, since archiving fails";
 
     /**
      * How a node reaches stores.
@@ -94,7 +95,7 @@ public final class Archive {
         this.budget = budget;
         this.rate = new ReadRate(loop);
         this.reads = newWorker(setup.readers(), "Archived orders can't be read");
-        this.writes = newWorker(setup.writers(), "Orders stay on the nodes, since archiving fails");
+        this.writes = newWorker(setup.writers(), ARCHIVING_FAILS);
         this.trouble = reads::recentTrouble;
         this.status = () -> new Status(false, 0, 0, reads.failures());
         network.listen(Network.Topic.ARCHIVE, (_, _) -> {});
@@ -158,7 +159,10 @@ public final class Archive {
     private void start() {
         StoreWorker departures =
                 new StoreWorker(loop, setup.readers(), "The archive's old place gets no note of the move");
-        Labels labels = new Labels(loop, random, intakes, objectStore, writes, departures);
+        // On threads of its own, since it must not seem to hang behind a long piece of work.
+        StoreWorker looks = newWorker(setup.writers().fresh(), ARCHIVING_FAILS);
+        looks.expectPromptAnswers(() -> Optional.of(objectStore.address()));
+        Labels labels = new Labels(loop, random, intakes, objectStore, looks, departures);
         StoreWorker sightings = newWorker(setup.readers(), "This node can't find what another has just archived");
         PeerReadCheck witnesses = new PeerReadCheck(loop, network, intakes, labels, sightings);
         Archivist archivist =
@@ -171,9 +175,10 @@ public final class Archive {
         Scrubber scrubber = new Scrubber(
                 loop, random, intakes, labels, checks, setup.sizes().betweenChecks());
         loop.execute(scrubber::rest);
+        loop.execute(new RollCall(loop, intakes, labels, checks, scrubber::suspect)::start);
         StoreWorker erasures = newWorker(setup.writers(), "Erased data stays in the archive");
         loop.execute(new ErasureSweeper(loop, random, intakes, labels, erasures, eraseWithin)::rest);
-        trouble = () -> Stream.of(writes, reads, checks, erasures)
+        trouble = () -> Stream.of(looks, writes, reads, checks, erasures)
                 .flatMap(worker -> worker.recentTrouble().stream())
                 .findFirst()
                 .map(cause -> labels.usable()
@@ -183,7 +188,7 @@ public final class Archive {
         status = () -> new Status(
                 labels.usable().isPresent(),
                 archivist.archived(),
-                writes.failures() + erasures.failures(),
+                looks.failures() + writes.failures() + erasures.failures(),
                 reads.failures() + checks.failures());
     }
 

@@ -109,7 +109,7 @@ final class FileEraser {
             throw e;
         }
         requireHome.run();
-        replacements.objectStore().delete(replaced.old);
+        replacements.objectStore().deleteReplaced(replaced.old, replacements.pathOf(replaced.name));
         for (String path : replaced.old) {
             if (exists(replacements.objectStore(), path)) {
                 throw new IOException(path + " is still there after its deletion");

@@ -1,6 +1,7 @@
 package larkspur.archive;
 
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.IOException;
@@ -8,12 +9,13 @@ import java.io.InputStream;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryNotEmptyException;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.NotDirectoryException;
 import java.nio.file.Path;
+import java.nio.file.SecureDirectoryStream;
 import java.util.ArrayList;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -127,13 +129,38 @@ public record FolderObjectStore(Path root) implements ObjectStore {
         deleteFiles(names.stream().map(root::resolve).toList());
     }
 
+    /** An open folder stays the same, whatever is mounted at its path. */
+    @Override
+    public void deleteReplaced(List<String> names, String replacement) throws IOException {
+        try (DirectoryStream<Path> opened = Files.newDirectoryStream(root)) {
+            if (!(opened instanceof SecureDirectoryStream<Path> place)) {
+                // Linux has them. Elsewhere the gap can only be kept short.
+                var _ = Files.size(root.resolve(replacement));
+                delete(names);
+                return;
+            }
+            place.newByteChannel(Path.of(replacement), Set.of(READ)).close();
+            for (String name : names) {
+                try {
+                    place.deleteFile(Path.of(name));
+                } catch (NoSuchFileException _) {
+                    // Another sweeper was first.
+                }
+            }
+        }
+        tidyAfterDeleting(names.stream().map(root::resolve).toList());
+    }
+
     private void deleteFiles(List<Path> files) throws IOException {
-        Set<Path> folders = new LinkedHashSet<>();
         for (Path file : files) {
             Files.deleteIfExists(file);
-            folders.add(folderOf(file));
         }
-        for (Path folder : folders) {
+        tidyAfterDeleting(files);
+    }
+
+    private void tidyAfterDeleting(List<Path> files) throws IOException {
+        for (Path folder :
+                files.stream().map(FolderObjectStore::folderOf).distinct().toList()) {
             try {
                 // Even if the file was gone: whoever deleted it may have crashed before its sync.
                 for (Path path = folder; !path.equals(root); path = folderOf(path)) {

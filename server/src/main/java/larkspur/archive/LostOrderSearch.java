@@ -3,8 +3,11 @@ package larkspur.archive;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.Collections;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import larkspur.archive.UnnamedFiles.File;
@@ -29,6 +32,11 @@ final class LostOrderSearch {
     private static final Duration AFTER_FAILURE = Duration.ofSeconds(1);
     private static final Duration WHILE_UNREADABLE = Duration.ofSeconds(10);
 
+    /** No index names the files of a lost history, so nothing shows when the last has been copied to a new home. Each wait is four times the one before. */
+    private static final Duration UNTIL_FIRST_REPEAT = Duration.ofMinutes(1);
+
+    private static final Duration LONGEST_UNTIL_REPEAT = Duration.ofDays(1);
+
     private final Loop loop;
     private final Intakes intakes;
     private final StoreWorker worker;
@@ -39,6 +47,9 @@ final class LostOrderSearch {
     /** The shard's timeline when the files were listed, or zero before that. */
     private int listedIn;
 
+    private final Set<File> listed = new HashSet<>();
+    private Duration untilRepeat = UNTIL_FIRST_REPEAT;
+    private boolean repeating;
     private int rounds;
     private boolean due;
 
@@ -80,14 +91,29 @@ final class LostOrderSearch {
             ask(
                     ArchiveRequest.newBuilder()
                             .setGather(Gather.newBuilder()
-                                    .setSearchHome(home.label().getHomes())),
+                                    .setSearchHome(
+                                            repeating
+                                                    ? Integer.MAX_VALUE
+                                                    : home.label().getHomes())),
                     result -> {
                         if (result.hasUnsearched()) {
                             list(result.getUnsearched());
                         } else {
-                            then.run();
+                            end();
                         }
                     });
+        }
+
+        private void end() {
+            if (home.label().getHomes() < 2) {
+                then.run();
+                return;
+            }
+            Duration wait = untilRepeat;
+            untilRepeat = Collections.min(List.of(wait.multipliedBy(4), LONGEST_UNTIL_REPEAT));
+            repeating = true;
+            listedIn = 0;
+            rest(wait);
         }
 
         private void list(Lookup known) {
@@ -104,7 +130,9 @@ final class LostOrderSearch {
                             names -> {
                                 listedIn = known.getTimeline();
                                 unread.clear();
-                                unread.addAll(names);
+                                names.stream()
+                                        .filter(name -> listed.add(name) || !repeating)
+                                        .forEach(unread::add);
                                 list(known);
                             },
                             this::giveUp));
@@ -123,7 +151,7 @@ final class LostOrderSearch {
                         Reattach.newBuilder()
                                 .setLast(true)
                                 .setWholeHome(home.label().getHomes()),
-                        then);
+                        this::end);
             } else if (++rounds < PATIENT_ROUNDS) {
                 giveUp();
             } else {

@@ -4,7 +4,7 @@ import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.util.List;
 
-/** Where the archive's or a backup's files are. A name is only ever given one content. Calls block, and any thread may make them. */
+/** Where the archive's or a backup's files are. Only a backup's notes are ever given a second content. Calls block, and any thread may make them. */
 public interface ObjectStore {
     /** A file that the store expects, and has no byte of yet. */
     interface Upload {
@@ -48,6 +48,11 @@ public interface ObjectStore {
 
     /** Deletes those of these files that exist. None of them comes back after a loss of power. */
     void delete(List<String> names) throws IOException;
+
+    /** The same, for files that another has replaced. A store whose place can change under it throws unless it finds that one in the place where it deletes. */
+    default void deleteReplaced(List<String> names, String replacement) throws IOException {
+        delete(names);
+    }
 
     /** Cancels every upload that has begun in or below a folder, whoever began it, and durably deletes what it has written. That includes what a failed {@link #put} has left. */
     void cancelUploads(String folder) throws IOException;

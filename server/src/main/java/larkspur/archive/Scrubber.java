@@ -37,7 +37,7 @@ final class Scrubber {
     /** A file that failed is read again this often, which keeps the alarm on until it is mended. */
     private static final Duration RECHECK = Duration.ofSeconds(30);
 
-    private static final int MOST_SUSPECTS = 64;
+    static final int MOST_SUSPECTS = 64;
 
     /** Reads one file, and returns the checks of the files that it names. */
     private sealed interface Check {
@@ -118,6 +118,13 @@ final class Scrubber {
 
     void rest() {
         loop.schedule(REST, this::step);
+    }
+
+    /** Has a file of orders checked out of turn. */
+    void suspect(String archive, int folder, ByteString file) {
+        if (suspects.size() < MOST_SUSPECTS) {
+            suspects.add(new OrdersCheck(archive, folder, file));
+        }
     }
 
     private void step() {

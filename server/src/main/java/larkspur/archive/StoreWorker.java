@@ -7,6 +7,7 @@ import java.util.LinkedHashSet;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import larkspur.platform.Loop;
 import larkspur.platform.StorageFailure;
 import org.slf4j.Logger;
@@ -16,6 +17,8 @@ import org.slf4j.LoggerFactory;
 public final class StoreWorker {
     private static final Logger LOG = LoggerFactory.getLogger(StoreWorker.class);
     private static final Duration QUIET = Duration.ofMinutes(1);
+
+    private static final Duration PATIENCE = Duration.ofSeconds(10);
 
     public interface Work<T> {
         T run() throws IOException;
@@ -35,6 +38,7 @@ public final class StoreWorker {
     private long complainedNanos;
     private long failedNanos;
     private String lastCause = "";
+    private Supplier<Optional<StoreAddress>> promptStore = Optional::empty;
 
     public StoreWorker(Loop loop, StoreThreads threads, String consequence) {
         this.loop = loop;
@@ -42,10 +46,29 @@ public final class StoreWorker {
         this.consequence = consequence;
     }
 
+    /**
+     * For a worker whose every piece of work is short. It complains of one that goes on, since a store that hangs reports no failure.
+     *
+     * @param store empty once nobody waits for it
+     */
+    public void expectPromptAnswers(Supplier<Optional<StoreAddress>> store) {
+        promptStore = store;
+    }
+
+    private void watch(Runnable work, Duration waited) {
+        loop.schedule(
+                PATIENCE,
+                () -> promptStore.get().filter(_ -> open.contains(work)).ifPresent(store -> {
+                    complain("%s has not answered for %d s".formatted(store, waited.toSeconds()));
+                    watch(work, waited.plus(PATIENCE));
+                }));
+    }
+
     /** Calls back on the loop, with nothing if the work failed. */
     public <T> void run(Work<T> work, Consumer<Optional<T>> then) {
         Runnable fail = () -> then.accept(Optional.empty());
         open.add(fail);
+        promptStore.get().ifPresent(_ -> watch(fail, PATIENCE));
         threads.execute(() -> {
             try {
                 T result = work.run();

@@ -103,6 +103,8 @@ public final class Backup {
     /** What is left of the work on an earlier store keeps that store's threads. */
     private void renewWorkers() {
         segments = new StoreWorker(world.loop(), setup.segments().fresh(), "The backup is falling behind");
+        StoreAddress address = settings.store();
+        segments.expectPromptAnswers(() -> Optional.of(address).filter(settings.store()::equals));
         bulk = new StoreWorker(world.loop(), setup.bulk().fresh(), "The backup may not be whole");
     }
 
@@ -263,7 +265,8 @@ public final class Backup {
                         segments,
                         bulk,
                         chains,
-                        ConcurrentHashMap.newKeySet());
+                        ConcurrentHashMap.newKeySet(),
+                        new LinkedHashSet<>());
                 forgetEndedTerms();
                 led.values().forEach(this::ship);
             }

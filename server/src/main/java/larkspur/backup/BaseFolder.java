@@ -2,8 +2,10 @@ package larkspur.backup;
 
 import java.io.IOException;
 import java.util.Locale;
+import java.util.Optional;
 import larkspur.backup.v1.BaseManifest;
 import larkspur.backup.v1.BaseRef;
+import larkspur.backup.v1.ChainEnd;
 
 /** A copy of a group's rows: the parts of its files, and then a manifest. All its methods that can fail block. */
 record BaseFolder(BackupFiles files, String path) {
@@ -50,6 +52,32 @@ record BaseFolder(BackupFiles files, String path) {
 
     BaseManifest readManifest() throws IOException {
         return BaseManifest.parseFrom(files.read(path + "/manifest"));
+    }
+
+    Optional<BaseRef> finished() throws IOException {
+        try {
+            return Optional.of(readManifest().getBase());
+        } catch (DamagedBackup _) {
+            return Optional.empty();
+        }
+    }
+
+    /** For a base that another node has finished, and may not have lived to make durable. */
+    void syncManifest() throws IOException {
+        files.store().sync(path + "/manifest");
+    }
+
+    void writeEnd(ChainEnd end) throws IOException {
+        files.write(path + "/end/note", end.toByteArray());
+    }
+
+    /** Deletes what failed writes of that have left. */
+    void cancelWritesOfEnd() throws IOException {
+        files.store().cancelUploads(path + "/end");
+    }
+
+    ChainEnd readEnd() throws IOException {
+        return ChainEnd.parseFrom(files.read(path + "/end/note"));
     }
 
     void delete() throws IOException {

@@ -1,5 +1,6 @@
 package larkspur.backup;
 
+import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -10,11 +11,12 @@ import larkspur.backup.v1.BaseManifest;
 import larkspur.backup.v1.BaseRef;
 import larkspur.backup.v1.ChainState;
 import larkspur.platform.LoadMonitor;
+import larkspur.replication.GroupId;
 import larkspur.replication.LogTail;
 import larkspur.replication.StoreExport;
 import org.jspecify.annotations.Nullable;
 
-/** Copies a group's rows to the store whenever its chain needs a new base, one part at a time, while the log goes on being shipped. */
+/** Copies a group's rows to the store whenever its chain needs a new base, one part at a time, while the log goes on being shipped. A copy may take longer than a term lasts, so it goes on afterwards, and a later leader has the chain name it. */
 final class BaseWriter {
     private static final int PART_BYTES = 4 << 20;
     private static final Duration LONGEST_INTERVAL = Duration.ofDays(1);
@@ -31,12 +33,22 @@ final class BaseWriter {
     /** The export keeps files that merges have replaced, so it must not outlast a long outage. */
     private static final int MOST_TRIES = 30;
 
+    /** Each replica writes one at a time. The others are those of writers that have died. */
+    private static final int MOST_BEGUN = 16;
+
     private final Destination to;
+    private final GroupId group;
     private final LogTail tail;
     private final BooleanSupplier isLive;
     private @Nullable Attempt attempt;
 
-    BaseWriter(Destination to, LogTail tail, BooleanSupplier isLive) {
+    /** One that an earlier leader has finished. */
+    private Optional<BaseRef> inherited = Optional.empty();
+
+    private boolean seeking;
+
+    BaseWriter(Destination to, GroupId group, LogTail tail, BooleanSupplier isLive) {
+        this.group = group;
         this.isLive = isLive;
         this.to = to;
         this.tail = tail;
@@ -44,20 +56,62 @@ final class BaseWriter {
 
     /** Call it every second, with the state of the chain's last segment. */
     void advance(Chain chain, long nextSegment, ChainState stored) {
-        if (attempt != null && attempt.base.getId() == stored.getBase().getId()) {
-            attempt = null;
+        if (attempt != null && attempt.replacedId != stored.getBase().getId()) {
+            abandon();
         }
-        if (attempt == null && isDue(stored)) {
+        seekInherited(chain.folder(), stored);
+        if (attempt == null && isDue(stored) && to.copying().add(group)) {
             attempt = new Attempt(chain, nextSegment, stored);
             attempt.awaitCheckpoint(stored.getLast().getIndex());
         }
     }
 
-    /** A new base that is in the store, and needs no entry after this one. */
-    Optional<BaseRef> wholeAt(long index) {
+    /** Call it with the state of the chain's next segment. */
+    void announceIn(ChainState.Builder state) {
+        if (attempt != null
+                && !attempt.announced
+                && attempt.replacedId == state.getBase().getId()
+                && attempt.base.hasAgeMillis()) {
+            attempt.announced = true;
+            if (state.addBegunBases(attempt.base).getBegunBasesCount() > MOST_BEGUN) {
+                state.removeBegunBases(0);
+            }
+        }
+    }
+
+    /** A new base that is in the store, and needs no entry after this state's. */
+    Optional<BaseRef> wholeAt(ChainState.Builder state) {
         return Optional.ofNullable(attempt)
-                .filter(it -> it.finished && it.base.getWholeAtIndex() <= index)
-                .map(it -> it.base.build());
+                .filter(it -> it.finished && it.replacedId == state.getBase().getId())
+                .map(it -> it.base.build())
+                .or(() -> inherited.filter(
+                        base -> state.getBegunBasesList().stream().anyMatch(begun -> begun.getId() == base.getId())))
+                .filter(base -> base.getWholeAtIndex() <= state.getLast().getIndex());
+    }
+
+    private void seekInherited(GroupFolder folder, ChainState stored) {
+        List<BaseFolder> begun = stored.getBegunBasesList().stream()
+                .filter(base -> attempt == null || base.getId() != attempt.base.getId())
+                .map(base -> BaseFolder.of(folder, base))
+                .toList();
+        if (!seeking && !begun.isEmpty()) {
+            seeking = true;
+            to.segments().run(() -> latestFinished(begun), found -> {
+                seeking = false;
+                inherited = found.flatMap(base -> base);
+            });
+        }
+    }
+
+    private static Optional<BaseRef> latestFinished(List<BaseFolder> begun) throws IOException {
+        for (BaseFolder folder : begun.reversed()) {
+            Optional<BaseRef> base = folder.finished();
+            if (base.isPresent()) {
+                folder.syncManifest();
+                return base;
+            }
+        }
+        return Optional.empty();
     }
 
     void abandon() {
@@ -80,23 +134,30 @@ final class BaseWriter {
         final BaseFolder folder;
         final BaseManifest.Builder manifest = BaseManifest.newBuilder();
         final List<Part> parts = new ArrayList<>();
+        final long replacedId;
+        boolean announced;
         boolean finished;
 
         Attempt(Chain chain, long nextSegment, ChainState stored) {
+            replacedId = stored.getBase().getId();
             base = BaseRef.newBuilder()
                     .setChain(chain.name())
                     .setFirstSegment(nextSegment)
                     .setId(to.random().nextLong())
                     .setLogBytes(stored.getLogBytes());
+            if (to.hasVersion5()) {
+                base.setAgeMillis(0);
+            }
             folder = BaseFolder.of(chain.folder(), base.build());
         }
 
         boolean isWanted() {
-            return equals(attempt) && isLive.getAsBoolean();
+            return equals(attempt) && (announced || isLive.getAsBoolean());
         }
 
         void awaitCheckpoint(long index) {
-            if (!isWanted()) {
+            if (!isWanted() || !isLive.getAsBoolean()) {
+                to.copying().remove(group);
                 return;
             }
             if (tail.demandCheckpoint(index)) {
@@ -116,7 +177,7 @@ final class BaseWriter {
                 if (sizes.isPresent()) {
                     upload(export, 0, 1);
                 } else {
-                    to.loop().schedule(RETRY.multipliedBy(MOST_TRIES), () -> giveUp(export));
+                    to.loop().schedule(RETRY.multipliedBy(MOST_TRIES), () -> giveUp(export, true));
                 }
             });
         }
@@ -132,9 +193,11 @@ final class BaseWriter {
         /** The manifest follows the last part. */
         void upload(StoreExport export, int number, int tries) {
             if (!isWanted() || tries > MOST_TRIES) {
-                giveUp(export);
+                // Once its manifest may be there, a later leader may name it.
+                giveUp(export, !announced || number < parts.size() || (number == parts.size() && tries == 1));
             } else if (number > parts.size()) {
                 finished = true;
+                to.copying().remove(group);
                 to.bulk().attempt(export::close, _ -> {});
             } else {
                 to.bulk().attempt(writing(export, number), written -> {
@@ -161,12 +224,15 @@ final class BaseWriter {
             return () -> folder.writePart(number, export.read(part.file, part.offset, part.length));
         }
 
-        void giveUp(StoreExport export) {
+        void giveUp(StoreExport export, boolean deletes) {
+            to.copying().remove(group);
             to.bulk()
                     .attempt(
                             () -> {
                                 export.close();
-                                folder.delete();
+                                if (deletes) {
+                                    folder.delete();
+                                }
                             },
                             _ -> {
                                 if (equals(attempt)) {

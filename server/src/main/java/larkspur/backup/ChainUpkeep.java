@@ -26,6 +26,7 @@ final class ChainUpkeep {
     private final Destination to;
     private final GroupFolder folder;
     private final AbandonedFolders abandoned;
+    private final BackupAge age;
     private long checkedNanos;
     private long deletedNanos;
     private boolean busy;
@@ -34,7 +35,8 @@ final class ChainUpkeep {
     /** Only the check that is running uses it. A term's first starts anywhere, so that short terms don't all read the same parts. */
     private int nextPart = -1;
 
-    ChainUpkeep(Destination to, GroupFolder folder, ShardRange range) {
+    ChainUpkeep(Destination to, GroupFolder folder, ShardRange range, BackupAge age) {
+        this.age = age;
         this.to = to;
         this.abandoned = new AbandonedFolders(folder, range);
         this.folder = folder;
@@ -101,20 +103,23 @@ final class ChainUpkeep {
         if (to.loop().nanoTime() - deletedNanos >= Math.min(keep.toNanos(), LONGEST_BETWEEN_DELETIONS.toNanos())) {
             deletedNanos = to.loop().nanoTime();
             long keptMillis = to.clock().millis() - keep.toMillis();
-            to.bulk().attempt(() -> deleteBefore(keptMillis, BaseFolder.of(folder, current)), _ -> {});
+            long keptAge = to.hasVersion5() ? age.millis() - keep.toMillis() : 0;
+            to.bulk().attempt(() -> deleteBefore(keptMillis, keptAge, BaseFolder.of(folder, current)), _ -> {});
         }
     }
 
-    /** Keeps the latest sound base from before that time, and all that follows it. Whatever a clock says, that is no later than the current base. */
-    private void deleteBefore(long millis, BaseFolder current) throws IOException {
+    /** Keeps the latest sound base from before that time and that age, and all that follows it. Whatever a clock says, that is no later than the current base. */
+    private void deleteBefore(long millis, long ageMillis, BaseFolder current) throws IOException {
         List<Chain> chains = folder.chains();
         List<BaseFolder> bases = new ArrayList<>();
         for (Chain chain : chains) {
             bases.addAll(chain.bases());
         }
         for (int index = bases.indexOf(current); index >= 0; index--) {
-            Optional<BaseRef> oldestKept = finished(bases.get(index)).filter(base -> base.getAtMillis() <= millis);
-            if (oldestKept.isPresent() && mayReplaceOlderFiles(oldestKept.get(), index > 0)) {
+            Optional<BaseRef> oldestKept = bases.get(index).finished().filter(base -> base.getAtMillis() <= millis);
+            if (oldestKept.isPresent()
+                    && ageOf(oldestKept.get()) <= ageMillis
+                    && mayReplaceOlderFiles(oldestKept.get(), index > 0)) {
                 for (BaseFolder older : bases.subList(0, index)) {
                     older.delete();
                 }
@@ -144,11 +149,12 @@ final class ChainUpkeep {
         }
     }
 
-    private static Optional<BaseRef> finished(BaseFolder base) throws IOException {
+    /** A base that no chain has named never comes of age, since restores go on needing the one before it. */
+    private long ageOf(BaseRef base) throws IOException {
         try {
-            return Optional.of(base.readManifest().getBase());
+            return base.hasAgeMillis() ? BaseFolder.of(folder, base).readEnd().getAgeMillis() : 0;
         } catch (DamagedBackup _) {
-            return Optional.empty();
+            return Long.MAX_VALUE;
         }
     }
 }

@@ -10,6 +10,7 @@ import larkspur.archive.StoreWorker;
 import larkspur.backup.v1.ClusterShape;
 import larkspur.directory.v1.Settings;
 import larkspur.platform.Loop;
+import larkspur.platform.Releases;
 import larkspur.replication.GroupId;
 
 /**
@@ -21,6 +22,7 @@ import larkspur.replication.GroupId;
  * @param segments for the work that a 202 may be waiting for
  * @param bulk for bases, checks and deletions
  * @param restorable see {@link OtherGroups}
+ * @param copying the groups of which this node is writing a base, in this term or for an earlier one
  */
 record Destination(
         Loop loop,
@@ -35,7 +37,12 @@ record Destination(
         StoreWorker segments,
         StoreWorker bulk,
         AtomicInteger chains,
-        Set<GroupId> restorable) {
+        Set<GroupId> restorable,
+        Set<GroupId> copying) {
+    boolean hasVersion5() {
+        return shape.get().getClusterVersion() >= Releases.VERSION_5;
+    }
+
     /** Rises for as long as the node runs, since the settings may come back to a store within one term. */
     int nextChainNumber() {
         return chains.getAndIncrement();

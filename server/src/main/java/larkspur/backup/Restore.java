@@ -82,8 +82,7 @@ public final class Restore {
                 .filter(name -> name.endsWith("-0"))
                 .findFirst()
                 .orElseThrow(() -> new DamagedBackup(lineage + " has nothing of shard 0"));
-        GroupFolder shard0 =
-                new GroupFolder(files, lineage, new GroupId(first.substring(0, first.lastIndexOf('-')), 0));
+        GroupFolder shard0 = GroupFolder.at(files, lineage + "/" + first);
         this.shape = latest(shard0).state().getShape();
         this.settings = Settings.parseFrom(newestState(shard0).getSettings());
         ReadAhead<RestorePoint> ends = new ReadAhead<>(
@@ -92,6 +91,9 @@ public final class Restore {
             points.put(group, ends.next());
         }
         this.shardMap = addSplits(files, lineage);
+        for (RestorePoint point : points.values()) {
+            EndNotes.check(point, choice);
+        }
         this.recoveries = countRecoveries();
         Optional<String> refusal = Releases.refusal(Releases.CURRENT, "The backup", clusterVersion());
         if (refusal.isPresent()) {

@@ -9,10 +9,13 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
+import larkspur.engine.fence.RestoredFence;
 import larkspur.platform.ShardMap;
 import larkspur.replication.GroupId;
+import larkspur.replication.RestoredStore;
 import larkspur.storage.Position;
 import larkspur.storage.StoreFolder;
 
@@ -24,6 +27,14 @@ final class ShardRestore {
     /** @param reachedMillis all that the shard had committed by this time of day is back */
     record Outcome(Map<GroupId, Position> ends, long reachedMillis) {}
 
+    private static final class NoBaseLeft extends IOException {
+        private static final long serialVersionUID = 1;
+
+        NoBaseLeft(GroupFolder folder) {
+            super(folder.path() + " has no base that can be used");
+        }
+    }
+
     private final Map<GroupId, RestorePoint> points;
     private final Restore.Choice choice;
     private final ShardMap shards;
@@ -31,6 +42,7 @@ final class ShardRestore {
     private final Function<GroupId, List<Restore.Folder>> holders;
     private final Restore.Folder scratch;
     private final Executor readers;
+    private boolean metDamage;
 
     /** @param scratch for the groups that no folder holds, which are replayed only to find where the others must stop */
     ShardRestore(
@@ -51,6 +63,43 @@ final class ShardRestore {
     }
 
     Outcome run() throws IOException {
+        Map<GroupId, RestorePoint> latest = new LinkedHashMap<>(points);
+        try {
+            return fromBases();
+        } catch (NoBaseLeft e) {
+            int shard = latest.keySet().iterator().next().shard();
+            // Recovery would miss the calls from before a shard was split off, which are under its parent's name.
+            if (!metDamage || shard >= shards.founded()) {
+                throw new DamagedBackup(String.valueOf(e.getMessage()));
+            }
+            choice.onDamage()
+                    .accept(new DamagedBackup(
+                            "%s, so shard %d is restored empty. Only the providers and the archive can give its orders back"
+                                    .formatted(e.getMessage(), shard)));
+            Map<GroupId, Position> ends = new LinkedHashMap<>();
+            latest.forEach((group, point) -> ends.put(group, makeEmpty(group, point)));
+            return new Outcome(ends, 0);
+        }
+    }
+
+    /** The group keeps its names, so that recovery finds its calls at the providers. */
+    private Position makeEmpty(GroupId group, RestorePoint point) {
+        Position end = new Position(
+                point.state().getLast().getTerm(), point.state().getLast().getIndex());
+        for (Restore.Folder folder : holders.apply(group)) {
+            try (RestoredStore store = RestoredStore.empty(folder.disk(), folder.engine(), group, end)) {
+                RestoredFence.closeEmpty(
+                        point.chain().folder().lineage(),
+                        point.chain().fence(),
+                        point.state().getName(),
+                        new TreeMap<>(point.state().getChildrenMap()).headMap(shards.count()),
+                        store::finish);
+            }
+        }
+        return end;
+    }
+
+    private Outcome fromBases() throws IOException {
         while (true) {
             agreeOnTimeline();
             Map<GroupId, GroupReplay> replays = new LinkedHashMap<>();
@@ -101,6 +150,7 @@ final class ShardRestore {
                                 readers));
             } catch (DamagedBackup e) {
                 choice.onDamage().accept(e);
+                metDamage = true;
                 fallBack(
                         point,
                         path == null ? RestorePoint.latestBefore(point.chain(), choice) : point.withoutItsBase(choice));
@@ -130,11 +180,9 @@ final class ShardRestore {
         return true;
     }
 
-    private void fallBack(RestorePoint from, Optional<RestorePoint> earlier) throws DamagedBackup {
+    private void fallBack(RestorePoint from, Optional<RestorePoint> earlier) throws NoBaseLeft {
         GroupFolder folder = from.chain().folder();
-        points.put(
-                folder.group(),
-                earlier.orElseThrow(() -> new DamagedBackup(folder.path() + " has no base that can be used")));
+        points.put(folder.group(), earlier.orElseThrow(() -> new NoBaseLeft(folder)));
     }
 
     private Outcome finish(Map<GroupId, GroupReplay> replays) throws DamagedBackup {

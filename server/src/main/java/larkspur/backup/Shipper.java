@@ -30,6 +30,9 @@ final class Shipper {
     /** Whoever waits for a task has given up by then. */
     private static final Duration LONGEST_HOLD = Duration.ofSeconds(5);
 
+    /** A leader that has lost its majority may have no heir, so it goes on this long with what it had committed. */
+    private static final Duration AFTER_THE_TERM = Duration.ofSeconds(30);
+
     private record Held(long index, long sinceNanos, Runnable task) {}
 
     private final Destination to;
@@ -39,6 +42,8 @@ final class Shipper {
     private final Ancestry ancestry;
     private final BaseWriter bases;
     private final ChainUpkeep upkeep;
+    private final BackupAge age;
+    private final EndNotes ends;
 
     /** The shard that the group's latest split made, or 0. A fork ends the term. */
     private final int lastSplit;
@@ -73,6 +78,7 @@ final class Shipper {
     private int storedSplit;
 
     private boolean stopped;
+    private long liveNanos;
 
     /** What had committed at the first flush after the term, which later leaders must ship. */
     private OptionalLong leftToHeir = OptionalLong.empty();
@@ -87,9 +93,12 @@ final class Shipper {
         this.lastSplit = lastSplitOf(group);
         this.folder = new GroupFolder(to.files(), group.fence().lineage(), group.id());
         this.ancestry = new Ancestry(group.store());
-        this.bases = new BaseWriter(to, tail, this::isLive);
-        this.upkeep = new ChainUpkeep(to, folder, group.fence().range());
+        this.bases = new BaseWriter(to, group.id(), tail, this::isLive);
+        this.age = new BackupAge(to);
+        this.ends = new EndNotes(to, group, this::isLive);
+        this.upkeep = new ChainUpkeep(to, folder, group.fence().range(), age);
         this.coveredNanos = to.loop().nanoTime();
+        this.liveNanos = coveredNanos;
         to.loop().execute(this::advance);
         // A node's groups would otherwise all ship in the same tick.
         to.loop().schedule(Duration.ofNanos(to.random().nextLong(PERIOD.toNanos())), this::tick);
@@ -161,12 +170,20 @@ final class Shipper {
         return !stopped && group.isCurrent().getAsBoolean();
     }
 
+    private boolean mayWrite() {
+        return isLive() || (!stopped && nextSegment > 0 && to.loop().nanoTime() - liveNanos < AFTER_THE_TERM.toNanos());
+    }
+
     private void tick() {
-        if (!isLive()) {
-            stop();
+        if (!mayWrite()) {
             return;
         }
         to.loop().schedule(PERIOD, this::tick);
+        if (!isLive()) {
+            shipTheRest();
+            return;
+        }
+        liveNanos = to.loop().nanoTime();
         while (!held.isEmpty() && to.loop().nanoTime() - held.element().sinceNanos > LONGEST_HOLD.toNanos()) {
             held.remove();
         }
@@ -182,6 +199,17 @@ final class Shipper {
         if (current != null && nextSegment > 0) {
             bases.advance(current, nextSegment, stored);
             upkeep.advance(current, nextSegment, stored);
+            ends.advance(current, nextSegment - 1, stored);
+        }
+    }
+
+    private void shipTheRest() {
+        held.clear();
+        if (!busy && chain != null) {
+            List<LogTail.Entry> rest = tail.takeCollected();
+            if (!rest.isEmpty()) {
+                ship(chain, rest);
+            }
         }
     }
 
@@ -199,7 +227,7 @@ final class Shipper {
         } else if (upkeep.hasFoundDamageIn(chain) || tail.hasLostPlace()) {
             begin(fence, afresh());
         } else {
-            ship(chain);
+            ship(chain, tail.take());
         }
     }
 
@@ -282,6 +310,8 @@ final class Shipper {
         foundNoLaterHistory = true;
         latest.flatMap(Survey::damage).ifPresent(to.segments()::complain);
         overtaken = latest.filter(Survey::overtaken).isPresent();
+        latest.map(Survey::state).ifPresent(age::goOnFrom);
+        own.map(Survey::state).ifPresent(ends::see);
         busy = true;
         ancestry.add(fence);
         group.store()
@@ -291,10 +321,14 @@ final class Shipper {
 
     private Optional<ChainState.Builder> continuing(Survey parent) {
         EntryId last = parent.state().getLast();
-        return RestorePoint.isRestorable(parent.state()) && tail.seek(new Position(last.getTerm(), last.getIndex()))
-                ? Optional.of(parent.state().toBuilder()
-                        .setParent(parent.chain().name())
-                        .setParentSegment(parent.lastSegment()))
+        ChainState.Builder state = parent.state().toBuilder();
+        if (!parent.chain().fence().equals(group.fence().fence())) {
+            // They may have rows that a rollback has taken back.
+            state.clearBegunBases();
+        }
+        return (RestorePoint.isRestorable(state) || state.getBegunBasesCount() > 0)
+                        && tail.seek(new Position(last.getTerm(), last.getIndex()))
+                ? Optional.of(state.setParent(parent.chain().name()).setParentSegment(parent.lastSegment()))
                 : Optional.empty();
     }
 
@@ -331,14 +365,13 @@ final class Shipper {
         write(chain, stamped(LogSegment.newBuilder(), first.setSettings(settings())), coveredNanos);
     }
 
-    private void ship(Chain into) {
+    private void ship(Chain into, List<LogTail.Entry> entries) {
         LogSegment.Builder segment = LogSegment.newBuilder();
         ChainState.Builder state =
                 stored.toBuilder().setStoredSplit(storedSplit).setSettings(settings());
         if (whole) {
             state.setWholeInTimeline(into.fence().timeline());
         }
-        List<LogTail.Entry> entries = tail.take();
         for (LogTail.Entry entry : entries) {
             segment.addEntries(LogSegment.Entry.newBuilder()
                     .setTerm(entry.position().term())
@@ -350,14 +383,15 @@ final class Shipper {
                 .filter(LogTail.Entry::isWrite)
                 .findFirst()
                 .ifPresent(write -> state.setLastWrite(idOf(write.position())));
-        bases.wholeAt(state.getLast().getIndex()).ifPresent(state::setBase);
+        bases.announceIn(state);
+        bases.wholeAt(state).ifPresent(base -> state.setBase(age.stamp(base)).clearBegunBases());
         boolean complete = state.getLast().getIndex() == tail.end().index();
         if (complete) {
             completeMillis = to.clock().millis();
         }
         boolean covers = isRestorable(state) && complete;
         long coveredThen = covers ? to.loop().nanoTime() : coveredNanos;
-        if (state.build().equals(stored)) {
+        if (state.build().equals(stored) && !age.isWorthStoring(stored)) {
             coveredNanos = coveredThen;
         } else {
             write(into, stamped(segment, state), coveredThen);
@@ -379,6 +413,7 @@ final class Shipper {
             state.clearBehindSinceMillis();
             completeMillis = to.clock().millis();
         }
+        age.stamp(state);
         return segment.setState(state.setAtMillis(to.clock().millis())
                         .setShape(to.shape().get()))
                 .build();
@@ -387,7 +422,7 @@ final class Shipper {
     /** A write that has failed may still land, so its number is never given other entries. */
     private void write(Chain into, LogSegment segment, long coveredThen) {
         busy = true;
-        if (!isLive()) {
+        if (!mayWrite()) {
             return;
         }
         long number = nextSegment;
@@ -412,12 +447,15 @@ final class Shipper {
                 to.segments()
                         .complain("the last segment of %s is missing from %s. Is it mounted?"
                                 .formatted(group.id(), to.files()));
+                if (number > 0) {
+                    ends.mark(into, number - 1, stored);
+                }
                 giveUpChain();
             } else if (number > 0) {
                 count(segment, coveredThen, leavesEntries);
             } else if (isLive()) {
                 // Nothing may rest on a chain that the next leader would not miss.
-                StoreMark.write(group.store(), to, into);
+                StoreMark.write(group.store(), to, into, 0);
                 group.store().whenConfirmed(() -> count(segment, coveredThen, leavesEntries));
             }
         });
@@ -426,6 +464,7 @@ final class Shipper {
     private void count(LogSegment segment, long coveredThen, boolean leavesEntries) {
         busy = false;
         nextSegment++;
+        ends.see(stored);
         stored = segment.getState();
         coveredNanos = coveredThen;
         release();

@@ -8,7 +8,7 @@ import larkspur.replication.Store;
 import larkspur.spi.Bytes;
 
 /**
- * The row that names the latest chain which a group has begun. Without it a bare mount point would pass for a new store, and whatever was
+ * The row that names a recent segment of a group. Without it a bare mount point would pass for a new store, and whatever was
  * written there would be hidden when the true store returned.
  */
 record StoreMark(LatestChain row) {
@@ -24,8 +24,8 @@ record StoreMark(LatestChain row) {
                 .map(StoreMark::new);
     }
 
-    /** Call it once the chain's first segment is stored. */
-    static void write(Store group, Destination to, Chain chain) {
+    /** Call it once the segment is stored. */
+    static void write(Store group, Destination to, Chain chain, long segment) {
         group.put(
                 KEY,
                 LatestChain.newBuilder()
@@ -33,11 +33,12 @@ record StoreMark(LatestChain row) {
                         .setRevision(to.revision())
                         .setFolder(chain.folder().path())
                         .setChain(chain.name())
+                        .setSegment(segment)
                         .build()
                         .toByteString());
     }
 
-    /** Blocks, and throws unless the store has the chain that is marked. */
+    /** Blocks, and throws unless the store has the segment that is marked. */
     static void require(Optional<StoreMark> mark, BackupFiles files) throws IOException {
         if (mark.isPresent()) {
             mark.get().requireIn(files);
@@ -46,8 +47,7 @@ record StoreMark(LatestChain row) {
 
     /** A later chain will do, since the rows may have been restored from a time whose chain has been deleted. */
     private void requireIn(BackupFiles files) throws IOException {
-        if (files.store().children(row.getFolder()).stream()
-                .noneMatch(name -> Chain.isName(name) && name.compareTo(row.getChain()) >= 0)) {
+        if (!GroupFolder.at(files, row.getFolder()).reaches(row.getChain(), row.getSegment())) {
             throw new IOException(
                     ("what was last written to %s is missing. Mount it, or if it is lost, name another place or"
                                     + " turn the backup off and on")

@@ -28,7 +28,11 @@ record Survey(Chain chain, long lastSegment, ChainState state, Optional<String> 
     private static ChainState stateAt(Chain chain, long segment) throws IOException {
         ChainState state = chain.read(segment).getState();
         return chain.folder().files().needsOldSecret(chain.segmentPath(segment))
-                ? state.toBuilder().clearBase().clearForkedAt().build()
+                ? state.toBuilder()
+                        .clearBase()
+                        .clearBegunBases()
+                        .clearForkedAt()
+                        .build()
                 : state;
     }
 

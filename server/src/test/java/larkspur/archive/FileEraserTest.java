@@ -2,11 +2,13 @@ package larkspur.archive;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -71,6 +73,25 @@ class FileEraserTest {
             assertThat(PersonalData.isErased(order.getRow())).isTrue();
         }
         assertThat(wholeOrdersByFile()).containsExactly(List.of());
+    }
+
+    @Test
+    void aCopyThatIsMountedJustBeforeADeletionLosesNothing(@TempDir Path dir) throws IOException {
+        Path mount = Files.createDirectory(dir.resolve("mount"));
+        Path copy = Files.createDirectory(dir.resolve("copy"));
+        byte[] original = orders.readIntact(file);
+        for (Path place : List.of(copy, mount)) {
+            orders = ShardFiles.orders(new FolderObjectStore(place), "a", 0);
+            orders.store(original);
+        }
+
+        Throwable failure = catchThrowable(() -> erase("ada", BEFORE_DELETING, () -> {
+            Files.move(mount, dir.resolve("unmounted"));
+            Files.move(copy, mount);
+        }));
+
+        assertThat(wholeOrdersByFile()).containsExactly(CUSTOMERS);
+        assertThat(failure).isInstanceOf(IOException.class);
     }
 
     @Test

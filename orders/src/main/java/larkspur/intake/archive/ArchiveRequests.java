@@ -74,6 +74,7 @@ public final class ArchiveRequests {
                         IndexOrigin origin = Tables.INDEX_ORIGINS.get(tx, archiveRequest.getOriginOf());
                         yield origin == null ? result.setDone(false) : result.setOrigin(origin);
                     }
+                    case LIST_BATCHES -> result.setBatches(Provenance.batches(tx, archiveRequest.getListBatches()));
                     case RESTORE -> result.setDone(ArchivedOrderEvents.restore(tx, archiveRequest.getRestore()));
                     case KIND_NOT_SET -> throw new IllegalArgumentException("a chore that this version doesn't know");
                 });

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import larkspur.events.OrderRef;
 import larkspur.intake.orders.ArchiveLookups;
 import larkspur.intake.tables.Tables;
+import larkspur.intake.v1.BatchPage;
 import larkspur.intake.v1.Catalog;
 import larkspur.intake.v1.Copy;
 import larkspur.intake.v1.CopyNote;
@@ -18,7 +19,23 @@ import larkspur.spi.Transaction;
  * outdated copy shown and no order denied.
  */
 final class Provenance {
+    private static final int BATCHES_IN_A_PAGE = 512;
+
     private Provenance() {}
+
+    static BatchPage.Builder batches(Transaction tx, ByteString from) {
+        BatchPage.Builder page =
+                BatchPage.newBuilder().setArchive(Tables.CATALOG.get(tx).getArchive());
+        Tables.INDEX_ORIGINS.scan(tx, ByteString.EMPTY, from, (index, origin) -> {
+            if (page.getFilesCount() == BATCHES_IN_A_PAGE) {
+                page.setNext(index);
+            } else if (!origin.getOrders().isEmpty()) {
+                page.addFiles(origin.getOrders());
+            }
+            return page.getNext().isEmpty();
+        });
+        return page;
+    }
 
     /** Any copy that is gathered may be shelved, though its order then changes and stays on the nodes. */
     static void noteGathered(Transaction tx, Gathered.Builder gathered) {

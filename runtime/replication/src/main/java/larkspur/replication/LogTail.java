@@ -67,6 +67,11 @@ public final class LogTail {
     /** The next entries, up to a few megabytes. */
     public List<Entry> take() {
         collect();
+        return takeCollected();
+    }
+
+    /** The same without a look at the log, so it may be called after the term. */
+    public List<Entry> takeCollected() {
         List<Entry> taken = waiting;
         waiting = new ArrayList<>();
         waitingBytes = 0;

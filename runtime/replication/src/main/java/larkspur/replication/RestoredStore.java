@@ -32,13 +32,26 @@ public final class RestoredStore implements AutoCloseable {
 
     /** Opens the files that have been written, and synced, in {@link #incoming}. */
     public RestoredStore(Disk disk, Database.Engine engine, GroupId group) {
+        this(disk, engine, group, new StoreFolder(disk, engine, group.toString()).install());
+    }
+
+    private RestoredStore(Disk disk, Database.Engine engine, GroupId group, Rows rows) {
         this.disk = disk;
         this.engine = engine;
         this.group = group;
-        this.rows = new StoreFolder(disk, engine, group.toString()).install();
+        this.rows = rows;
         if (rows.areLost()) {
             throw new Corruption("The restored rows of " + group + " can't be opened");
         }
+    }
+
+    /** One without rows, whose log goes on after this entry. */
+    public static RestoredStore empty(Disk disk, Database.Engine engine, GroupId group, Position end) {
+        StoreFolder folder = new StoreFolder(disk, engine, group.toString());
+        folder.delete();
+        RestoredStore store = new RestoredStore(disk, engine, group, folder.reopen());
+        store.rows.apply(ByteString.EMPTY, end);
+        return store;
     }
 
     /** Deletes any rows that the disk has of the group, and returns the folder in which to put the new ones. */

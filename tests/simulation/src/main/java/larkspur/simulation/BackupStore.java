@@ -2,6 +2,7 @@ package larkspur.simulation;
 
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
@@ -10,8 +11,8 @@ import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.BooleanSupplier;
 import larkspur.archive.ObjectStore;
-import larkspur.archive.StoreThreads;
 import larkspur.backup.Backup;
 import larkspur.platform.Loop;
 
@@ -21,6 +22,8 @@ final class BackupStore implements ObjectStore {
         NONE,
         DOWN,
         SLOW,
+        /** No call returns until the trouble ends. */
+        HANGING,
         FULL,
         /** A write leaves a partial file, and fails. */
         FAILING_HALFWAY,
@@ -36,6 +39,7 @@ final class BackupStore implements ObjectStore {
     private final Set<String> unsynced = new HashSet<>();
     private Trouble trouble = Trouble.NONE;
     private List<String> refused = List.of();
+    private Duration bulkDelay = Duration.ZERO;
 
     BackupStore(Dice dice) {
         this.dice = dice;
@@ -63,15 +67,26 @@ final class BackupStore implements ObjectStore {
         refused = List.of(parts);
     }
 
+    /** For each step of a base, among other work. */
+    void delayBulk(Duration delay) {
+        bulkDelay = delay;
+    }
+
     void setTrouble(Trouble next) {
         trouble = next;
     }
 
     /** Now and then a write takes long enough for its leader to be deposed meanwhile. */
     Backup.Setup setup(Loop loop) {
-        StoreThreads later = task -> loop.schedule(
-                trouble == Trouble.SLOW ? dice.millis(3000, 9000) : dice.millis(1, dice.chance(0.05) ? 400 : 40), task);
-        return new Backup.Setup(_ -> this, later, later);
+        BooleanSupplier hangs = () -> trouble == Trouble.HANGING;
+        return new Backup.Setup(
+                _ -> this,
+                new SimulatedThreads(loop, this::delay, hangs),
+                new SimulatedThreads(loop, () -> delay().plus(bulkDelay), hangs));
+    }
+
+    private Duration delay() {
+        return trouble == Trouble.SLOW ? dice.millis(3000, 9000) : dice.millis(1, dice.chance(0.05) ? 400 : 40);
     }
 
     @Override

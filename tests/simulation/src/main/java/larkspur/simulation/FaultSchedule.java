@@ -262,7 +262,13 @@ final class FaultSchedule {
             case PROVIDER_CAPACITY ->
                 control(provider, "settings", "{'capacity':" + dice.oneOf(1, 5, 30) + "}", "{'capacity':null}");
             case ARCHIVE_AWAY ->
-                archive(fault, node, dice.oneOf(ObjectStores.Trouble.DOWN, ObjectStores.Trouble.UNMOUNTED));
+                archive(
+                        fault,
+                        node,
+                        dice.oneOf(
+                                ObjectStores.Trouble.DOWN,
+                                ObjectStores.Trouble.UNMOUNTED,
+                                ObjectStores.Trouble.HANGING));
             case ARCHIVE_LOSES_WRITES -> archive(fault, node, ObjectStores.Trouble.LOSING_WRITES);
             case BROKEN_PROXY ->
                 told(

@@ -15,6 +15,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import larkspur.archive.Archive;
 import larkspur.archive.ArchiveSettings;
@@ -28,10 +29,7 @@ import larkspur.platform.Seal;
 
 /** The archive that the nodes share, and what each of them sees of it. */
 final class ObjectStores {
-    /** A few orders reach merges, splits and trees of several levels. */
     static final Duration BETWEEN_CHECKS = Duration.ofSeconds(40);
-
-    private static final Sizes TINY = new Sizes(1500, 300, 3, 12, BETWEEN_CHECKS);
 
     /** A second place that the settings can name. */
     static final String ELSEWHERE = "/elsewhere";
@@ -40,6 +38,8 @@ final class ObjectStores {
         DOWN,
         /** A read takes so long that a list is hurried. */
         SLOW,
+        /** No call returns until the trouble ends. */
+        HANGING,
         /** The node sees an empty folder of its own. */
         UNMOUNTED,
         /** Some writes that it acknowledges are dropped or damaged. */
@@ -58,6 +58,7 @@ final class ObjectStores {
     private Optional<Duration> age;
     private boolean stalls = true;
     private Duration writersDelay = Duration.ZERO;
+    private Duration betweenChecks = BETWEEN_CHECKS;
     private long reads;
     private Runnable afterUploadBegins = () -> {};
     private Runnable afterWrite = () -> {};
@@ -76,6 +77,11 @@ final class ObjectStores {
     /** For nodes that start from now on. */
     void archiveAfter(Optional<Duration> newAge) {
         age = newAge;
+    }
+
+    /** The same for the rest between two readings of all files. */
+    void checkEvery(Duration time) {
+        betweenChecks = time;
     }
 
     /** For a script that counts rows at set times, which a run of stalled writes would miss by chance. */
@@ -148,12 +154,21 @@ final class ObjectStores {
 
     /** Work on the object store takes long enough for a leader to be deposed meanwhile. */
     Archive.Setup setup(int node, Loop loop) {
-        StoreThreads slowly = task -> loop.schedule(
-                writersDelay.plus(stalls && dice.chance(0.1) ? dice.millis(50, 3000) : dice.millis(1, 50)), task);
-        StoreThreads soon = task -> loop.schedule(
-                troubles.get(node) == Trouble.SLOW ? dice.millis(2100, 2500) : dice.millis(0.1, 200), task);
+        BooleanSupplier hangs = () -> troubles.get(node) == Trouble.HANGING;
+        StoreThreads slowly = new SimulatedThreads(
+                loop,
+                () -> writersDelay.plus(stalls && dice.chance(0.1) ? dice.millis(50, 3000) : dice.millis(1, 50)),
+                hangs);
+        StoreThreads soon = new SimulatedThreads(
+                loop,
+                () -> troubles.get(node) == Trouble.SLOW ? dice.millis(2100, 2500) : dice.millis(0.1, 200),
+                hangs);
+        // At these sizes a few orders reach merges, splits and trees of several levels.
         return new Archive.Setup(
-                address -> plant.objectStore(new View(node, address.place().equals(ELSEWHERE))), TINY, slowly, soon);
+                address -> plant.objectStore(new View(node, address.place().equals(ELSEWHERE))),
+                new Sizes(1500, 300, 3, 12, betweenChecks),
+                slowly,
+                soon);
     }
 
     ArchiveSettings settings() {

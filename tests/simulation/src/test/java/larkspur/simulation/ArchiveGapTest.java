@@ -145,6 +145,39 @@ class ArchiveGapTest {
         });
     }
 
+    @Test
+    void anArchiveThatHangsIsNamedThoughNobodyReadsIt() {
+        withArchivedOrder((shop, _) -> {
+            shop.world.objectStores.begin(1, ObjectStores.Trouble.HANGING);
+            shop.idle(100);
+            assertThat(troubles(shop)).singleElement().asString().contains("/archive has not answered");
+
+            shop.world.objectStores.end(1);
+            shop.idle(65);
+            assertThat(troubles(shop)).isEmpty();
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aFileThatIsLostOrWentToACloneIsNamedWithinMinutesThoughNobodyReadsIt(boolean clone) {
+        Shop.run(shop -> {
+            ObjectStores stores = shop.world.objectStores;
+            stores.checkEvery(Duration.ofDays(7));
+            ArchiveTest.archiveAnOrder(shop);
+            shop.idle(30);
+            Map<String, byte[]> before = Map.copyOf(stores.files());
+            placeOrders(shop, 1);
+            awaitOrdersOnNodes(shop, 0);
+            Map<String, byte[]> all = Map.copyOf(stores.files());
+            stores.files().keySet().removeIf(name -> !before.containsKey(name) && (clone || name.contains("/orders/")));
+            shop.idle(120);
+
+            assertThat(troubles(shop)).singleElement().asString().containsPattern("/orders/.* is missing");
+            stores.files().putAll(all);
+        });
+    }
+
     private static int statusOf(Shop shop, Exchange placed) {
         return shop.readOnce(placed.getOrders(0)).getHttpStatus();
     }

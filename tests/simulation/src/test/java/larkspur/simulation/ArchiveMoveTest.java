@@ -18,9 +18,7 @@ import java.util.Optional;
 import java.util.SortedMap;
 import larkspur.load.v1.Exchange;
 import larkspur.load.v1.SeenOrder;
-import larkspur.testkit.KnownFailure;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
 /** Moves of the archive, and copies of it that are put back. */
@@ -135,14 +133,11 @@ class ArchiveMoveTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "No index names those files, so nothing waits for them",
-            withExceptions = KnownFailure.class)
     void filesThatAreCopiedInAfterTheAllClearGiveLostOrdersTheirBaskets() {
         List<SeenOrder> lost = lostOrdersOnceLateFilesAreCopiedIn(0);
 
         assertThat(lost).hasSize(3);
-        KnownFailure.of(() -> assertThat(lost).noneMatch(SeenOrder::getBasketLost));
+        assertThat(lost).noneMatch(SeenOrder::getBasketLost);
     }
 
     @Test

@@ -258,7 +258,6 @@ class BackupTest {
     }
 
     @Test
-    @ExpectedToFail(value = "A shard commits only the start of each chain", withExceptions = KnownFailure.class)
     void aRecentCopyOfTheStoreUnderItsMountPointIsNotWrittenTo() {
         List<Exchange> placings = BeyondARestoreTest.outcome(ONE_SHARD, Plant.NONE, shop -> {
             loseTheNewestFiles(shop);
@@ -266,17 +265,55 @@ class BackupTest {
         });
 
         assertThat(placings).isNotEmpty();
-        KnownFailure.of(() -> assertThat(placings).map(Exchange::getHttpStatus).doesNotContain(202));
+        assertThat(placings).map(Exchange::getHttpStatus).doesNotContain(202);
     }
 
     @Test
-    @ExpectedToFail(value = "Nothing names a chain's last segment", withExceptions = KnownFailure.class)
     void aBackupThatHasLostItsNewestFilesIsRefused() {
         Shop shop = new Shop(new World(1, ONE_SHARD, Plant.NONE));
         shop.awaitNodes();
         loseTheNewestFiles(shop);
 
+        assertThatThrownBy(() -> shop.world.backups.fromStore(Restore.Choice.LATEST));
+    }
+
+    @Test
+    @ExpectedToFail(value = "It is the same as a sound backup of an earlier time", withExceptions = KnownFailure.class)
+    void aBackupThatWasRolledBackAsAWholeIsRefused() {
+        Shop shop = new Shop(new World(1, ONE_SHARD, Plant.NONE));
+        shop.awaitNodes();
+        turnOn(shop, WEEK, true);
+        Map<String, byte[]> earlier = Map.copyOf(shop.world.backupStore.files());
+        shop.place(5);
+        shop.idle(5);
+        shop.world.backupStore.files().clear();
+        shop.world.backupStore.files().putAll(earlier);
+
         KnownFailure.of(() -> assertThatThrownBy(() -> shop.world.backups.fromStore(Restore.Choice.LATEST)));
+    }
+
+    @Test
+    @ExpectedToFail(value = "A stop waits only 3 s", withExceptions = KnownFailure.class)
+    void aCleanStopLeavesNothingOutOfASlowStore() {
+        List<SeenOrder> restored = Shop.outcome(ONE_SHARD, Plant.NONE, shop -> {
+            Fleet fleet = shop.world.fleet;
+            turnOn(shop, WEEK, false);
+            shop.world.backupStore.setTrouble(Trouble.HANGING);
+            List<Exchange> sold = shop.place(5);
+            shop.world
+                    .plan
+                    .founders()
+                    .forEach(node -> fleet.node(node)
+                            .stop(Runnable::run, () -> fleet.cluster().kill(node)));
+            shop.idle(12);
+            shop.world.backupStore.setTrouble(Trouble.NONE);
+            shop.idle(5);
+            restore(shop, Restore.Choice.LATEST);
+            return shop.read(sold);
+        });
+
+        assertThat(restored).hasSize(5);
+        KnownFailure.of(() -> assertThat(restored).noneMatch(SeenOrder::getBasketLost));
     }
 
     /** They held orders whose 202 had waited for them. */
@@ -744,10 +781,22 @@ class BackupTest {
     }
 
     @Test
-    @ExpectedToFail(value = "A restore needs a base of every group", withExceptions = KnownFailure.class)
     void aShardWithoutASoundBaseDoesNotStopTheRestoreOfTheOthers() {
+        assertThat(refusalsWithoutTheLastShardsBase(_ -> {})).isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(value = "Recovery would miss its calls from before the split", withExceptions = KnownFailure.class)
+    void aShardThatWasSplitOffAndHasNoSoundBaseDoesNotStopTheRestoreOfTheOthers() {
+        List<Throwable> refusals = refusalsWithoutTheLastShardsBase(shop -> shop.splitTo(4));
+
+        KnownFailure.of(() -> assertThat(refusals).isEmpty());
+    }
+
+    private static List<Throwable> refusalsWithoutTheLastShardsBase(Consumer<Shop> beforeTheBackup) {
         List<Throwable> refusals = new ArrayList<>();
         Shop.run(shop -> {
+            beforeTheBackup.accept(shop);
             turnOn(shop, WEEK, false);
             shop.world.backupStore.files().get(named(shop, "/part-").getLast())[20] ^= 1;
             Restore.Choice skipping = new Restore.Choice(Optional.empty(), Long.MAX_VALUE, _ -> {});
@@ -758,7 +807,104 @@ class BackupTest {
             }
         });
 
-        KnownFailure.of(() -> assertThat(refusals).isEmpty());
+        return refusals;
+    }
+
+    @ParameterizedTest
+    @CsvSource({"TOGETHER, 3, 0", "TOGETHER, 5, 1", "SERVICES_APART, 3, 1"})
+    void aShardWithoutASoundBaseGetsBackWhatTheProvidersKnowAndChargesNoKeyTwice(Layout layout, int shards, int lost) {
+        run(layout, shop -> {
+            List<Exchange> sold = shop.place(40);
+            if (shards > 3) {
+                shop.splitTo(shards);
+            }
+            turnOn(shop, WEEK, false);
+            String part = named(shop, "-" + lost + "/").stream()
+                    .filter(name -> name.endsWith("/part-0"))
+                    .toList()
+                    .getLast();
+            shop.world.backupStore.files().get(part)[20] ^= 1;
+            List<String> skipped = new ArrayList<>();
+            restore(
+                    shop,
+                    new Restore.Choice(Optional.empty(), Long.MAX_VALUE, damage -> skipped.add(damage.getMessage())));
+
+            assertThat(skipped).anyMatch(line -> line.contains("shard " + lost + " is restored empty"));
+            assertThat(shop.read(sold)).filteredOn(SeenOrder::getBasketLost).hasSizeBetween(1, 20);
+            for (Exchange placing : sold) {
+                assertThat(shop.repeat(placing).getOrders(0).getId())
+                        .isEqualTo(placing.getOrders(0).getId());
+            }
+            List<Exchange> later = shop.place(40);
+            shop.idle(15);
+            assertThat(shop.backlog("limit")).isEqualTo(Shop.BACKLOG_LIMIT);
+            restore(shop, Restore.Choice.LATEST);
+            assertWhole(shop, later);
+        });
+    }
+
+    @Test
+    void clocksThatJumpAheadExpireNothing() {
+        Shop.run(shop -> {
+            turnOn(shop, Duration.ofMinutes(30), false);
+            shop.place(10);
+            Set<String> history = Set.copyOf(shop.world.backupStore.files().keySet());
+            // The first jump makes a base due, and the second makes that seem old.
+            for (int jumps = 0; jumps < 2; jumps++) {
+                shop.world.plan.founders().forEach(node -> shop.world.fleet.stepClock(node, 1));
+                shop.world.fleet.restartAll();
+                shop.idle(90);
+            }
+            shop.world.plan.founders().forEach(node -> shop.world.fleet.stepClock(node, -2));
+
+            assertThat(shop.world.backupStore.files().keySet()).containsAll(history);
+        });
+    }
+
+    @Test
+    void aBaseThatTakesLongerThanAnyTermIsFinishedAllTheSame() {
+        Shop.run(ONE_SHARD, Plant.NONE, shop -> {
+            Fleet fleet = shop.world.fleet;
+            List<Exchange> sold = new ArrayList<>(shop.place(10));
+            shop.world.backupStore.delayBulk(Duration.ofSeconds(8));
+            assertThat(FeedTest.change(shop, Map.of("backup", "/backup"))).isEqualTo(new Topology.Done());
+            for (int terms = 0; terms < 15; terms++) {
+                sold.addAll(shop.place(3));
+                shop.world.plan.founders().stream()
+                        .filter(node -> fleet.leaders().leads(node, shop.world.plan.groupOf("intake", 0)))
+                        .forEach(shop.world.simulation.network()::isolate);
+                shop.idle(4);
+                shop.world.simulation.network().heal();
+                shop.idle(4);
+            }
+
+            restore(shop, Restore.Choice.LATEST);
+            assertWhole(shop, sold);
+        });
+    }
+
+    @Test
+    void aRecentCopyOfTheStoreIsNotWrittenToByLaterLeadersEitherAndTheBackupGoesOnOnceTheStoreIsBack() {
+        Shop.run(ONE_SHARD, Plant.NONE, shop -> {
+            turnOn(shop, WEEK, true);
+            var files = shop.world.backupStore.files();
+            var recent = Map.copyOf(files);
+            List<Exchange> sold = new ArrayList<>(shop.place(5));
+            shop.idle(5);
+            var mounted = Map.copyOf(files);
+            shop.cutPower(() -> {
+                files.clear();
+                files.putAll(recent);
+            });
+
+            assertThat(shop.sell(8)).isNotEmpty().noneMatch(placing -> placing.getHttpStatus() == 202);
+            assertThat(files).isEqualTo(recent);
+            files.putAll(mounted);
+            shop.idle(10);
+            sold.addAll(shop.place(5));
+            restore(shop, Restore.Choice.LATEST);
+            assertWhole(shop, sold);
+        });
     }
 
     @Test
@@ -810,6 +956,27 @@ class BackupTest {
             shop.idle(4);
 
             assertThat(stopped).hasSameElementsAs(shop.world.plan.founders());
+            restore(shop, Restore.Choice.LATEST);
+            assertWhole(shop, sold);
+        });
+    }
+
+    @Test
+    void aLeaderWhosePeersHaveStoppedStillShipsWhatItHadCommitted() {
+        Shop.run(ONE_SHARD, Plant.NONE, shop -> {
+            turnOn(shop, WEEK, false);
+            Fleet fleet = shop.world.fleet;
+            shop.world.backupStore.refuse("/log/");
+            List<Exchange> sold = new ArrayList<>(shop.place(5));
+            shop.idle(1);
+            sold.addAll(shop.place(5));
+            shop.world.plan.founders().stream()
+                    .filter(node -> !fleet.leaders().leads(node, shop.world.plan.groupOf("intake", 0)))
+                    .forEach(fleet.cluster()::kill);
+            shop.idle(5);
+            shop.world.backupStore.refuse();
+            shop.idle(3);
+
             restore(shop, Restore.Choice.LATEST);
             assertWhole(shop, sold);
         });

@@ -3,12 +3,14 @@ package larkspur.engine.fence;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import larkspur.engine.v1.StoredFence;
 import larkspur.spi.Bytes;
+import larkspur.spi.Fence;
 import org.jspecify.annotations.Nullable;
 
 /** Makes a group that has been rebuilt from a backup start closed. */
@@ -28,6 +30,22 @@ public final class RestoredFence {
                         .setClosedReason("it was restored from a backup")
                         .build()
                         .toByteString());
+    }
+
+    /** The same for a group that has lost all its rows. It claims to know no call, so its recovery asks the providers for all. */
+    public static void closeEmpty(
+            String lineage,
+            Fence fence,
+            String name,
+            Map<Integer, String> children,
+            BiConsumer<ByteString, ByteString> write) {
+        StoredFence row = StoredFence.newBuilder()
+                .setLineage(lineage)
+                .setFence(fence.text())
+                .setName(name)
+                .putAllChildren(children)
+                .build();
+        close(_ -> row.toByteString(), write);
     }
 
     /** The shards that the group has split off. */
