@@ -428,3 +428,4 @@ Model testers who wrote none of these changes read them, and ran none.
 | `BeyondARestoreTest.aRecoveryRaisesASettledOrdersVersionAboveWhatATwinHasShown` no longer places an order to make the cluster notice its twin | Stricter: it must notice by itself, and would now refuse that order | Nobody else has read this |
 | `GrowthTest` lets the table of [the archive's provenance](archive-provenance.md) grow by a row for each customer and batch. A new test demands the exact count | Looser, by design. Nobody else has read it | |
 | The seeds' `ARCHIVE_AWAY` may hang the archive, so a pinned seed may now meet another of its three kinds | Nobody else has read it | |
+| `ArchiveTest.aWaitOnAnArchivedOrderEndsWhenLateNewsChangesIt` ended its fault at the first late news, which by chance was of three settled orders. It now waits for news of an unsettled one | Its assertions are the same. Nobody else has read it | |

@@ -1,5 +1,6 @@
 package larkspur.simulation;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.github.luben.zstd.ZstdInputStream;
@@ -20,6 +21,7 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import larkspur.api.Cluster;
 import larkspur.archive.ObjectStore;
+import larkspur.events.OrderRef;
 import larkspur.intake.v1.ListOrders;
 import larkspur.intake.v1.ReadOrder;
 import larkspur.intake.v1.Reply;
@@ -381,7 +383,11 @@ class ArchiveTest {
             placed.forEach(order -> shop.intervene("dismiss", order.getOrders(0)));
             awaitOrdersOnNodes(shop, 0);
             List<SeenOrder> before = shop.read(placed);
-            refuseReleasesWhileTheArchiveIsDown(shop);
+            refuseReleasesWhileTheArchiveIsDown(
+                    shop,
+                    before.stream()
+                            .filter(order -> order.getHold().equals("unknown"))
+                            .toList());
 
             List<List<Cluster.Outcome>> waits = IntStream.range(0, before.size())
                     .mapToObj(order -> awaitChange(shop, order % 3, before.get(order)))
@@ -563,10 +569,11 @@ class ArchiveTest {
         Shop.run(shop -> {
             archiveAfter(shop, Optional.of(AGE));
             shop.world.providers.put(Provider.WAREHOUSE, "faults", "[{'fault':'refuse','operation':'release'}]");
-            placeUndeliverable(shop, 10);
+            List<Exchange> placed = placeUndeliverable(shop, 10);
             awaitOrdersOnNodes(shop, 0);
 
-            refuseReleasesWhileTheArchiveIsDown(shop);
+            refuseReleasesWhileTheArchiveIsDown(
+                    shop, placed.stream().map(order -> order.getOrders(0)).toList());
 
             shop.idle(20);
             assertThat(ordersOnNodes(shop)).isPositive().isEqualTo(shop.backlog("dead_letters"));
@@ -691,13 +698,22 @@ class ArchiveTest {
         return placed;
     }
 
-    /** The archive is back on return, and the news still waits for its orders. */
-    private static void refuseReleasesWhileTheArchiveIsDown(Shop shop) {
+    /** The archive is back on return, and the news still waits for its orders, of which one is among these. */
+    private static void refuseReleasesWhileTheArchiveIsDown(Shop shop, List<SeenOrder> orders) {
+        List<String> keys = orders.stream()
+                .map(order -> OrderRef.parse(REGULAR, order.getId())
+                        .orElseThrow()
+                        .key()
+                        .toString(ISO_8859_1))
+                .toList();
         shop.world.plan.founders().forEach(node -> shop.world.objectStores.begin(node, ObjectStores.Trouble.DOWN));
         shop.world.providers.setLosingKeys(Provider.WAREHOUSE, true);
         shop.world.providers.put(Provider.WAREHOUSE, "faults", "[]");
         shop.world.simulation.runUntil(
-                () -> shop.world.fleet.leaders().rows().containsKey(LATE_EVENTS), Duration.ofMinutes(3));
+                () -> keys.stream()
+                        .anyMatch(
+                                key -> shop.world.fleet.leaders().rowsWith(key).containsKey(LATE_EVENTS)),
+                Duration.ofMinutes(3));
         shop.idle(1);
         shop.world.providers.setLosingKeys(Provider.WAREHOUSE, false);
         shop.world.plan.founders().forEach(shop.world.objectStores::end);
