@@ -66,7 +66,7 @@ So the build fails if the test passes, or fails in another way. Whoever fixes a 
 | K35: a collapse behind nginx | None. It needs a real nginx at 3,000 orders a second |
 | K36: a flood of handshakes | `HandshakesTest.aFloodDoesNotShutOutACallerAtTheSameAddress` |
 | K37: a restart beside a dead peer | `LostDiskTest.aRestartOnASoundDiskWhileAPeerIsDownStopsNothing`, `ThirdMemberTest.theOtherTwoCanCrashInTurn` |
-| K38: no free byte | `NoRoomForTheMapTest.aNodeWithoutAFreeByteOutlastsAChangeOfTheMap` |
+| K38, in part: [a leader of the directory with no free byte](bugs/bug-no-start-on-a-full-disk.md) | `NoRoomForTheMapTest.nodesWithoutAFreeByteOutlastAnElectionInTheDirectory` |
 | K39: bad orders with nothing in common | `GateLimitsTest.hangingOrdersWithNothingInCommonLeaveConnectionsForTheOthers` |
 | K40: bad orders on a full disk | `FullDiskTest.badOrdersThatTakeAllTheRoomHoldUpNoOtherWithoutAHealthCheck` |
 | K42: empty nodes wait for an operator | `HoldTest.emptyNodesGoOnThoughAllLostPowerJustAsTheDeadVoterWasRemoved`, `IdentityTest.aDrainedFounderOnAnEmptyDiskLearnsItsClusterWhileNoOtherFounderRuns` |
@@ -77,7 +77,6 @@ So the build fails if the test passes, or fails in another way. Whoever fixes a 
 | K89: a silent OAuth server, and dead brokers | None yet. It needs a real Kafka producer |
 | K110, in part: [a lost index from before cluster version 5](bugs/bug-archive-copy-serves-nothing.md) | None in the build, since it needs 0.4.0's processes. `version_4_never_checks_a_move.py` in [the finds](../experiments/finds/archive/REPORT.md) shows it |
 | A new cluster is not ready after 90 s | None. Two scripts met it once each, at 793c9586 and c0dc1d05, and kept no logs. Over 180 further starts under load passed |
-| An election starts `--repair-after` anew | None yet, for want of time |
 
 ## Delays
 

@@ -10,9 +10,23 @@
 
 **Test.** `RegionMovesTest.aStartWithTheSameRegionsNeedsNoRoom`. It cost nothing.
 
+## The map and the welcome (K38)
+
+Two more files do change. A node that joined wrote `welcome` at each start, and exited with 1. And any node halted with 70 if it could not save a new map, which a start of all nodes always brings.
+
+| Option | What became of it |
+|---|---|
+| Go on with a map that is not saved | A node deletes replicas by its map, and is told from a restore's leftovers by it |
+| Keep a file to delete in need | Whatever filled the disk takes that room too |
+| Keep the last map, and try again each second | Chosen. To the node the news are just late, as when it is cut off from the directory |
+
+One thing differs from being cut off: this node still reaches the shards. With its old map it would go on accepting a key that has been replaced, where before it had halted.
+So while it knows of settings that it can't save, it checks no key and answers 503. It drops other news meanwhile, since a disk can stay full for days and their senders repeat them.
+The `welcome` file only stands in for members that don't answer, so a node without room keeps the one that it has.
+
+**Test.** `NoRoomForTheMapTest`. [`no_free_byte.py`](../../experiments/finds/hung-disks/no_free_byte.py) fills a real joiner's disk, replaces a key and restarts the node. It passes, and release 0.4.0 halts in it.
+
 ## What is left
 
-Two more files do change. A node that joined writes `welcome` at each start, and exits with 1. And any node halts with 70 if it can't save a new map, which a start of all nodes always brings. Neither loses anything.
-`NoRoomForTheMapTest` is expected to fail.
-
-A node must not go on with a map that it hasn't saved, since it deletes replicas by it and is told from a restore's leftovers by it. A file that is kept to be deleted in need would not do either: whatever filled the disk takes that room too.
+A node that begins to lead the directory must first save what it has agreed to, and still halts if it can't. A full node gives the lead to any peer that has room, so those peers must be down or full too.
+Letting that leader wait was not built: its first write might record a cold start before the era had begun, and the next leader would then begin none.

@@ -19,6 +19,7 @@ import larkspur.directory.v1.Settings;
 import larkspur.node.v1.Application;
 import larkspur.node.v1.JoinResponse;
 import larkspur.platform.Seal;
+import larkspur.storage.DiskFull;
 import larkspur.storage.FileDisk;
 import larkspur.transport.HttpServer;
 import larkspur.transport.TlsTrouble;
@@ -210,7 +211,12 @@ record JoinProcedure(List<URI> members, Profile profile, Path dataDir, String se
 
     /** Call it once the data folder is known to be this cluster's. */
     void remember(JoinResponse welcome) {
-        FileDisk.replace(dataDir.resolve(FILE), Seal.ofWelcomes(secret).close(welcome.toByteArray()));
+        try {
+            FileDisk.replace(dataDir.resolve(FILE), Seal.ofWelcomes(secret).close(welcome.toByteArray()));
+        } catch (DiskFull e) {
+            // The file only stands in for members that don't answer, and may always be out of date.
+            LOG.warn("{}, since the disk is full", e.getMessage());
+        }
     }
 
     @Override

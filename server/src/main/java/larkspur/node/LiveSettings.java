@@ -90,12 +90,13 @@ public final class LiveSettings {
         FormerBackup former = new FormerBackup(row(), codec);
         for (ClusterOption option : ClusterOption.values()) {
             String text = option.textIn(own.cluster());
-            Setting first = former.replacing(option, text, ClusterOption.BACKUP.textIn(own.cluster()))
-                    .orElseGet(() -> codec.encode(option, text));
-            options.add(option.flag, first, own.given().contains(option));
+            Setting given = codec.encode(option, text);
+            options.add(option.flag, given, own.given().contains(option));
+            Optional<Setting> later = former.replacing(option, text, ClusterOption.BACKUP.textIn(own.cluster()));
+            later.ifPresent(setting -> options.fillWith(option.flag, setting));
             // The keys that a node has from its last join may have been replaced since.
             if (!option.secret || isFounder()) {
-                firstValues.put(option, first);
+                firstValues.put(option, later.orElse(given));
             }
         }
         tuning = read();
@@ -143,7 +144,7 @@ public final class LiveSettings {
     FeedSettings feed() {
         FeedSettings feed = clustersFeed();
         boolean inDoubt = feed.mode() == FeedMode.OFF
-                ? !caughtUp || doubtsFeedOff
+                ? !caughtUp || doubtsFeedOff || directory.lacksSettings()
                 : !texts.containsKey(ClusterOption.FEED_PROPERTIES);
         return inDoubt ? FeedSettings.NONE : feed;
     }
@@ -199,6 +200,10 @@ public final class LiveSettings {
                             own.id(),
                             awaited.isEmpty() ? "" : " It waits for nodes " + awaited + ".",
                             network.versionMismatch().map(" "::concat).orElse("")));
+        }
+        if (directory.lacksSettings()) {
+            return Optional.of("Node %d checks no key until its disk has room for the cluster's new settings."
+                    .formatted(own.id()));
         }
         if (awaitsFounder()) {
             return Optional.of("The cluster has no keys yet, as after an upgrade. Start the founders.");
@@ -321,7 +326,9 @@ public final class LiveSettings {
                     .filter(ClusterOption.keysIn(option.textIn(own.cluster()))::contains)
                     .toList();
         }
-        return caughtUp && !directory.isDisputedByMostFounders(option.flag) ? clusters : List.of();
+        return caughtUp && !directory.lacksSettings() && !directory.isDisputedByMostFounders(option.flag)
+                ? clusters
+                : List.of();
     }
 
     private void log() {

@@ -29,6 +29,7 @@ final class OwnOptions {
     private final NodeRecord lastStart;
 
     private final SortedMap<String, Option> options = new TreeMap<>();
+    private final Map<String, Setting> fillings = new TreeMap<>();
     private boolean declared;
 
     /** Make it before the directory starts. */
@@ -48,7 +49,12 @@ final class OwnOptions {
         put(name, setting, given ? Origin.KEPT : Origin.INHERITED);
     }
 
-    /** The same for a provider's address, which the founders change by editing it. */
+    /** Has a missing setting filled with this, in place of the option. */
+    void fillWith(String name, Setting setting) {
+        fillings.put(name, setting);
+    }
+
+    /** Adds a provider's address, which the founders change by editing it. */
     void addAddress(String name, Setting setting, boolean given) {
         put(name, setting, given ? originOf(name, setting) : Origin.INHERITED);
     }
@@ -132,10 +138,16 @@ final class OwnOptions {
             loop.schedule(PAUSE, this::submit);
             return;
         }
-        Declaration.Builder declaration = Declaration.newBuilder().setNode(node).addAllOptions(options.values());
+        Declaration.Builder declaration = Declaration.newBuilder().setNode(node);
+        options.forEach((name, option) -> declaration.addOptions(
+                option.toBuilder().setSetting(fillings.getOrDefault(name, option.getSetting()))));
         directory.submit(Command.newBuilder().setDeclare(declaration), outcome -> {
             if (!(outcome instanceof Directory.Done)) {
                 loop.schedule(PAUSE, this::submit);
+            } else if (!fillings.isEmpty()) {
+                // Release 0.4.0 takes an option that differs from the recorded one for an edit.
+                fillings.clear();
+                submit();
             }
         });
     }

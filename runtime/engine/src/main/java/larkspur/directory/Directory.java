@@ -70,6 +70,7 @@ public final class Directory {
     private final MapCatchUp catchUp;
     private final Disputes disputes;
     private final MapSaver saver;
+    private final Silences silences;
     private final Worker planner;
     /** Nodes of a younger history, which are dismissed once this one's directory has answered. */
     private final Set<Integer> rivals = new HashSet<>();
@@ -107,7 +108,8 @@ public final class Directory {
         this.inquiry = new Inquiry(self, clusterMap, heartbeatSender, commandClient, vetting, stores, this::setGates);
         this.wait = new ColdStartWait(self.loop(), clusterMap, this::setGates);
         this.coldStarts = new ColdStarts(clusterMap, stores);
-        this.saver = new MapSaver(self.disk(), clusterMap, stores.newWorker("map"));
+        this.saver = new MapSaver(self, clusterMap, stores.newWorker("map"), () -> settingsListener.run());
+        this.silences = new Silences(self.loop());
         this.planner = stores.newWorker("planner");
         this.restores = new RestoreCount(self.disk());
         if (restores.wasMarked()) {
@@ -187,6 +189,11 @@ public final class Directory {
     /** Whether this node has had a map as late as its peers' since it started. Until then its settings may be those of an old disk. */
     public boolean hasCaughtUp() {
         return catchUp.isDone();
+    }
+
+    /** Whether the cluster has later settings, which this node has no room to save. */
+    public boolean lacksSettings() {
+        return saver.withholdsSettings();
     }
 
     /** Why this node lacks replicas that it should hold, or can't know that it doesn't. */
@@ -297,9 +304,9 @@ public final class Directory {
 
     /** Takes the whole map of a confirmed node, which this one got on joining. Call it after the start. */
     public void takeWelcome(News map) {
-        saver.whenIdle(() -> {
+        saver.whenIdle(map, () -> {
             adopt(map);
-            saver.flush();
+            saver.flushIfRoom();
         });
     }
 
@@ -425,6 +432,7 @@ public final class Directory {
             }
         };
         keeper = new DirectoryLeader(clusterMap, store, stores.committed(GROUP), self, planner, audience);
+        keeper.inherit(silences.millis());
         return keeper;
     }
 
@@ -482,7 +490,7 @@ public final class Directory {
         }
         // News are judged against the map, so they wait until it shows those before them.
         if (newsOf(message).getVersion() > clusterMap.version()) {
-            saver.whenIdle(() -> receive(from, message));
+            saver.whenIdle(newsOf(message), () -> receive(from, message));
         } else {
             receive(from, message);
         }
@@ -625,6 +633,7 @@ public final class Directory {
             case BRIEFING -> {
                 if (message.getBriefing().hasLeader() && message.getBriefing().getLeader() == from) {
                     vetting.heardLeader();
+                    silences.hear(message.getBriefing().getSilentMillisMap());
                 }
                 addresses.hearOf(message.getBriefing().getMovedMap());
                 heartbeatSender.briefed(from, version, message.getBriefing());
@@ -664,6 +673,12 @@ public final class Directory {
         Stores.Leadership leadership = stores.leadership(GROUP);
         if (leadership != null) {
             briefing.setLeader(leadership.node());
+        }
+        DirectoryLeader leading = leading();
+        if (leading != null
+                && clusterVersion() >= Releases.VERSION_5
+                && GroupPlacements.nodesOf(clusterMap.groupPlacement(GROUP)).contains(node)) {
+            briefing.putAllSilentMillis(leading.silentMillis());
         }
         heartbeatSender.send(node, DirectoryMessage.newBuilder().setBriefing(briefing));
     }

@@ -77,6 +77,7 @@ final class DirectoryLeader implements Store.Leader {
 
     private Map<GroupId, List<Integer>> goals = Map.of();
     private Set<Integer> stillDraining = Set.of();
+    private Map<Integer, Long> inheritedSilenceMillis = Map.of();
     private boolean planIsOld = true;
     private boolean planning;
     private long review;
@@ -112,6 +113,21 @@ final class DirectoryLeader implements Store.Leader {
 
     boolean isCurrent() {
         return current;
+    }
+
+    /** See {@link Silences}. */
+    void inherit(Map<Integer, Long> silentMillis) {
+        inheritedSilenceMillis = silentMillis;
+    }
+
+    /** For how long each absent member has been silent. */
+    Map<Integer, Long> silentMillis() {
+        return clusterMap.seats().stream()
+                .map(NodeRecord::getNode)
+                .filter(node ->
+                        !mayBeAlive(node) || (!heard.containsKey(node) && inheritedSilenceMillis.containsKey(node)))
+                .filter(node -> clusterMap.stateOf(node) != NodeRecord.State.GONE)
+                .collect(Collectors.toMap(node -> node, node -> silenceOf(node).toMillis()));
     }
 
     void hear(int node, long version, Heartbeat heartbeat) {
@@ -427,10 +443,13 @@ final class DirectoryLeader implements Store.Leader {
 
     /** Whether it has been silent for so long that its replicas are to be rebuilt. */
     private boolean isOverdue(int node) {
-        return silentReviews(node)
-                > Math.max(
-                        ABSENT_REVIEWS + REVIEWS_PER_HEARTBEAT,
-                        repairAfter.get().dividedBy(period()));
+        return silentReviews(node) > ABSENT_REVIEWS + REVIEWS_PER_HEARTBEAT
+                && silenceOf(node).compareTo(repairAfter.get()) > 0;
+    }
+
+    private Duration silenceOf(int node) {
+        return period().multipliedBy(silentReviews(node))
+                .plusMillis(heard.containsKey(node) ? 0 : inheritedSilenceMillis.getOrDefault(node, 0L));
     }
 
     private long silentReviews(int node) {

@@ -1,5 +1,6 @@
 package larkspur.directory;
 
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Map;
@@ -8,13 +9,20 @@ import java.util.TreeMap;
 import larkspur.directory.v1.News;
 import larkspur.directory.v1.NodeRecord;
 import larkspur.platform.Disk;
+import larkspur.platform.Loop;
+import larkspur.storage.DiskFull;
 import larkspur.storage.Worker;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Saves the node's map off the loop. The node acts on news only once they will outlast a crash, so to the rest of the directory a
- * slow disk looks like a message that came late.
+ * slow or full disk looks like a message that came late.
  */
 final class MapSaver {
+    private static final Logger LOG = LoggerFactory.getLogger(MapSaver.class);
+    private static final Duration RETRY = Duration.ofSeconds(1);
+
     /** What follows from news. It must apply them to the map. */
     private record Step(News news, Runnable then) {}
 
@@ -23,10 +31,18 @@ final class MapSaver {
     private final Worker worker;
     private final Queue<Step> unsaved = new ArrayDeque<>();
     private final Queue<Runnable> afterwards = new ArrayDeque<>();
+    private final Loop loop;
+    private final Runnable onWithholding;
     private boolean saving;
+    private boolean lacksRoom;
+    private boolean settingsWait;
+    private boolean withholdsSettings;
 
-    MapSaver(Disk disk, ClusterMap map, Worker worker) {
-        this.disk = disk;
+    /** @param onWithholding hears of each change of {@link #withholdsSettings} */
+    MapSaver(LocalNode self, ClusterMap map, Worker worker, Runnable onWithholding) {
+        this.disk = self.disk();
+        this.loop = self.loop();
+        this.onWithholding = onWithholding;
         this.map = map;
         this.worker = worker;
     }
@@ -35,8 +51,18 @@ final class MapSaver {
         return !unsaved.isEmpty();
     }
 
+    /** Whether the cluster has later settings than the map shows, for want of room to save them. */
+    boolean withholdsSettings() {
+        return withholdsSettings;
+    }
+
+    private boolean changesSettings(News news) {
+        return news.getSettings().getVersion() > map.settings().getVersion();
+    }
+
     /** The news must go on from those that were given before. The tasks run in order. */
     void save(News news, Runnable then) {
+        settingsWait |= changesSettings(news);
         unsaved.add(new Step(news, then));
         proceed();
     }
@@ -50,8 +76,15 @@ final class MapSaver {
         }
     }
 
-    /** Runs the task once no news wait, which may be at once. */
-    void whenIdle(Runnable task) {
+    /**
+     * Runs the task that judges these news once no others wait, which may be at once. A disk may stay full for days, so the task is then dropped
+     * like a lost message, unless it is the first to tell of new settings.
+     */
+    void whenIdle(News news, Runnable task) {
+        if (lacksRoom && (settingsWait || !changesSettings(news))) {
+            return;
+        }
+        settingsWait |= changesSettings(news);
         afterwards.add(task);
         proceed();
     }
@@ -66,10 +99,20 @@ final class MapSaver {
         }
     }
 
+    /** The same, but news for which there is no room go on waiting. */
+    void flushIfRoom() {
+        var _ = fits(this::flush);
+    }
+
     @SuppressWarnings("ReferenceEquality") // A flush may have taken a step, and an equal one have come since.
     private void proceed() {
         while (!isBusy() && !afterwards.isEmpty()) {
             afterwards.remove().run();
+        }
+        settingsWait &= isBusy();
+        if (withholdsSettings ? !settingsWait : (settingsWait && lacksRoom)) {
+            withholdsSettings = settingsWait;
+            onWithholding.run();
         }
         if (saving || !isBusy()) {
             return;
@@ -77,13 +120,40 @@ final class MapSaver {
         saving = true;
         News before = map.since(0);
         List<Step> batch = List.copyOf(unsaved);
-        worker.run(() -> write(before, batch), () -> {
+        worker.call(() -> fits(() -> write(before, batch)), written -> {
+            if (!written) {
+                awaitRoom();
+                return;
+            }
+            lacksRoom = false;
             for (Step step : batch) {
                 if (unsaved.peek() == step) {
                     unsaved.remove().then.run();
                 }
             }
             saving = false;
+            proceed();
+        });
+    }
+
+    private static boolean fits(Runnable write) {
+        try {
+            write.run();
+            return true;
+        } catch (DiskFull _) {
+            return false;
+        }
+    }
+
+    private void awaitRoom() {
+        if (!lacksRoom) {
+            LOG.error(
+                    "The disk has no room for the cluster's new map. This node goes by its last one until there is some");
+        }
+        lacksRoom = true;
+        loop.schedule(RETRY, () -> {
+            saving = false;
+            lacksRoom = isBusy();
             proceed();
         });
     }

@@ -3,6 +3,10 @@ package larkspur.directory;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
+import java.time.Duration;
+import larkspur.directory.v1.ChangeSettings;
+import larkspur.directory.v1.Command;
+import larkspur.directory.v1.Setting;
 import larkspur.platform.StorageFailure;
 import larkspur.testkit.KnownFailure;
 import larkspur.testkit.SimulatedDisk;
@@ -11,7 +15,6 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 
 class NoRoomForTheMapTest {
     @Test
-    @ExpectedToFail(value = "it must save the map before it acts on it", withExceptions = KnownFailure.class)
     void aNodeWithoutAFreeByteOutlastsAChangeOfTheMap() {
         Town town = new Town(1, 3);
         town.idle = true;
@@ -23,6 +26,60 @@ class NoRoomForTheMapTest {
             town.join(0, 3);
             town.run(2);
         });
+        assertThat(stop).isNull();
+        assertThat(town.clusterMap(2).seats())
+                .as("it acts on no map that it has not saved")
+                .hasSize(3);
+        assertThat(town.directory(2).lacksSettings()).isFalse();
+
+        disk.setCapacity(Long.MAX_VALUE);
+        town.idle = false;
+        town.awaitSettledOn(0, 1, 2, 3);
+    }
+
+    @Test
+    void itKnowsOfSettingsThatCameAfterTheMapForWhichItHasNoRoom() {
+        Town town = new Town(1, 3);
+        town.idle = true;
+        town.run(10);
+        SimulatedDisk disk = town.cluster.disk(2);
+        disk.setCapacity(disk.usedBytes());
+        town.join(0, 3);
+        town.run(3);
+
+        Setting setting = Setting.newBuilder().setDigest(7).build();
+        var change = ChangeSettings.newBuilder()
+                .setNumber(town.clusterMap(0).settings().getNumber())
+                .putByName("key", setting);
+        assertThat(town.submit(0, Command.newBuilder().setChangeSettings(change)))
+                .isEqualTo(new Directory.Done());
+        town.run(2);
+        assertThat(town.directory(2).lacksSettings()).isTrue();
+
+        disk.setCapacity(Long.MAX_VALUE);
+        town.simulation.runUntil(() -> !town.directory(2).lacksSettings(), Duration.ofMinutes(1));
+        assertThat(town.clusterMap(2).settings().getByNameMap()).containsKey("key");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a leader must first save the map that it has agreed to",
+            withExceptions = KnownFailure.class)
+    void nodesWithoutAFreeByteOutlastAnElectionInTheDirectory() {
+        Town town = new Town(1, 3);
+        town.idle = true;
+        town.run(10);
+        for (int node = 1; node < 3; node++) {
+            town.cluster.disk(node).setCapacity(town.cluster.disk(node).usedBytes());
+        }
+        town.submit(0, Command.newBuilder().setJoin(Town.profile(3)));
+        town.run(2);
+
+        Throwable stop = catchThrowableOfType(StorageFailure.class, () -> {
+            town.cluster.kill(town.cluster.stores(0).leadership(Directory.GROUP).node());
+            town.run(5);
+        });
+
         KnownFailure.of(() -> assertThat(stop).isNull());
     }
 }

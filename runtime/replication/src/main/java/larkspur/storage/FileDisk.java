@@ -61,7 +61,7 @@ public final class FileDisk implements Disk, AutoCloseable {
         Path target = file.toAbsolutePath();
         Path draft = Path.of(target + ".new");
         makeFolder(calls, target.getParent(), FileDisk::isFull);
-        calls.attempt("write", draft, () -> Files.write(draft, bytes, CREATE, TRUNCATE_EXISTING, SYNC));
+        grow(calls, "write", draft, FileDisk::isFull, () -> Files.write(draft, bytes, CREATE, TRUNCATE_EXISTING, SYNC));
         move(calls, draft, target);
     }
 

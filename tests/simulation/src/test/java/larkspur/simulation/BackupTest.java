@@ -418,11 +418,28 @@ class BackupTest {
             assertThat(FeedTest.change(shop, Map.of("key_window", "9h", "backup", "/moved")))
                     .isEqualTo(new Topology.Done());
             shop.idle(10);
+            long option = shop.world
+                    .fleet
+                    .newestMap()
+                    .seats()
+                    .getFirst()
+                    .getOptionsOrThrow("backup")
+                    .getDigest();
 
             restore(shop, earlier);
 
             assertThat(shop.get("/v1/settings").path("key_window").asString()).isEqualTo("9h");
             assertThat(shop.get("/v1/settings").path("backup").asString()).isEqualTo("/moved");
+            shop.idle(5);
+            assertThat(shop.world
+                            .fleet
+                            .newestMap()
+                            .seats()
+                            .getFirst()
+                            .getOptionsOrThrow("backup")
+                            .getDigest())
+                    .as("the record by which release 0.4.0 tells an edited option")
+                    .isEqualTo(option);
         });
     }
 
