@@ -29,6 +29,7 @@ A model tester [found both](../../experiments/finds/hung-disks/REPORT.md) on rea
 
 **A disk that crawls kept its lead.** With syncs of 2 s or 8 s on one `stores/`, no call reached the guard's limit, and customers were shut out for 65 to 78 s. The length of one call was the wrong measure. What holds up orders is that a leader's rows are full.
 So the time for which any replica's rows have been full now counts as the node's `LeaderPenalty`, which already moves the lead to peers that are four times better off, and moves nothing if all are slow. It counts from a whole second, since a busy node's rows are often full for a moment.
+At first the wait for a checkpoint's turn counted too, and in seed 9259540 at `1737f244` a healthy node with 25 replicas gave up its leads after a power cut. Now only the write counts.
 A hand-over waits until what is in flight has been applied, so a leader applies that much even to full rows. It seals nothing meanwhile, which bounds the memory. No rule of elections or commits changed.
 
 **A slow deletion on two nodes stopped the shop** for 27 s, where 0.4.0 had a longest gap of 1.1 s. A node whose log works is still a useful voter. The guard now stands still after 10 s only for a read, a call to the log,

@@ -96,13 +96,13 @@ final class Checkpointer {
         return rows.recentBytes() > 2 * host.recentRowsBytes();
     }
 
-    /** For how long it has been {@link #isFull full}. */
+    /** For how long it has been {@link #isFull full} while the disk had a checkpoint to write. A wait for its turn is no fault of the disk. */
     Duration fullFor() {
         return RaftClock.PERIOD.multipliedBy(fullPulses);
     }
 
     void onPulse() {
-        fullPulses = isFull() ? fullPulses + 1 : 0;
+        fullPulses = isFull() && rows.stage() == Rows.Stage.WRITING ? fullPulses + 1 : 0;
         if (rows.applied().equals(rows.checkpoint())) {
             cleanAt = host.pulse.now();
         }

@@ -423,7 +423,7 @@ class BackupTest {
                     .newestMap()
                     .seats()
                     .getFirst()
-                    .getOptionsOrThrow("backup")
+                    .getOptionsOrThrow("--backup")
                     .getDigest();
 
             restore(shop, earlier);
@@ -436,7 +436,7 @@ class BackupTest {
                             .newestMap()
                             .seats()
                             .getFirst()
-                            .getOptionsOrThrow("backup")
+                            .getOptionsOrThrow("--backup")
                             .getDigest())
                     .as("the record by which release 0.4.0 tells an edited option")
                     .isEqualTo(option);
