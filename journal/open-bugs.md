@@ -70,7 +70,7 @@ So the build fails if the test passes, or fails in another way. Whoever fixes a 
 | K39: bad orders with nothing in common | `GateLimitsTest.hangingOrdersWithNothingInCommonLeaveConnectionsForTheOthers` |
 | K40: bad orders on a full disk | `FullDiskTest.badOrdersThatTakeAllTheRoomHoldUpNoOtherWithoutAHealthCheck` |
 | K42: empty nodes wait for an operator | `HoldTest.emptyNodesGoOnThoughAllLostPowerJustAsTheDeadVoterWasRemoved`, `IdentityTest.aDrainedFounderOnAnEmptyDiskLearnsItsClusterWhileNoOtherFounderRuns` |
-| K43: a repair over a very slow link | `LargeSnapshotTest.aVerySlowLinkCarriesASnapshotInChunksOfTheUsualSize`. The joiner that a burst leaves short has none |
+| K43, in part: [a burst leaves a joiner short of disk](bugs/bug-joiner-ends-just-short.md) | None yet. No fix was tried |
 | K44: a power cut during an outage | `CostOfAnOutageTest.aCaptureGoesAheadAfterAPowerCutWhileTheWarehouseIsDown` |
 | K46: a dead shard keeps its loans | `BacklogLimitTest.aBorrowerThatGoesDownInTheOutageLeavesTheOtherShardsTheirShares` |
 | [Voters wait for a dead learner](bugs/bug-voters-wait-for-a-dead-learner.md) | `ThirdMemberTest.threeVotersGoOnAfterAPowerCutWithoutTheirLearner` |

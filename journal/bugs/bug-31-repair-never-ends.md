@@ -20,4 +20,8 @@ Checkpoints [waited for merges](bug-41-long-merge-stops-the-node.md). Moves and 
 
 **Tests.** `LargeSnapshotTest`, of which every case failed before, and `DamagedCopiesTest.aStartDoesNotWaitUntilDamagedRowsHaveBeenReadThrough`.
 
-**Cost.** New fields in the snapshot's messages. A link of under 100 KB/s still can't carry a chunk in 5 s.
+**Cost.** New fields in the snapshot's messages.
+
+**Very slow links (K43).** A link of under 100 KB/s still could not carry a chunk in the reader's 5 s. Now a reader that asks for the same place again gets 8 KiB, and a quarter more with each chunk that arrives (`ChunkCeiling`).
+Shrinking chunks by their time alone was rejected: a disk that takes seconds for any write would get the smallest chunks too, and its repair would take sixty times as long.
+`LargeSnapshotTest.aVerySlowLinkCarriesASnapshotInChunksOfTheUsualSize`, at 8 KiB/s, was an expected failure. It has not been run on real processes.

@@ -2,6 +2,7 @@ package larkspur.replication;
 
 import com.google.protobuf.UnsafeByteOperations;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.Supplier;
@@ -62,6 +63,9 @@ final class SnapshotSender {
     private final Host host;
     private final Disk disk;
     private final Map<Reader, Export> exports = new LinkedHashMap<>();
+    /** By a reader's folder. They outlast its exports, which expire while a chunk is on a very slow link. */
+    private final Map<String, ChunkCeiling> ceilings = new HashMap<>();
+
     private long nextChunkNanos;
 
     SnapshotSender(Host host) {
@@ -203,8 +207,11 @@ final class SnapshotSender {
         export.served = request;
         export.busy = true;
         Manifest.File file = export.manifest.getFiles(request.getFile());
-        int length = (int) Math.min(nextChunkBytes(export), file.getSize() - request.getOffset());
         String path = reader.folder() + "/" + file.getName();
+        long ceiling = ceilings.computeIfAbsent(reader.folder(), _ -> new ChunkCeiling())
+                .at(path, request.getOffset());
+        export.chunkBytes = Math.min(nextChunkBytes(export), ceiling);
+        int length = (int) Math.min(export.chunkBytes, file.getSize() - request.getOffset());
         long lineage = export.manifest.getLineage();
         Supplier<Runnable> readAndSend = () -> {
             Chunk chunk = read(path, request, length);
@@ -230,8 +237,7 @@ final class SnapshotSender {
         long usual = host.limits.chunkBytes();
         double paced = seconds * host.limits.snapshotBytesPerSecond() * LEAST_PACE;
         double carried = export.chunkBytes * LONGEST_CHUNK_SECONDS / seconds;
-        export.chunkBytes = Math.clamp((long) Math.min(paced, carried), usual, LARGEST_CHUNK * usual);
-        return export.chunkBytes;
+        return Math.clamp((long) Math.min(paced, carried), usual, LARGEST_CHUNK * usual);
     }
 
     private Duration takeTurn(int bytes) {

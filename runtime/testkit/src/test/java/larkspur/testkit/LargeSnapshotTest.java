@@ -13,7 +13,6 @@ import larkspur.replication.v1.Envelope;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A snapshot's work grows with the store, so none of it may run against a fixed time. Slow threads stand in for size. */
 class LargeSnapshotTest {
@@ -131,11 +130,10 @@ class LargeSnapshotTest {
     }
 
     @Test
-    @ExpectedToFail(value = "A chunk takes this link longer than the reader waits", withExceptions = KnownFailure.class)
     void aVerySlowLinkCarriesASnapshotInChunksOfTheUsualSize() {
         boolean rebuilt = isRebuiltOverAVerySlowLink(Limits.PRODUCTION.chunkBytes());
 
-        KnownFailure.of(() -> assertThat(rebuilt).isTrue());
+        assertThat(rebuilt).isTrue();
     }
 
     /** It has four times as long as the rows take to cross. */
