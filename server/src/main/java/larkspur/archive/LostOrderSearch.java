@@ -3,6 +3,7 @@ package larkspur.archive;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Deque;
 import java.util.HashSet;
@@ -27,6 +28,9 @@ import larkspur.platform.Loop;
 final class LostOrderSearch {
     /** After this many rounds the shard goes on without the files that can't be read, since they may never be mended. */
     private static final int PATIENT_ROUNDS = 3;
+
+    /** Orders are withheld until the search ends, and checking the home costs more than reading a small file. */
+    private static final int FILES_AT_ONCE = 16;
 
     private static final Duration REST = Duration.ofMillis(200);
     private static final Duration AFTER_FAILURE = Duration.ofSeconds(1);
@@ -82,6 +86,9 @@ final class LostOrderSearch {
     private final class Round {
         private final Runnable then;
         private int filesLeft;
+
+        /** What to do with each of the first files that are left. */
+        private final Deque<Runnable> opened = new ArrayDeque<>();
 
         Round(Runnable then) {
             this.then = then;
@@ -139,12 +146,21 @@ final class LostOrderSearch {
         }
 
         private void readNext(UnnamedFiles files) {
-            if (filesLeft-- > 0) {
-                File file = unread.getFirst();
-                read(
-                        files,
-                        () -> files.ordersIn(file),
-                        orders -> sendAll(files, file, orders, new AtomicReference<>()));
+            if (!opened.isEmpty()) {
+                filesLeft--;
+                opened.removeFirst().run();
+            } else if (filesLeft > 0) {
+                List<File> next = unread.stream()
+                        .limit(Math.min(filesLeft, FILES_AT_ONCE))
+                        .toList();
+                worker.run(
+                        () -> home.within(() -> open(files, next)),
+                        steps -> steps.ifPresentOrElse(
+                                all -> {
+                                    opened.addAll(all);
+                                    readNext(files);
+                                },
+                                this::giveUp));
             } else if (unread.isEmpty()) {
                 send(
                         files,
@@ -157,6 +173,27 @@ final class LostOrderSearch {
             } else {
                 send(files, Reattach.newBuilder().setLast(true), () -> rest(WHILE_UNREADABLE));
             }
+        }
+
+        /** Blocks. It stops at a file that needs several requests, so that only one large file is in memory. */
+        private List<Runnable> open(UnnamedFiles files, List<File> next) {
+            List<Runnable> steps = new ArrayList<>();
+            for (File file : next) {
+                try {
+                    List<Entry> orders = files.ordersIn(file);
+                    AtomicReference<IOException> failure = new AtomicReference<>();
+                    Reattach.Builder first = files.firstOf(file, orders, failure::set);
+                    List<Entry> rest = orders.subList(first.getCopiesCount(), orders.size());
+                    Runnable sendRest = () -> sendAll(files, file, rest, failure);
+                    steps.add(orders.isEmpty() ? sendRest : () -> send(files, first, sendRest));
+                    if (!rest.isEmpty()) {
+                        break;
+                    }
+                } catch (IOException e) {
+                    steps.add(() -> putOff(files, e));
+                }
+            }
+            return steps;
         }
 
         private void sendAll(UnnamedFiles files, File file, List<Entry> orders, AtomicReference<IOException> failure) {

@@ -32,7 +32,8 @@ public final class Withholding {
                 && UnlistedChanges.awaitSearch(tx)
                 && !reply.hasChore()
                 && (reply.hasLookup()
-                        || reply.getRefusal() == Refusal.NOT_FOUND
+                        || reply.hasOrders()
+                        || (reply.hasRefusal() && reply.getRefusal() == Refusal.NOT_FOUND)
                         || ordersIn(reply).stream().anyMatch(order -> UnlistedChanges.mayAffect(tx, refOf(order))))) {
             return Storefront.refuse(Refusal.ARCHIVE_UNAVAILABLE);
         }

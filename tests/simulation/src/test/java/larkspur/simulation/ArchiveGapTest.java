@@ -17,6 +17,7 @@ import java.util.Random;
 import java.util.Set;
 import larkspur.load.v1.Exchange;
 import larkspur.load.v1.SeenOrder;
+import larkspur.simulators.Provider;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -175,6 +176,48 @@ class ArchiveGapTest {
 
             assertThat(troubles(shop)).singleElement().asString().containsPattern("/orders/.* is missing");
             stores.files().putAll(all);
+        });
+    }
+
+    @Test
+    void aRecoveredShardWaitsForASlowArchiveFarLessThanOnceAFile() {
+        withArchivedOrder((shop, _) -> {
+            Backups.Copy backup = shop.world.backups.take();
+            List<Exchange> lost = new ArrayList<>();
+            while (lost.size() < 40) {
+                lost.addAll(placeOrders(shop, 1));
+                awaitOrdersOnNodes(shop, 0);
+            }
+            shop.world.objectStores.neverStall();
+            shop.world.objectStores.delayWrites(Duration.ofSeconds(1));
+            shop.restore(backup);
+            shop.idle(15);
+
+            assertThat(statusOf(shop, lost.getFirst())).isEqualTo(200);
+            assertThat(list(shop, lost.getFirst().getCustomer()).getOrdersList())
+                    .hasSize(41)
+                    .noneMatch(SeenOrder::getBasketLost);
+            shop.world.objectStores.delayWrites(Duration.ZERO);
+        });
+    }
+
+    @Test
+    void newOrdersAreAcceptedWhileARecoveryWithoutTheProvidersListsWaitsForTheArchive() {
+        withArchivedOrder((shop, old) -> {
+            Backups.Copy backup = shop.world.backups.take();
+            shop.refund(old.getOrders(0), "return", 0);
+            awaitOrdersOnNodes(shop, 0);
+            List.of(Provider.values()).forEach(shop.world.providers::deleteOldCalls);
+            shop.world.recoveries.forgetLostOrders();
+            shop.world.plan.founders().forEach(node -> shop.world.objectStores.begin(node, ObjectStores.Trouble.DOWN));
+            shop.restore(backup);
+
+            assertThat(shop.askOnce(shop.world.shoppers.newOrder(old.getCustomer()))
+                            .getHttpStatus())
+                    .isEqualTo(202);
+            assertThat(statusOf(shop, old)).isEqualTo(503);
+            assertThat(list(shop, old.getCustomer()).getHttpStatus()).isEqualTo(503);
+            shop.world.plan.founders().forEach(shop.world.objectStores::end);
         });
     }
 
