@@ -160,7 +160,7 @@ public final class Archive {
         StoreWorker departures =
                 new StoreWorker(loop, setup.readers(), "The archive's old place gets no note of the move");
         // On threads of its own, since it must not seem to hang behind a long piece of work.
-        StoreWorker looks = newWorker(setup.writers().fresh(), ARCHIVING_FAILS);
+        StoreWorker looks = newWorker(setup.readers().fresh(), ARCHIVING_FAILS);
         looks.expectPromptAnswers(() -> Optional.of(objectStore.address()));
         Labels labels = new Labels(loop, random, intakes, objectStore, looks, departures);
         StoreWorker sightings = newWorker(setup.readers(), "This node can't find what another has just archived");
