@@ -429,3 +429,4 @@ Model testers who wrote none of these changes read them, and ran none.
 | `GrowthTest` lets the table of [the archive's provenance](archive-provenance.md) grow by a row for each customer and batch. A new test demands the exact count | Looser, by design. Nobody else has read it | |
 | The seeds' `ARCHIVE_AWAY` may hang the archive, so a pinned seed may now meet another of its three kinds | Nobody else has read it | |
 | `ArchiveTest.aWaitOnAnArchivedOrderEndsWhenLateNewsChangesIt` ended its fault at the first late news, which by chance was of three settled orders. It now waits for news of an unsettled one | Its assertions are the same. Nobody else has read it | |
+| `ChoreographyTest` ends with the upkeep of every step, as a node does, and not only payment's. It still demands that no row is left. `RulesBench` marks a retried event as the inbox does | As strict. Nobody else has read this | |

@@ -25,4 +25,6 @@ When the step is back, the count goes on from where it stood. This needs cluster
 
 **Tests.** `CostOfAnOutageTest.theAttemptStandsStillWhileItsStepHasNoNodes` and `noProviderIsBlamedWhileTheStepHasNoNodes`. On real processes, `experiments/finds/money/holds.py leaderless`.
 
+**What went wrong.** The simulation passed and the script still failed. A call that failed in its store's first second left the time of hearing at 0, which stands for a step of 0.4.0.
+
 **Cost.** One event a second from each step that has retries. A round that ends just as the leader dies can still count. Rounds that nobody had read before a gap count only at the order's next failure.

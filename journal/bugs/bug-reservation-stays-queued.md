@@ -11,6 +11,8 @@ So the call waited for its whole retry budget, or for a replay if it had never f
 
 Treating that event as payment's word would have needed no new state. But each step would then pass the cancellation on twice, and the second could reach an order that has finished. The new state needs cluster version 5.
 
-**Test.** `CostOfAnOutageTest.aCancelledOrdersCallEndsThoughPaymentCannotHandleTheCancellation`. It was not shown on real processes, since no answer shows a queued call.
+Seed 9249979 at 3d1e7e03 left a call queued at payment itself. A step therefore also ends the call when its own note is answered.
+
+**Tests.** `CostOfAnOutageTest.aCancelledOrdersCallEndsThoughPaymentCannotHandleTheCancellation` and `aCancelledOrdersAuthorizationEndsOncePaymentHasItsNote`. It was not shown on real processes, since no answer shows a queued call.
 
 **Cost.** Stock takes one more event for each cancelled order.

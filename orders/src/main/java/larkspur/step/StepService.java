@@ -150,6 +150,7 @@ public final class StepService implements Caller {
     public void divide(Transaction tx, Half half, Set<ByteString> openInChild) {
         StepLayout.divide(tx, half);
         StepRecovery.divide(tx, half);
+        EarlyCancellations.divide(tx, half);
     }
 
     @Override
@@ -185,6 +186,9 @@ public final class StepService implements Caller {
             // Any verdict that an undo can have shows that the provider has stored the call.
             var _ = Operation.of(call).resultIn(verdict);
             new OrderWork(tx, subject, call.replay()).publish(new Noted(noted));
+            if (noted == Decision.CANCELLED) {
+                stepOf(tx, subject, call).dropHeldCall();
+            }
         }
     }
 
@@ -283,7 +287,8 @@ public final class StepService implements Caller {
     @Override
     public boolean watchFollowUps(Transactions store, Predicate<Call.Operation> isDown, Duration budget) {
         if (!rules.isRepeatable()) {
-            return false;
+            return store.attempt(tx -> EarlyCancellations.sweep(tx, budget, WAITS_AT_A_TIME))
+                    .orElse(false);
         }
         List<ReversalWaits.Due> waits = new ArrayList<>();
         store.attempt(tx -> waits.addAll(ReversalWaits.due(tx, WAITS_AT_A_TIME)));

@@ -7,6 +7,7 @@ import java.util.Set;
 import larkspur.events.CallRequest;
 import larkspur.events.Decision;
 import larkspur.events.Effect;
+import larkspur.events.Events;
 import larkspur.events.Holds;
 import larkspur.events.Operation;
 import larkspur.events.OrderEvent;
@@ -35,6 +36,9 @@ import org.jspecify.annotations.Nullable;
  * has no state of the order by then will never be started, and need remember nothing.
  */
 public final class StepWork {
+    private static final Set<Integer> STOP_TYPES =
+            Set.of(Events.typeOf(OrderEvent.OrderCancelled.class), Events.typeOf(OrderEvent.PaymentStopped.class));
+
     private final OpenStep step;
     private final @Nullable Message cause;
     private final Set<Integer> startTypes;
@@ -67,6 +71,12 @@ public final class StepWork {
 
     /** The order has ended. Undoes whatever this step did or may have done. */
     public void undo() {
+        expectNoStart();
+        // The undoing drops what is parked, and later steps wait for this word.
+        if (step.tx.parked(step.subject.key()).stream().anyMatch(parked -> STOP_TYPES.contains(parked.getType()))
+                && Objects.requireNonNull(cause).type() != Events.typeOf(OrderEvent.ShipmentCancelled.class)) {
+            step.rules.stopped().ifPresent(stopped -> step.publish(step.replay, stopped));
+        }
         new Undoing(step).end();
     }
 
@@ -82,7 +92,12 @@ public final class StepWork {
         if (step.state == null && step.tx.isRetrying(step.subject.key(), startTypes)) {
             // A start that has failed is tried again behind later events, and would find no trace of this one.
             step.tx.defer(Objects.requireNonNull(cause));
-        } else if (step.phase() instanceof Calling) {
+            return;
+        }
+        if (followsAStep()) {
+            EarlyCancellations.passedOn(step.tx, step.subject, step.isStopped());
+        }
+        if (step.phase() instanceof Calling) {
             step.cancellation = Cancellation.AWAITING_CALL;
             step.enterAtEnd(new Calling());
             step.tx.withdrawCall(step.subject);
@@ -99,20 +114,41 @@ public final class StepWork {
 
     /** A wish to cancel is never withdrawn, so forward work that waits for a provider need not be done when that returns. */
     public void heed(NoteWanted wanted) {
-        if (wanted.decision() == Decision.CANCELLED && !step.isStopped()) {
-            halt();
+        if (wanted.decision() != Decision.CANCELLED || step.isStopped()) {
+            return;
         }
+        // Word that has failed and is tried again may come after the cancellation is over.
+        if (mayYetBeStarted() && !Objects.requireNonNull(cause).isRepeated()) {
+            EarlyCancellations.heard(step.tx, step.subject);
+        }
+        halt();
+    }
+
+    /** The cancellation of an order that was not moving has no start ahead of it, and is not passed on. */
+    public void expectNoStart() {
+        EarlyCancellations.forget(step.tx, step.subject);
     }
 
     /** A call that was held back for the cancellation's note ends now. The step before may be slow to pass the cancellation on, or park it. */
     public void dropHeldCall() {
-        if (step.phase() instanceof Calling
+        if (mayYetBeStarted()) {
+            EarlyCancellations.noted(step.tx, step.subject);
+        } else if (step.phase() instanceof Calling
                 && step.cancellation != Cancellation.AWAITING_CALL
                 && step.tx.clusterVersion() >= Releases.VERSION_5) {
             step.cancellation = Cancellation.NOTED;
             step.amend(new Calling());
             step.tx.withdrawCall(step.subject);
         }
+    }
+
+    /** Payment is started by intake itself, whose word can't overtake that. */
+    private boolean followsAStep() {
+        return step.rules.effect() != Effect.HOLD;
+    }
+
+    private boolean mayYetBeStarted() {
+        return step.state == null && followsAStep();
     }
 
     private void halt() {
@@ -140,8 +176,13 @@ public final class StepWork {
         if (waived.isPresent()) {
             step.publish(step.replay, waived.get());
         } else if (step.state == null) {
-            step.submit(step.newCall(step.rules.effect().operation, request));
-            step.enter(new Calling());
+            step.cancellation =
+                    mayYetBeStarted() ? EarlyCancellations.of(step.tx, step.subject) : Cancellation.NOT_CANCELLED;
+            // Until its cancellation has a note the order is open, and a call that is held back counts its budget.
+            if (step.cancellation != Cancellation.NOTED) {
+                step.submit(step.newCall(step.rules.effect().operation, request));
+                step.enter(new Calling());
+            }
         }
     }
 

@@ -49,7 +49,13 @@ public final class Stock implements StepRules {
         events.startOn(PaymentAuthorized.class, authorized -> CallRequest.onHoldUntil(authorized.holdExpiresAt()));
         events.startOn(PaymentWaived.class, waived -> CallRequest.toReserveFree(waived.currency(), waived.keyDigest()));
         events.on(OrderConfirmed.class, (step, _) -> step.forget());
-        events.on(OrderCancelled.class, (step, _) -> step.dropHeldCall());
+        events.on(OrderCancelled.class, (step, cancelled) -> {
+            if (cancelled.moving()) {
+                step.dropHeldCall();
+            } else {
+                step.expectNoStart();
+            }
+        });
         events.on(PaymentStopped.class, (step, _) -> step.stop());
         events.on(Undeliverable.class, (step, _) -> step.undo());
         events.on(ShipmentCancelled.class, (step, _) -> step.undo());

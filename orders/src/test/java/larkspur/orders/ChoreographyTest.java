@@ -99,8 +99,8 @@ class ChoreographyTest {
                 assertThat(last.getHold()).isEqualTo(Hold.NONE);
             }
             bench.elapsedMillis += BUDGET.toMillis();
-            watchVoids(false);
             for (Place step : List.of(bench.payment, bench.stock, bench.shipping)) {
+                watch(step, false);
                 assertThat(step.rows).as("rows left in " + step.service.name()).isEmpty();
             }
             assertThat(bench.places).allMatch(place -> place.parked.isEmpty());
@@ -175,7 +175,11 @@ class ChoreographyTest {
         }
 
         private void watchVoids(boolean down) {
-            bench.payment.caller().watchFollowUps(piece -> Optional.of(piece.test(bench.payment)), _ -> down, BUDGET);
+            watch(bench.payment, down);
+        }
+
+        private void watch(Place step, boolean down) {
+            step.caller().watchFollowUps(piece -> Optional.of(piece.test(step)), _ -> down, BUDGET);
         }
 
         private void tick(Place step) {

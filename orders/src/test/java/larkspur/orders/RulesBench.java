@@ -250,7 +250,8 @@ public final class RulesBench {
 
         /** As the inbox does with a failed event that it may not park. Any other may overtake it. */
         public void tryAgainLater(Envelope event) {
-            inbox.computeIfAbsent("failed", _ -> new ArrayDeque<>()).add(event);
+            inbox.computeIfAbsent("failed", _ -> new ArrayDeque<>())
+                    .add(event.toBuilder().setSetAside(true).build());
         }
 
         public void hear(Envelope event) {

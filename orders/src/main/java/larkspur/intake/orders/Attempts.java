@@ -46,7 +46,7 @@ final class Attempts {
         }
         boolean unbroken = tx.elapsedMillis() - known.getHeardAt() <= QUIET_MILLIS;
         return now.toBuilder()
-                .setHeardAt(tx.elapsedMillis())
+                .setHeardAt(Math.max(1, tx.elapsedMillis()))
                 .setHeardSince(unbroken ? known.getHeardSince() : tx.elapsedMillis())
                 .build();
     }
@@ -132,7 +132,8 @@ final class Attempts {
     /** The order's own call has failed. */
     static void delay(Transaction tx, OrderState order, StepDelayed delay) {
         OutageClock clock = clock(tx, delay.step());
-        if (tx.elapsedMillis() - clock.getHeardAt() > NEWS_SLACK_MILLIS && tx.clusterVersion() >= Releases.VERSION_5) {
+        boolean heardLately = clock.getHeardAt() != 0 && tx.elapsedMillis() - clock.getHeardAt() <= NEWS_SLACK_MILLIS;
+        if (!heardLately && tx.clusterVersion() >= Releases.VERSION_5) {
             clockOf(delay.step()).set(tx, heard(tx, clock, clock));
         }
         order.reason = delay.elsewhere()

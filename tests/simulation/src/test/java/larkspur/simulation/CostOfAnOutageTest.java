@@ -142,6 +142,43 @@ class CostOfAnOutageTest {
         KnownFailure.of(() -> assertThat(hold).isEqualTo("none"));
     }
 
+    /** Payment misses the cancellation, so its slow hold starts steps that have long heard of it. */
+    @Test
+    void aStepThatHasHeardOfACancellationIsNotStartedLater() {
+        Shop.run(Shop.apart(BUDGET), Plant.NONE, shop -> {
+            shop.fail("lose_reply authorize", "refuse lookup");
+            SeenOrder order = shop.ask(shop.world.shoppers.newOrder(Fleet.POISONED_CUSTOMER))
+                    .getOrders(0);
+            shop.idle(2);
+            shop.world.fleet.poison().failEvents("payment", true);
+            assertThat(shop.intervene("cancel", order).getHttpStatus()).isEqualTo(202);
+            shop.heal();
+            shop.idle(70);
+            shop.world.fleet.poison().failEvents("payment", false);
+
+            assertThat(shop.executed()).containsExactly("authorize");
+        });
+    }
+
+    /** Payment hears of the wish, and then can't handle the cancellation itself. */
+    @Test
+    void aCancelledOrdersAuthorizationEndsOncePaymentHasItsNote() {
+        Shop.run(Shop.apart(BUDGET), Plant.NONE, shop -> {
+            shop.fail("refuse authorize", "refuse void", "refuse unbook");
+            SeenOrder order = shop.ask(shop.world.shoppers.newOrder(Fleet.POISONED_CUSTOMER))
+                    .getOrders(0);
+            shop.idle(2);
+            shop.intervene("cancel", order);
+            shop.world.fleet.poison().failEvents("payment", true);
+            shop.heal();
+            shop.idle(70);
+            shop.world.fleet.poison().failEvents("payment", false);
+
+            assertThat(shop.read(order).getStatus()).isEqualTo("cancelled");
+            assertThat(shop.world.fleet.leaders().leftIn(Leaders.UNDER_WAY)).isEmpty();
+        });
+    }
+
     /** Payment then never passes the cancellation on. */
     @ParameterizedTest
     @ValueSource(strings = {"reserve", "book"})
