@@ -94,6 +94,15 @@ export async function press(page, control) {
   await page.keyboard.press("Enter");
 }
 
+/** Clicks where a control is after a change. Its animations' clock stands still meanwhile, so no machine is too slow for that. */
+export async function clickJustAfter(page, control, change) {
+  const devtools = await page.context().newCDPSession(page);
+  await devtools.send("Animation.setPlaybackRate", { playbackRate: 0 });
+  await change();
+  await control.click({ force: true });
+  await devtools.send("Animation.setPlaybackRate", { playbackRate: 1 });
+}
+
 /** Fails if the page is wider than the screen or breaks a rule of accessibility, and leaves a screenshot in target/. */
 export async function inspect(page, name) {
   await page.screenshot({ path: `${SCREENSHOTS}${name}.png`, fullPage: true });

@@ -2,7 +2,20 @@
 import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { after, afterEach, before, test } from "node:test";
-import { Browser, button, DESKTOP, inspect, link, openConsole, PHONE, press, sees, showing, until } from "./browser.js";
+import {
+  Browser,
+  button,
+  clickJustAfter,
+  DESKTOP,
+  inspect,
+  link,
+  openConsole,
+  PHONE,
+  press,
+  sees,
+  showing,
+  until,
+} from "./browser.js";
 import { Cluster } from "./cluster.js";
 
 const FAILED = "That didn't work";
@@ -323,4 +336,64 @@ test("a refund in an outage of payment shows at once, and is not offered again",
   await cluster.setFaults("payment", []);
   await sees(page, "has been refunded");
   assert.deepEqual(await cluster.payments(id), ["authorize", "capture", "refund"]);
+});
+
+async function openOrder(customer, fields) {
+  const { id } = await cluster.place(customer, fields);
+  const page = await openConsole(browser, cluster, 0, DESKTOP);
+  await page.goto(`${cluster.url(0)}/console#/orders/${customer}/${id}`);
+  await button(page, "Refund…").waitFor();
+  return { page, refunds: async () => (await cluster.ask(`/v1/customers/${customer}/orders/${id}`)).refunds };
+}
+
+test("a refund of all is for the amount shown, though an earlier one has failed since", async () => {
+  const { page, refunds } = await openOrder("offered", { payment_token: "tok_norefund" });
+  await cluster.setFaults("payment", [{ fault: "refuse", operation: "refund" }]);
+  await button(page, "Refund…").click();
+  await page.getByLabel("Amount in USD").fill("30");
+  await button(page, "Refund order").click();
+  await sees(page, "is being refunded");
+  await button(page, "Refund…").click();
+  await cluster.setFaults("payment", []);
+  await until(async () => (await refunds())[0].status === "failed");
+
+  await sees(page, "empty for all $9.98");
+  await button(page, "Refund order").click();
+
+  await until(async () => (await refunds()).length === 2);
+  assert.equal((await refunds())[1].amount, 998);
+});
+
+test("a dialog's answer takes no click as it appears", async () => {
+  const { page, refunds } = await openOrder("hasty");
+  const sent = [];
+  page.on("request", (request) => request.method() === "POST" && sent.push(request.url()));
+
+  await clickJustAfter(page, button(page, "Refund order"), () => button(page, "Refund…").click());
+  await page.waitForResponse("**/v1/cluster");
+
+  assert.deepEqual([sent, await refunds()], [[], []]);
+});
+
+test("Enter sends a refund's amount only if one was typed, which may begin with its point", async () => {
+  const { page, refunds } = await openOrder("typing");
+  await button(page, "Refund…").click();
+  await page.getByLabel("Amount in USD").press("Enter");
+  await page.getByLabel("Amount in USD").fill(".5");
+  await page.keyboard.press("Enter");
+
+  await sees(page, "$0.50 has been refunded");
+  assert.equal((await refunds()).length, 1);
+});
+
+test("a long metadata value does not widen the page", async () => {
+  const { page } = await openOrder("wordy", { metadata: { link: "x".repeat(400) } });
+  await inspect(page, "console-metadata");
+});
+
+test("a finished job says why it left orders out", async () => {
+  const page = await openConsole(browser, cluster, 0, DESKTOP);
+  await serveJobs(page, () => ({ jobs: [{ ...JOB, state: "finished" }] }));
+  await link(page, "Dead letters").click();
+  assert.match(await jobRow(page, /4 of 9/).textContent(), /5 left out: replayed, cancelled or dismissed/);
 });

@@ -230,3 +230,28 @@ test("a refund that failed is told, unless a later one was made", () => {
   assert.match(words("failed"), /could not be made/);
   assert.doesNotMatch(words("failed", "refunded"), /could not be made/);
 });
+
+test("each trouble that status prints raises an alarm", () => {
+  const backup = { store: "/backup", lag_ms: 900, groups_without_base: 0, trouble: null };
+  const raised = (node, cluster = {}) =>
+    alarms({
+      nodes: [{ id: 0, state: "active", up: true, gates: [], backup, ...node }],
+      backlog: { moving: 0, limit: 100, dead_letters: 0, unanswered_shards: [] },
+      feed: { events: 0, lag_ms: 0 },
+      moves: { degraded: 0, repairing: 0 },
+      ...cluster,
+    })
+      .map((alarm) => `${alarm.headline} ${alarm.detail}`)
+      .join();
+  assert.equal(raised({ replicas: [{ service: "directory", leader: 0 }] }), "");
+  assert.match(raised({ replicas: [{ service: "directory", leader: null }] }), /directory has no leader/);
+  assert.match(raised({ backup: { ...backup, trouble: "no folder" } }), /backup has failed.*no folder/);
+  assert.match(raised({ backup: { ...backup, lag_ms: 45_000 } }), /45 s behind/);
+  assert.match(raised({ backup: { ...backup, groups_without_base: 2 } }), /no current base of 2 groups/);
+  for (const field of ["archive_trouble", "feed_trouble", "version_mismatch", "doubt"]) {
+    assert.match(raised({ [field]: "its cause" }), /its cause/, field);
+  }
+  assert.match(raised({}, { shards_without_archive: 3 }), /archive=PLACE/);
+  assert.match(raised({}, { shards_without_archive: 3, detached: true }), /Never give it/);
+  assert.match(raised({}, { feed: { shards_on: 2, shards_off: 1 } }), /off in 1 shard/);
+});

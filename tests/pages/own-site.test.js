@@ -54,6 +54,7 @@ test("behind a proxy, an operator erases a customer from the console", async () 
   await inspect(page, "erase");
   await button(page, "Erase for good").click();
   await page.getByRole("dialog").waitFor({ state: "detached" });
+  await sees(page, "This customer was erased.");
   await link(page, order.id).click();
 
   await sees(page, "No longer on record");

@@ -4,7 +4,7 @@ import { once } from "node:events";
 import { createServer } from "node:http";
 import { after, afterEach, before, test } from "node:test";
 import { setTimeout } from "node:timers/promises";
-import { Browser, button, inspect, PHONE, sees, showing, tabTo, until } from "./browser.js";
+import { Browser, button, clickJustAfter, inspect, PHONE, sees, showing, tabTo, until } from "./browser.js";
 import { Cluster } from "./cluster.js";
 
 const UNDECIDED = "We can't tell yet whether your order was placed";
@@ -366,6 +366,7 @@ test("a shopper cancels an order that is under way, and is not charged", async (
   const { shop, orders } = await openShop();
   await place(shop);
   await button(listOf(shop), "Cancel order").click();
+  await button(listOf(shop), "Yes, cancel it").click();
   await sees(listOf(shop), "Your order is cancelled.");
   await cluster.setFaults("payment", []);
 
@@ -405,7 +406,48 @@ test("a cancellation that no provider can note yet shows at once", async () => {
   const { shop } = await openShop();
   await place(shop);
   await button(listOf(shop), "Cancel order").click();
+  await button(listOf(shop), "Yes, cancel it").click();
 
   await sees(listOf(shop), "We're cancelling your order.").finally(() => setFaults([]));
   assert.equal(await button(listOf(shop), "Cancel order").count(), 0);
+});
+
+test("clicks on Cancel order only ask, and an answer that another order has moved takes no click", async () => {
+  await cluster.setFaults("payment", [{ fault: "hang", operation: "authorize" }]);
+  const { shop, guest, orders } = await openShop();
+  const asked = [];
+  shop.on("request", (request) => request.url().endsWith("/api/cancellations") && asked.push(request));
+  await place(shop);
+  await button(listOf(shop), "Cancel order").dblclick();
+  await sees(listOf(shop), /Cancel this order of|cancelled/);
+  assert.equal(asked.length, 0);
+  const yes = button(listOf(shop), "Yes, cancel it");
+  await yes.hover();
+
+  await clickJustAfter(shop, yes, async () => {
+    await cluster.place(guest);
+    await listOf(shop).getByRole("article").nth(1).waitFor();
+  });
+  assert.equal(await yes.count(), 1);
+
+  await yes.click();
+  await sees(listOf(shop), "Your order is cancelled.");
+  assert.deepEqual(
+    (await orders()).map((order) => order.status),
+    ["pending", "cancelled"],
+  );
+});
+
+test("an order button that a notice has moved takes no click", async () => {
+  const { shop, orders } = await openShop();
+  await button(shop, "Place order").hover();
+
+  await settled(shop, () =>
+    clickJustAfter(shop, button(shop, "Place order"), async () => {
+      await shop.route("**/api/switches", (route) => route.abort());
+      await shop.getByRole("alert").waitFor();
+    }),
+  );
+
+  assert.deepEqual(await orders(), []);
 });

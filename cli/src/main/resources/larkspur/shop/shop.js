@@ -1,4 +1,5 @@
 // The demo shop: a basket, the switches, and the shopper's page from a node beside them.
+import "./deliberate.js";
 import { Checkout } from "./checkout.js";
 import { money } from "./format.js";
 import { pause, request } from "./http.js";
@@ -195,7 +196,7 @@ function checkoutForm() {
     </div>
     </fieldset>
     <div class="row">
-      <button id="place" class="filled busy" aria-disabled=${placing || placed || total === 0}>Place order${total > 0 ? ` · ${money(total, "USD")}` : ""}</button>
+      <button id="place" class="filled busy decisive" aria-disabled=${placing || placed || total === 0}>Place order${total > 0 ? ` · ${money(total, "USD")}` : ""}</button>
       ${placed ? html`<button type="button" @click=${startNewOrder}>Start a new order</button>` : ""}
       <span class="toned ${tone}" role="status">${text}</span>
     </div>

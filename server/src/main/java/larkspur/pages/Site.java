@@ -29,7 +29,7 @@ public final class Site {
 
     /** Starts with what every page uses. */
     public Site() {
-        assets("larkspur/pages", "base.css", "icon.svg", "format.js", "http.js");
+        assets("larkspur/pages", "base.css", "icon.svg", "deliberate.js", "format.js", "http.js");
         assets(
                 "META-INF/resources/webjars/lit-html/3.3.1",
                 "lit-html.js",

@@ -13,9 +13,9 @@ function digitsOf(currency) {
 
 /** The minor units in an amount such as 12.50, or null unless it is one. A comma is refused, since it may separate thousands. */
 export function parseMoney(text, currency) {
-  const [, whole, fraction = ""] = /^(\d{1,12})(?:\.(\d+))?$/.exec(text.trim()) ?? [];
+  const [amount, whole, fraction = ""] = /^(\d{0,12})(?:\.(\d+))?$/.exec(text.trim()) ?? [];
   const digits = digitsOf(currency);
-  return whole && fraction.length <= digits ? Number(whole + fraction.padEnd(digits, "0")) : null;
+  return amount && fraction.length <= digits ? Number(whole + fraction.padEnd(digits, "0")) : null;
 }
 
 export function money(minorUnits, currency) {

@@ -1,4 +1,5 @@
 // The shopper's page: a customer's orders, of which the newest open ones are followed live and the other open ones polled.
+import "./deliberate.js";
 import { repeat } from "./directives/repeat.js";
 import { counted, moment, money } from "./format.js";
 import { pause, request, tabSecret, url } from "./http.js";
@@ -18,6 +19,11 @@ const LIST_EVERY_MS = 10_000;
 const POLL_EVERY_MS = 2000;
 /** A round of reads is overdue by then, as when the node is frozen or the tab has been out of view. */
 const STALE_AFTER_MS = 1.5 * LIST_EVERY_MS;
+
+const OFFERS = {
+  cancel: { button: "Cancel order", question: (total) => `Cancel this order of ${total}?` },
+  refund: { button: "Get a refund", question: (total) => `Refund all ${total} to your card?` },
+};
 
 const token = tabSecret("larkspur.token");
 /** All that is known of one customer. Another customer's token replaces it, so a late answer can't land on the wrong list. */
@@ -53,7 +59,7 @@ function takeToken() {
       wanted: Number(fragment.get("orders")),
       offered: fragment.get("offer")?.split(",") ?? [],
       shopSaid: new Map(),
-      refunding: null,
+      asking: null,
     };
   }
   if (account) {
@@ -77,30 +83,30 @@ function askingShop(order) {
   // Once the order shows the change, the shop's doubt about it is out of date.
   const shown = order.status === "cancelled" || awaits(order, "cancellation") || order.refunds.length > 0;
   const said = !shown && account.shopSaid.get(order.id);
-  return html`${cancellable ? html`<div><button @click=${() => askShop("cancel", order)}>Cancel order</button></div>` : ""}
-    ${refundable ? refundOffer(order) : ""}${said ? html`<p class="notice warn" role="alert">${said}</p>` : ""}`;
+  return html`${cancellable ? offer("cancel", order) : ""}
+    ${refundable ? offer("refund", order) : ""}${said ? html`<p class="notice warn" role="alert">${said}</p>` : ""}`;
 }
 
-/** The first button appears where Cancel was, so it only asks. It then stays, so that a second click there can't land on the answer. */
-function refundOffer(order) {
-  const open = account.refunding === order.id;
+/** The first button can slide under a click, so it only asks. It then stays, so that a second click there can't land on the answer. */
+function offer(ask, order) {
+  const open = account.asking?.ask === ask && account.asking.id === order.id;
   const show = (id) => {
-    account.refunding = id;
+    account.asking = { ask, id };
     draw();
   };
   const answer = (event, yes) => {
     event.target.closest("article").focus();
     show(null);
     if (yes) {
-      askShop("refund", order);
+      askShop(ask, order);
     }
   };
-  const question = html`<p>Refund all ${money(order.total, order.currency)} to your card? This can't be undone.</p>
+  const question = html`<p>${OFFERS[ask].question(money(order.total, order.currency))} This can't be undone.</p>
     <div class="row">
       <button @click=${(event) => answer(event, false)}>No, go back</button>
-      <button class="filled bad" @click=${(event) => answer(event, true)}>Yes, refund it</button>
+      <button class="filled bad decisive" @click=${(event) => answer(event, true)}>Yes, ${ask} it</button>
     </div>`;
-  return html`<div><button aria-expanded=${open} @click=${() => show(order.id)}>Get a refund</button></div>
+  return html`<div><button aria-expanded=${open} @click=${() => show(order.id)}>${OFFERS[ask].button}</button></div>
     ${open ? question : ""}`;
 }
 

@@ -1,4 +1,5 @@
 // The question that comes before every replay, cancellation, dismissal, refund and erasure.
+import "../deliberate.js";
 import { html, render } from "../lit-html.js";
 import { notice } from "./parts.js";
 import { acted } from "./session.js";
@@ -83,18 +84,24 @@ export async function confirm(verb, title, prepare) {
     // The button that opened the dialog may go with the action, and would take the focus with it.
     (document.querySelector("#jobs") ?? document.querySelector("h1")).focus();
   };
+  const submit = (event) => {
+    event.preventDefault();
+    if (!busy) {
+      attempt(goAhead, true);
+    }
+  };
   const draw = () =>
     render(
-      html`<div class="stack">
+      html`<form class="stack" @submit=${submit}>
         <h2 id="question" tabindex="-1" autofocus>${title}</h2>
         ${offer.content}
         <p>${offer.effect ?? VERBS[verb].effect}</p>
         <div role="alert">${trouble}</div>
         <footer class="row">
-          <button @click=${() => dialog.close()}>Go back</button>
-          ${offer.act ? html`<button class="filled ${VERBS[verb].tone}" aria-disabled=${busy} @click=${() => busy || attempt(goAhead, true)}>${offer.button}</button>` : ""}
+          <button type="button" @click=${() => dialog.close()}>Go back</button>
+          ${offer.act ? html`<button class="filled decisive ${VERBS[verb].tone}" aria-disabled=${busy}>${offer.button}</button>` : ""}
         </footer>
-      </div>`,
+      </form>`,
       dialog,
     );
 

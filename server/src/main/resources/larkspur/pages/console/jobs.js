@@ -78,9 +78,11 @@ async function stop(job) {
 
 function progress(job) {
   const unheard = job.missing_shards.length + job.unanswered_shards.length;
+  const gone = job.state === "finished" && unheard === 0 ? job.matched - job.done - job.refused : 0;
   const remarks = [
     `${isKnown(job) ? "" : "At least "}${number(job.done)} of ${number(job.matched)}`,
     job.refused > 0 && `${number(job.refused)} refused: ${VERBS[job.verb].refusal}`,
+    gone > 0 && `${number(gone)} left out: replayed, cancelled or dismissed since the count`,
     unheard > 0 && `${counted(unheard, "shard")} left out`,
   ];
   return html`<progress aria-label="Progress" max=${job.matched || 1} value=${job.done + job.refused}></progress>

@@ -5,11 +5,13 @@ import { html } from "../lit-html.js";
 import { message, receipt, steps, timeline } from "../order-card.js";
 import { awaits, isFinal, refundSum, standing } from "../wording.js";
 import { confirm, VERBS } from "./confirm.js";
-import { badge, empty, orderLink, section, table } from "./parts.js";
+import { badge, empty, notice, orderLink, section, table } from "./parts.js";
 import { acted, api } from "./session.js";
 
 /** The last answer, with the path that it is for. */
 let found = {};
+/** The customer who was erased in this view. */
+let erased = null;
 
 /** The address has the customer if known, then an order's id, or else nothing and a cursor. */
 function pathOf([customer, id, cursor = ""]) {
@@ -45,6 +47,7 @@ function list(customer, page) {
   return section(
     `Orders of ${customer}, newest first`,
     html`${rows}${page.next_cursor && html`<p><a href=${url`#/orders/${customer}//${page.next_cursor}`}>Older orders</a></p>`}
+    <div role="status">${erased === customer ? notice("good", "This customer was erased.", "The orders placed until then no longer show an address or metadata.") : ""}</div>
     <p><button @click=${() => proposeErasure(customer)}>Erase customer…</button></p>`,
   );
 }
@@ -53,7 +56,10 @@ function proposeErasure(customer) {
   return confirm("erase", "Erase this customer?", () => ({
     content: html`<p><strong><bdi>${customer}</bdi></strong></p>`,
     button: "Erase for good",
-    act: () => api(url`/v1/customers/${customer}/erase`, { method: "POST" }),
+    act: async () => {
+      await api(url`/v1/customers/${customer}/erase`, { method: "POST" });
+      erased = customer;
+    },
   }));
 }
 
@@ -64,8 +70,11 @@ function proposeRefund(order) {
   const onInput = (event) => {
     typed = event.target.value;
   };
+  // Enter sends only an amount that was typed.
+  const onKeyDown = (event) => event.key === "Enter" && typed === "" && event.preventDefault();
   const act = async () => {
-    const amount = typed === "" ? undefined : parseMoney(typed, order.currency);
+    // Without an amount the API refunds all that is left by then, which may be more than the dialog shows.
+    const amount = typed === "" ? refundable(order) : parseMoney(typed, order.currency);
     if (amount === null || amount === 0) {
       throw new Failure(400, `Give an amount of ${order.currency} above zero, with a point before any decimals.`);
     }
@@ -80,7 +89,7 @@ function proposeRefund(order) {
   return confirm("refund", "Refund this order?", () => ({
     content: html`${receipt(order)}<label class="field">
       <span>Amount in ${order.currency}, or empty for all ${money(refundable(order), order.currency)}</span>
-      <input inputmode="decimal" autocomplete="off" @input=${onInput}></label>`,
+      <input inputmode="decimal" autocomplete="off" @input=${onInput} @keydown=${onKeyDown}></label>`,
     button: "Refund order",
     act,
   }));
@@ -176,8 +185,11 @@ function detail(order) {
   </div>`;
 }
 
-// What was typed and never sent would stay above another customer's list.
-addEventListener("hashchange", () => document.querySelector("form.search")?.reset());
+addEventListener("hashchange", () => {
+  erased = null;
+  // What was typed and never sent would stay above another customer's list.
+  document.querySelector("form.search")?.reset();
+});
 
 export const orderSearch = {
   title: "Orders",

@@ -8,6 +8,8 @@ const FAILING_SHARE = 0.01;
 const STALLED_AFTER_S = 20;
 /** The bound of the alert LarkspurOrderWaiting. */
 const LONG_WAIT_MS = 15_000;
+/** The bound of the alert LarkspurBackupBehind. */
+const BACKUP_BEHIND_MS = 30_000;
 /** The backlog of a healthy shop is a second's orders. These are the bounds of the alert LarkspurSlowSettling. */
 const BEHIND = { orders: 100, seconds: 10 };
 
@@ -167,6 +169,22 @@ function fenceAlarms(closedGroups, cluster) {
   ].filter(Boolean);
 }
 
+/** Every trouble that a node words itself, by its field. `larkspur status` prints the same ones. */
+const NODE_TROUBLES = [
+  [(node) => node.archive_trouble, "bad", "The archive has failed in the last minute."],
+  [(node) => node.backup?.trouble, "bad", "The backup has failed in the last minute."],
+  [(node) => node.feed_trouble, "warn", "The feed can't send events."],
+  [(node) => node.version_mismatch, "warn", "A node's release does not fit the cluster."],
+  [(node) => node.doubt, "warn", "A node is not ready."],
+];
+
+function reportedAlarms({ nodes }) {
+  return NODE_TROUBLES.flatMap(([troubleOf, tone, headline]) => {
+    const node = nodes.find(troubleOf);
+    return node ? { tone, headline, detail: `Node ${node.id}: ${troubleOf(node)}` } : [];
+  });
+}
+
 /** What needs attention, the worst first. */
 export function alarms(cluster, stalledSeconds = 0, settledPerSecond = null) {
   const { backlog, feed, moves } = cluster;
@@ -187,6 +205,14 @@ export function alarms(cluster, stalledSeconds = 0, settledPerSecond = null) {
     .filter((name) => provider(cluster, name).limited > 0)
     .map((name) => `${PROVIDERS[name]} takes only so many calls.`)
     .join(" ");
+  const backups = cluster.nodes.flatMap((node) => (node.backup?.store ? node.backup : []));
+  const backupLagMs = Math.max(0, ...backups.map((backup) => backup.lag_ms));
+  const withoutBase = backups.reduce((sum, backup) => sum + backup.groups_without_base, 0);
+  const directory = cluster.nodes.flatMap((node) =>
+    (node.replicas ?? [])
+      .filter((replica) => replica.service === "directory")
+      .map(({ leader }) => ({ leads: leader === node.id })),
+  );
   const found = [];
   const raise = (condition, tone, headline, detail, view) => condition && found.push({ tone, headline, detail, view });
 
@@ -254,6 +280,35 @@ export function alarms(cluster, stalledSeconds = 0, settledPerSecond = null) {
     "warn",
     `The feed is ${number(feed.lag_ms / 1000)} s behind, with ${counted(feed.events, "event")} to send.`,
     cluster.nodes.find((node) => node.feed_trouble)?.feed_trouble ?? "",
+  );
+  raise(
+    cluster.shards_without_archive > 0,
+    "bad",
+    `The archived orders of ${counted(cluster.shards_without_archive, "shard")} can't be read.`,
+    cluster.detached
+      ? "This copy was restored with --detached. Never give it the real archive."
+      : "The settings name no archive. Run larkspur settings archive=PLACE.",
+  );
+  found.push(...reportedAlarms(cluster));
+  raise(withoutBase > 0, "warn", `The backup has no current base of ${counted(withoutBase, "group")} yet.`, "");
+  raise(
+    backupLagMs > BACKUP_BEHIND_MS,
+    "warn",
+    `The backup is ${number(backupLagMs / 1000)} s behind.`,
+    "A restore would lack the orders since then.",
+  );
+  raise(
+    directory.length > 0 && !directory.some((replica) => replica.leads),
+    "warn",
+    "The directory has no leader.",
+    "Orders don't need it, but nothing is repaired or moved until it has.",
+    "nodes",
+  );
+  raise(
+    feed.shards_on > 0 && feed.shards_off > 0,
+    "warn",
+    `The feed is off in ${counted(feed.shards_off, "shard")}.`,
+    "Their new orders have no events.",
   );
   raise(
     silent.length > 0,
