@@ -140,3 +140,16 @@ tests:
         eval_time: 20m
         exp_samples:
           - {labels: '{alertname="LarkspurNotScraped"}', value: 1}
+
+  - name: every kind of dead letter pages
+    interval: 15s
+    input_series:
+      - {series: 'up{job="larkspur"}', values: 1x80}
+      - {series: 'larkspur_dead_letters{reason="processing_error"}', values: 1x80}
+      - {series: 'larkspur_dead_letters{reason="provider_refused"}', values: 1x80}
+      - {series: 'larkspur_dead_letters{reason="payment_unavailable"}', values: 1x80}
+    promql_expr_test:
+      - expr: count(ALERTS{alertstate="firing", severity="page"})
+        eval_time: 1m
+        exp_samples:
+          - {labels: '{}', value: 3}

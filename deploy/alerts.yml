@@ -53,6 +53,7 @@ groups:
           summary: "The backlog is at {{ $value | humanizePercentage }} of its limit"
           runbook: docs/runbook.md#backlog-filling
 
+      # Every dead letter pages, since only an operator moves it, and a hold may run out meanwhile.
       - alert: LarkspurStuckOrders
         expr: sum by (reason) (larkspur_dead_letters{reason=~".*_unavailable|hold_expired"}) > 0
         labels: {severity: page}
@@ -62,14 +63,14 @@ groups:
 
       - alert: LarkspurPoison
         expr: sum(larkspur_dead_letters{reason="processing_error"}) > 0
-        labels: {severity: ticket}
+        labels: {severity: page}
         annotations:
-          summary: "{{ $value | humanize }} messages could not be processed"
+          summary: "{{ $value | humanize }} messages or calls are parked, and may be captures or refunds"
           runbook: docs/runbook.md#poison
 
       - alert: LarkspurFollowUpRefused
         expr: sum(larkspur_dead_letters{reason="provider_refused"}) > 0
-        labels: {severity: ticket}
+        labels: {severity: page}
         annotations:
           summary: "A provider has refused {{ $value | humanize }} captures or undos"
           runbook: docs/runbook.md#capture-or-undo-refused

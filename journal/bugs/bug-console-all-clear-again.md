@@ -12,4 +12,14 @@
 
 **Cost.** The warning about failed calls stays for up to 90 s after the last one.
 
-**What is left.** A frozen node's own console keeps its all-clear for 7 s. The console does not say that an erasure worked, or why a bulk cancellation left an order out. Enter does nothing in a refund's amount, and ".5" is refused there. A long unbroken metadata value widens the page.
+**What is left.** A frozen node's own console keeps its all-clear for 7 s.
+
+## The backup and the archive
+
+A later model tester took both folders away for 45 s, and the banner still gave its all-clear, since it had no rule for either. It now has one for each of these lines of `status`: a failing or missing archive, a backup that fails, lags or lacks a base,
+a feed that fails or is partly off, a release that does not fit, a node in doubt, and a directory with no leader. Both read the same fields of `/v1/cluster`, but each words them itself, so a new field needs a rule in both.
+The first version raised the feed's trouble in every cluster without a feed, which `truth.test.js` caught. The test is "each trouble that status prints raises an alarm" in `logic.test.js`.
+
+## The small faults
+
+The console now says that an erasure worked, and why a job left orders out. A refund's amount takes Enter and ".5", and a long metadata value wraps. `console.test.js` and `own-site.test.js` show each in a browser.

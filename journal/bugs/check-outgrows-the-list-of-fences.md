@@ -12,3 +12,5 @@ Pages would have changed the contract, and left every existing adapter failing.
 **Tests.** `CheckProviderTest.theFencesOfManyEarlierRunsNeitherFailASoundAdapterNorHideAClusters`.
 
 **Cost.** None. A founder that knows of no answered call also lists all fences when a region gets a new address. It reads up to 16 MiB, or some 4,000 runs, and is unchanged.
+
+**A later case.** A model tester read that a listed caller whose fence is `null` counted as a cluster's fence, so that a sound adapter failed. Such entries are now left out. The test is `CheckProviderTest.aClustersCallerThatHasNoFenceFailsNoSoundAdapter`.

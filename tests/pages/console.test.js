@@ -397,3 +397,16 @@ test("a finished job says why it left orders out", async () => {
   await link(page, "Dead letters").click();
   assert.match(await jobRow(page, /4 of 9/).textContent(), /5 left out: replayed, cancelled or dismissed/);
 });
+
+test("an order whose capture is parked in doubt says so, and offers a replay", async () => {
+  await cluster.setFaults("payment", [{ fault: "refuse", operation: "capture" }]);
+  const { id } = await cluster.place("doubtful");
+  const page = await openConsole(browser, cluster, 0, DESKTOP);
+  await page.route(`**/v1/dead-letters/payment~doubtful~${id}`, (route) =>
+    route.fulfill({ json: { dead_letter: { error: "capture has no known outcome" } } }),
+  );
+  await page.goto(`${cluster.url(0)}/console#/orders/doubtful/${id}`);
+
+  await sees(page, "capture has no known outcome");
+  assert.deepEqual([await button(page, "Replay…").count(), await button(page, "Dismiss…").count()], [1, 0]);
+});

@@ -248,9 +248,11 @@ test("each trouble that status prints raises an alarm", () => {
   assert.match(raised({ backup: { ...backup, trouble: "no folder" } }), /backup has failed.*no folder/);
   assert.match(raised({ backup: { ...backup, lag_ms: 45_000 } }), /45 s behind/);
   assert.match(raised({ backup: { ...backup, groups_without_base: 2 } }), /no current base of 2 groups/);
-  for (const field of ["archive_trouble", "feed_trouble", "version_mismatch", "doubt"]) {
+  for (const field of ["archive_trouble", "version_mismatch", "doubt"]) {
     assert.match(raised({ [field]: "its cause" }), /its cause/, field);
   }
+  assert.equal(raised({ feed_trouble: "no brokers" }), "");
+  assert.match(raised({ feed_trouble: "no brokers" }, { feed: { shards_on: 3 } }), /no brokers/);
   assert.match(raised({}, { shards_without_archive: 3 }), /archive=PLACE/);
   assert.match(raised({}, { shards_without_archive: 3, detached: true }), /Never give it/);
   assert.match(raised({}, { feed: { shards_on: 2, shards_off: 1 } }), /off in 1 shard/);

@@ -36,7 +36,10 @@ async function settled(shop, action) {
 }
 
 /** Clicks where the order button is, whatever its state. */
-const pressAgain = (shop) => settled(shop, () => button(shop, "Place order").click({ force: true }));
+async function pressAgain(shop) {
+  await button(shop, "Place order").hover();
+  await settled(shop, () => button(shop, "Place order").click({ force: true }));
+}
 
 async function place(shop) {
   await button(shop, "Place order").click();

@@ -29,7 +29,7 @@ abstract sealed class Resolution implements Callable<Integer> {
             super(
                     "replay",
                     Job.REPLAYS,
-                    "they are being cancelled or dismissed, or else the nodes' logs say why",
+                    "they are being cancelled or dismissed, or have a failed capture that the filter leaves out, or else the nodes' logs say why",
                     true);
         }
 

@@ -5,6 +5,8 @@
 const SETTLES_IN_MS = 700;
 
 const places = new WeakMap();
+/** What appears before the first press is part of the page's loading, and answers no question. */
+let pressed = false;
 
 /** In the layout, so that the reader's own scrolling is no move. */
 function placeOf(button) {
@@ -19,10 +21,10 @@ function placeOf(button) {
 function shieldMovedButtons() {
   for (const button of document.querySelectorAll(".decisive")) {
     const place = placeOf(button);
-    if (places.get(button) !== place) {
-      places.set(button, place);
+    if (places.has(button) ? places.get(button) !== place : pressed) {
       button.animate({ pointerEvents: ["none", "none"] }, SETTLES_IN_MS);
     }
+    places.set(button, place);
   }
 }
 
@@ -33,3 +35,6 @@ new MutationObserver(shieldMovedButtons).observe(document.body, {
   attributes: true,
 });
 addEventListener("resize", shieldMovedButtons);
+addEventListener("pointerdown", () => {
+  pressed = true;
+});

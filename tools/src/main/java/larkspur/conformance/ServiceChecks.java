@@ -77,6 +77,7 @@ final class ServiceChecks {
                             .anyMatch(digit -> hasClustersFence(caller, prefix + Integer.toHexString(digit)));
         }
         return Caller.fencesIn(reply).stream()
+                .filter(entry -> !entry.path("fence").asString("").isEmpty())
                 .anyMatch(entry -> !entry.path("caller").asString("").startsWith(Caller.PREFIX));
     }
 

@@ -105,6 +105,15 @@ class CheckProviderTest {
     }
 
     @Test
+    void aClustersCallerThatHasNoFenceFailsNoSoundAdapter() {
+        try (var adapter = new FlawedAdapter(null)) {
+            adapter.listWithoutFence("a-cluster");
+            Outcome outcome = check("warehouse", "--url=" + adapter.url(), WITH_KEY);
+            assertThat(outcome.exitCode).as(outcome.text).isZero();
+        }
+    }
+
+    @Test
     void oneBrokenRuleFailsTheCommandAndTheOthersAreStillChecked() {
         try (var adapter = new FlawedAdapter(Flaw.IGNORES_EXECUTE_BEFORE)) {
             Outcome outcome = check("warehouse", "--url=" + adapter.url(), WITH_KEY);

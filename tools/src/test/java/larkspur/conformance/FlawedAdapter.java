@@ -69,6 +69,10 @@ final class FlawedAdapter implements AutoCloseable {
         return URI.create("http://127.0.0.1:" + server.address().getPort());
     }
 
+    synchronized void listWithoutFence(String caller) {
+        fences.put(caller, null);
+    }
+
     synchronized boolean holdsNothing() {
         return standing.isEmpty() && charged.values().stream().allMatch(amount -> amount == 0);
     }

@@ -260,17 +260,25 @@ public final class BulkJobs {
         Verb verb = job.getSpec().getVerb();
         StoredOrder order = StoredOrder.get(tx, letter.order());
         // The letters behind the cursor have been counted as refused.
-        long letters = DeadLetters.of(order, job.getSpec().getFilter()).stream()
+        List<DeadLetters.Filed> taken = DeadLetters.of(order, job.getSpec().getFilter()).stream()
                 .filter(each -> isFor(entry, each))
                 .filter(each -> BY_KEY.compare(each.key(), entry.getCursor()) >= 0)
-                .count();
+                .toList();
+        long letters = taken.size();
         if (letters == 0 || AwaitedNotes.has(tx, job.build(), letter.order())) {
             return;
         }
         // A dismissal gives up all that an order is owed, so the operator must have seen each of its letters.
         boolean dropsUnseen = verb == Verb.DISMISS && letters < order.letterCount();
         boolean isNotStuck = verb == Verb.CANCEL && order.status() != Status.STUCK;
-        if (dropsUnseen || isNotStuck || OperatorCommands.apply(verb, order, "").isPresent()) {
+        // A replay takes up all that an order has parked, and a failed capture may have been settled by other means.
+        boolean chargesUnseen = verb == Verb.REPLAY
+                && order.hasFailedCapture()
+                && taken.stream().noneMatch(DeadLetters.Filed::isPayments);
+        if (dropsUnseen
+                || chargesUnseen
+                || isNotStuck
+                || OperatorCommands.apply(verb, order, "").isPresent()) {
             refuse(job);
         } else if (order.awaitsNote()) {
             AwaitedNotes.add(tx, entry, letter.order(), letters);

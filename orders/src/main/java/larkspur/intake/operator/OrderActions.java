@@ -51,7 +51,9 @@ public final class OrderActions {
         }
         Optional<Refusal> refusal = OperatorCommands.apply(verb, order.get(), request.getPaymentToken());
         if (refusal.isPresent()) {
-            return refuse(refusal.get(), order.get());
+            // A dismissal that waits behind another has made no wish. Like a repeat, it is then asked again as it is.
+            return refuse(refusal.get(), order.get())
+                    .setRepeated(verb == Verb.DISMISS && refusal.get() == Refusal.NOT_NOTED);
         }
         if (!repeated) {
             ActionKeys.add(tx, keyed);

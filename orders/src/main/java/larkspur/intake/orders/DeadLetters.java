@@ -40,6 +40,10 @@ public final class DeadLetters {
             return new OrderRef(key.substring(CAUSE_BYTES));
         }
 
+        public boolean isPayments() {
+            return key.byteAt(0) == Step.PAYMENT_VALUE;
+        }
+
         DeadLetter view() {
             return DeadLetter.newBuilder()
                     .setService(service(key.byteAt(0)))

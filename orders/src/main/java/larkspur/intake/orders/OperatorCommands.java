@@ -25,12 +25,10 @@ public final class OperatorCommands {
         if (Withholding.holdsUp(order.tx(), order.ref())) {
             return Optional.of(Refusal.NOT_RECONCILED);
         }
-        OrderState state = order.state();
         return switch (verb) {
             case REPLAY -> replay(order, paymentToken);
             case CANCEL -> cancel(order);
-            case DISMISS ->
-                takesDismissal(state) ? wish(order, Decision.DISMISSED) : Optional.of(Refusal.NOT_DISMISSIBLE);
+            case DISMISS -> dismiss(order);
             case STOP, ERASE, REFUND, SHIP, UNRECOGNIZED ->
                 throw new IllegalArgumentException(verb + " is nothing to do to an order");
         };
@@ -40,15 +38,11 @@ public final class OperatorCommands {
     public static boolean mayOverturnRefusal(Verb verb, StoredOrder order, String paymentToken) {
         return verb == Verb.DISMISS
                 ? takesDismissal(order.state())
-                : !paymentToken.isEmpty() && takesNewCard(order.state());
+                : !paymentToken.isEmpty() && order.hasFailedCapture();
     }
 
     private static boolean takesDismissal(OrderState order) {
         return order.wishes(Decision.DISMISSED) || isDismissible(order);
-    }
-
-    private static boolean takesNewCard(OrderState order) {
-        return order.charge == Charge.FAILED && !order.trouble.dismissed();
     }
 
     private static Optional<Refusal> cancel(StoredOrder order) {
@@ -58,12 +52,26 @@ public final class OperatorCommands {
         return order.status() == Status.CANCELLED ? Optional.empty() : Optional.of(Refusal.NOT_CANCELLABLE);
     }
 
-    private static Optional<Refusal> replay(StoredOrder order, String paymentToken) {
+    private static Optional<Refusal> dismiss(StoredOrder order) {
         OrderState state = order.state();
+        if (!takesDismissal(state)) {
+            return Optional.of(Refusal.NOT_DISMISSIBLE);
+        }
+        // A wish's note names its steps, so a later letter needs a wish of its own, once that one is carried out.
+        Wish earlier = state.trouble.wish();
+        if (earlier != null
+                && !lettersToDismiss(state).stream()
+                        .allMatch(letter -> earlier.steps().contains(letter.getStep()))) {
+            return Optional.of(Refusal.NOT_NOTED);
+        }
+        return wish(order, Decision.DISMISSED);
+    }
+
+    private static Optional<Refusal> replay(StoredOrder order, String paymentToken) {
         if (order.awaitsNote()) {
             return Optional.of(Refusal.NOT_NOTED);
         }
-        if (!paymentToken.isEmpty() && !takesNewCard(state)) {
+        if (!paymentToken.isEmpty() && !order.hasFailedCapture()) {
             return Optional.of(Refusal.CAPTURE_NOT_FAILED);
         }
         Replays.replay(order, paymentToken);
@@ -79,11 +87,17 @@ public final class OperatorCommands {
     }
 
     /** A confirmed order's letter from shipping has no bearing on its capture, and the replay that clears it would charge the card. */
-    private static boolean isDismissible(OrderState order) {
-        List<Letter> letters = order.trouble.letters().stream()
+    private static List<Letter> lettersToDismiss(OrderState order) {
+        return order.trouble.letters().stream()
                 .filter(letter -> order.status != Status.CONFIRMED || letter.getStep() != Step.SHIPPING)
                 .toList();
+    }
+
+    /** An order that is charging has a refusal's letter only if that news has crossed a replay, which may yet charge the card. */
+    private static boolean isDismissible(OrderState order) {
+        List<Letter> letters = lettersToDismiss(order);
         return order.isFinal()
+                && order.charge != Charge.CHARGING
                 && !letters.isEmpty()
                 && letters.stream().allMatch(letter -> letter.getReason() == Reason.PROVIDER_REFUSED);
     }

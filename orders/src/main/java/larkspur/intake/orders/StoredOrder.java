@@ -342,4 +342,9 @@ public final class StoredOrder {
     private static long acceptedAt(long stamp, long stampAheadMillis) {
         return Stamps.millis(stamp) - stampAheadMillis;
     }
+
+    /** Whether its capture waits for an operator to replay or dismiss it. */
+    public boolean hasFailedCapture() {
+        return state().charge == Charge.FAILED && !state().trouble.dismissed();
+    }
 }

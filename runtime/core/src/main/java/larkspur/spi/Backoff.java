@@ -12,6 +12,8 @@ public record Backoff(long firstWaitMillis) {
     private static final long RAMP_UNITS = (1 << DOUBLINGS) - 1;
     private static final long LONGEST_UNITS = 60;
 
+    public static final long LONGEST_WAIT_MILLIS = LONGEST_UNITS * 1000;
+
     public static Backoff of(ByteString subject) {
         CRC32 crc = new CRC32();
         crc.update(subject.asReadOnlyByteBuffer());

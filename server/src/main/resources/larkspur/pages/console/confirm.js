@@ -13,7 +13,8 @@ export const VERBS = {
       "Each order goes on from where it stopped. One whose card hold has expired gets a new hold first. Nothing is charged, reserved or shipped twice.",
     effectOnRefused:
       "Each refused call is sent again. If a capture found its hold gone, the card is authorized again and charged once. A letter comes back if the provider still refuses.",
-    refusal: "the nodes' logs say why",
+    refusal:
+      "an order is being cancelled or dismissed, or has a failed capture that the job leaves out, or else the nodes' logs say why",
   },
   cancel: {
     word: "Cancel",

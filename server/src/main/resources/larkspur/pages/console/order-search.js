@@ -3,10 +3,10 @@ import { label, moment, money, number, parseMoney } from "../format.js";
 import { Failure, newKey, url } from "../http.js";
 import { html } from "../lit-html.js";
 import { message, receipt, steps, timeline } from "../order-card.js";
-import { awaits, isFinal, refundSum, standing } from "../wording.js";
+import { awaits, isFinal, mayChange, refundSum, standing } from "../wording.js";
 import { confirm, VERBS } from "./confirm.js";
 import { badge, empty, notice, orderLink, section, table } from "./parts.js";
-import { acted, api } from "./session.js";
+import { acted, api, changed } from "./session.js";
 
 /** The last answer, with the path that it is for. */
 let found = {};
@@ -104,13 +104,14 @@ function propose(verb, order) {
     return proposeRefund(order);
   }
   const { word } = VERBS[verb];
+  const { letter } = found;
   const key = newKey();
   const act = async () => {
     const after = await api(`${pathOf([order.customer, order.id])}/${verb}`, { method: "POST", key });
     // The API takes a replay of an order that has nothing parked, and does nothing.
     if (
       verb === "replay" &&
-      (order.status === "stuck" ? after.replays === order.replays : after.version === order.version)
+      (order.status === "stuck" ? after.replays === order.replays : after.version === order.version && !letter)
     ) {
       throw new Failure(409, `Nothing was replayed: the order is ${after.status}, and has nothing parked.`);
     }
@@ -156,7 +157,7 @@ function detail(order) {
   const decided = awaits(order, "cancellation") || awaits(order, "dismissal");
   const refused = order.charge === "failed" && !dismissed && !decided;
   const allowed = {
-    replay: (order.status === "stuck" && !decided) || refused,
+    replay: (order.status === "stuck" && !decided) || refused || Boolean(found.letter),
     cancel: !isFinal(order) && !decided,
     dismiss: refused,
     refund: refundable(order) > 0,
@@ -168,6 +169,7 @@ function detail(order) {
       "State",
       html`<dl class="facts">${Object.entries(facts).map(([name, value]) => html`<dt>${name}</dt><dd>${value ?? "–"}</dd>`)}</dl>
       ${dismissed ? html`<p>An operator has dismissed this order's capture, so it stays unpaid.</p>` : ""}
+      ${found.letter ? notice("warn", "Payment has parked this order's work, which waits for a replay.", found.letter.dead_letter.error) : ""}
       ${awaits(order, "dismissal") ? html`<p>A dismissal takes effect once the provider has a note of it.</p>` : ""}
       ${actions.length > 0 ? html`<div class="row">${actions}</div>` : ""}`,
       `version ${order.version}`,
@@ -206,7 +208,19 @@ export const orderSearch = {
         throw failure;
       });
       if (found.path !== path || !(answer.version < found.answer.version)) {
-        found = { path, answer, readAt: Date.now() };
+        const mayBeParked = answer.id && isFinal(answer) && mayChange(answer) && answer.charge !== "failed";
+        const reading = {
+          path,
+          answer,
+          readAt: Date.now(),
+          letter: mayBeParked && found.path === path && found.letter,
+        };
+        found = reading;
+        if (mayBeParked) {
+          // A call of unknown outcome is parked without any change to its order.
+          changed();
+          reading.letter = await api(url`/v1/dead-letters/payment~${answer.customer}~${answer.id}`).catch(() => null);
+        }
       }
     }
   },

@@ -173,15 +173,15 @@ function fenceAlarms(closedGroups, cluster) {
 const NODE_TROUBLES = [
   [(node) => node.archive_trouble, "bad", "The archive has failed in the last minute."],
   [(node) => node.backup?.trouble, "bad", "The backup has failed in the last minute."],
-  [(node) => node.feed_trouble, "warn", "The feed can't send events."],
+  [(node, feed) => feed.shards_on > 0 && node.feed_trouble, "warn", "The feed can't send events."],
   [(node) => node.version_mismatch, "warn", "A node's release does not fit the cluster."],
   [(node) => node.doubt, "warn", "A node is not ready."],
 ];
 
-function reportedAlarms({ nodes }) {
+function reportedAlarms({ nodes, feed }) {
   return NODE_TROUBLES.flatMap(([troubleOf, tone, headline]) => {
-    const node = nodes.find(troubleOf);
-    return node ? { tone, headline, detail: `Node ${node.id}: ${troubleOf(node)}` } : [];
+    const node = nodes.find((each) => troubleOf(each, feed));
+    return node ? { tone, headline, detail: `Node ${node.id}: ${troubleOf(node, feed)}` } : [];
   });
 }
 

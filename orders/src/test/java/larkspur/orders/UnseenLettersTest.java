@@ -1,0 +1,121 @@
+package larkspur.orders;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import larkspur.events.OrderEvent.FollowUpParked;
+import larkspur.events.OrderRef;
+import larkspur.events.v1.Reason;
+import larkspur.events.v1.Step;
+import larkspur.intake.v1.Charge;
+import larkspur.intake.v1.DeadLetterFilter;
+import larkspur.intake.v1.Job;
+import larkspur.intake.v1.Order;
+import larkspur.intake.v1.Refusal;
+import larkspur.intake.v1.Reply;
+import larkspur.intake.v1.Request;
+import larkspur.intake.v1.StartJob;
+import larkspur.intake.v1.Verb;
+import larkspur.spi.Message;
+import org.junit.jupiter.api.Test;
+
+/** An operator's command meets a dead letter that it, or an earlier command, was not about. */
+class UnseenLettersTest {
+    private final RulesBench bench = new RulesBench(1, 100);
+
+    @Test
+    void aDismissalBehindAnotherIsAnsweredOnlyOnceItsOwnLetterIsGone() {
+        Request request =
+                dismissal(refuseReleaseWhileADismissalWaits()).setActionKey(2).build();
+
+        Reply reply = bench.ask(request.toBuilder());
+        for (int notes = 0; notes < 2 && reply.getRefusal() == Refusal.NOT_NOTED; notes++) {
+            request = bench.intakeRules.followUp(request, reply).orElseThrow();
+            bench.takeNotes();
+            reply = bench.ask(request.toBuilder());
+        }
+
+        assertThat(reply.hasOrder()).isTrue();
+        assertThat(bench.ask(Request.newBuilder().setReadBacklog(true))
+                        .getBacklog()
+                        .getDeadLetters())
+                .isZero();
+    }
+
+    @Test
+    void aJobDoesNotCountAnEarlierDismissalAsItsOwn() {
+        refuseReleaseWhileADismissalWaits();
+
+        assertThat(runJob(Verb.DISMISS, ""))
+                .extracting(Job::getDone, Job::getRefused)
+                .containsExactly(0L, 2L);
+    }
+
+    @Test
+    void aRefusalThatHasCrossedAReplayCannotBeDismissed() {
+        Order order = refuseCapture();
+        bench.decide(Request.newBuilder().setReplay(RulesBench.nameOf(order)));
+        announceParked(bench.payment, order, Step.PAYMENT, Reason.PROVIDER_REFUSED);
+
+        assertThat(bench.decide(dismissal(order)).getRefusal()).isEqualTo(Refusal.NOT_DISMISSIBLE);
+        bench.payment.answer("captured");
+        assertThat(bench.read(order).getCharge()).isEqualTo(Charge.CHARGED);
+    }
+
+    @Test
+    void onlyAJobThatTakesPaymentsLetterReplaysAFailedCapture() {
+        Order order = refuseCapture();
+        announceParked(bench.shipping, order, Step.SHIPPING, Reason.PROCESSING_ERROR);
+
+        assertThat(runJob(Verb.REPLAY, "shipping").getRefused()).isOne();
+        assertThat(bench.payment.calls).isEmpty();
+
+        assertThat(runJob(Verb.REPLAY, "payment").getDone()).isOne();
+        assertThat(bench.payment.calls).map(RulesBench.Sent::operation).containsExactly("capture");
+    }
+
+    private Order refuseCapture() {
+        Order order = bench.place("key");
+        bench.payment.answer("authorized");
+        bench.stock.answer("reserved");
+        bench.shipping.answer("booked");
+        bench.payment.refuse("400");
+        bench.deliverAll();
+        return order;
+    }
+
+    private Order refuseReleaseWhileADismissalWaits() {
+        Order order = bench.place("key");
+        bench.payment.answer("authorized");
+        bench.stock.answer("reserved");
+        bench.shipping.answer("undeliverable");
+        bench.payment.refuse("400");
+        bench.deliverAll();
+        assertThat(bench.ask(dismissal(order)).getRefusal()).isEqualTo(Refusal.NOT_NOTED);
+        bench.stock.refuse("400");
+        bench.deliverAll();
+        return order;
+    }
+
+    private void announceParked(RulesBench.Place place, Order order, Step step, Reason reason) {
+        OrderRef ref = OrderRef.parse(order.getCustomer(), order.getId()).orElseThrow();
+        place.publish(new Message(place.subject(ref.key()), 0, new FollowUpParked(step, reason, "400")));
+        bench.deliverAll();
+    }
+
+    private Job runJob(Verb verb, String service) {
+        Request.Builder start = Request.newBuilder()
+                .setStartJob(StartJob.newBuilder()
+                        .setId("job" + service)
+                        .setVerb(verb)
+                        .setFilter(DeadLetterFilter.newBuilder().setService(service)));
+        bench.ask(start);
+        bench.upkeep();
+        bench.takeNotes();
+        bench.upkeep();
+        return bench.ask(start).getJobs().getJobs(0);
+    }
+
+    private static Request.Builder dismissal(Order order) {
+        return Request.newBuilder().setDismiss(RulesBench.nameOf(order));
+    }
+}
