@@ -38,7 +38,6 @@ So the build fails if the test passes, or fails in another way. Whoever fixes a 
 | K22: the feed after a restore | `UnwitnessedTest.aConsumerHearsOnceThatAnOrderIsStuck`, `aConsumerHearsThatARecoveredOrderWasPlaced` |
 | K23: a hash that looks dated | `ClientKeysTest.aNewKeyIsTakenThoughItIsAHashThatLooksLikeAnOldDatedKey` |
 | K25: a repeated job takes later orders | `OperatorActionsTest.aShardThatStartsAJobLateLeavesWhatWasParkedMeanwhileThoughItsClockIsBehind` |
-| K46: a lowered limit is passed | `BacklogLimitTest.aLimitThatIsLoweredToTheBacklogHoldsAtOnce` |
 | K104: `verify` blames a sound restore | None yet. It needs real processes: a history does not say what was archived, so in a unit test it looks like a true loss |
 | [A forgotten loan is used during a recovery](bugs/bug-restore-makes-backlog-allowance.md) | None. It was read in the code, and never seen |
 | `recover` is not listed | `OperatorActionsTest.aRecoveryIsListed` |
@@ -72,7 +71,7 @@ So the build fails if the test passes, or fails in another way. Whoever fixes a 
 | K42: empty nodes wait for an operator | `HoldTest.emptyNodesGoOnThoughAllLostPowerJustAsTheDeadVoterWasRemoved`, `IdentityTest.aDrainedFounderOnAnEmptyDiskLearnsItsClusterWhileNoOtherFounderRuns` |
 | K43, in part: [a burst leaves a joiner short of disk](bugs/bug-joiner-ends-just-short.md) | None yet. No fix was tried |
 | K44: a power cut during an outage | `CostOfAnOutageTest.aCaptureGoesAheadAfterAPowerCutWhileTheWarehouseIsDown` |
-| K46: a dead shard keeps its loans | `BacklogLimitTest.aBorrowerThatGoesDownInTheOutageLeavesTheOtherShardsTheirShares` |
+| K46: [a dead shard keeps its loans](bugs/bug-borrowed-allowance-stays.md) | `BacklogLimitTest.aBorrowerThatGoesDownInTheOutageLeavesTheOtherShardsTheirShares` |
 | [Voters wait for a dead learner](bugs/bug-voters-wait-for-a-dead-learner.md) | `ThirdMemberTest.threeVotersGoOnAfterAPowerCutWithoutTheirLearner` |
 | K89: a silent OAuth server, and dead brokers | None yet. It needs a real Kafka producer |
 | K110, in part: [a lost index from before cluster version 5](bugs/bug-archive-copy-serves-nothing.md) | None in the build, since it needs 0.4.0's processes. `version_4_never_checks_a_move.py` in [the finds](../experiments/finds/archive/REPORT.md) shows it |
@@ -83,7 +82,7 @@ So the build fails if the test passes, or fails in another way. Whoever fixes a 
 | Bug | Its test, or why it has none |
 |---|---|
 | K48 to K50: faults at peak load | None, since simulated nodes never run short of CPU. `bench/fleet`, `bench/sick-node` and `bench/stress` show them |
-| K52: a late 503, and a slow link | None. They were seen only on real processes, where a test of them would be timed |
+| K52: a slow link | None. It was seen only on real processes, where a test of it would be timed |
 | K53, in part: [a hold stands behind a hung booking](bugs/bug-hold-stands-behind-a-hung-call.md) | `CostOfAnOutageTest.aCancelledOrdersHoldIsVoidedWhileItsBookingHangs` |
 | K54: a cut-off broker, and a late `stuck` | None. One needs a real Kafka producer's time-outs, and the other 100,000 orders |
 | K55: bursts at a provider | `CostOfAnOutageTest.aNewLeaderDoesNotSendItsCapturesAtAProviderThatIsDown`, `CapacityTest.isNotOverrunThoughItIsTiny`. The fleet of 1,000 nodes has none |

@@ -15,3 +15,8 @@ Loans are made as before, and so still never add up to more than the limit.
 **What can't be had.** A shard that goes down while it still needs its loans keeps them. The others can't know how many orders it took, and any that they took in its place could pass the limit.
 
 **Cost.** While the allowance that a shard lacks is in use or out of reach, it asks another shard a few times a second.
+
+## Why a dead shard's loans stay, in 0.5.0
+
+The live shards can't tell a dead borrower from one that is cut off together with its customers. That one has its majority, so it must go on accepting orders up to its allowance. If the others took the same allowance back, the backlog would pass the limit.
+Loans that expire would not help, since the borrower may fill its loan just before it falls silent. So the limit and the others' full shares can't both be kept, and the limit is.

@@ -36,3 +36,12 @@ and so flagged the first right one. It now goes by the limit that is set.
 **Cost.** One more field in a row that every order writes. While a shard owes, it asks one other several times a second. Orders that come in the seconds before the allowance is back can still pass the new limit, but not the one that is shown.
 
 **On real processes**, with 8 shards, payment down, 790 orders of one customer waiting and the limit lowered to 800 by a rolling restart: release 0.3.0 took 40 more orders, and this takes 10.
+
+## The change was confirmed before it held
+
+`settings` answered as soon as the directory had the new limit, while idle shards still had allowance (K46). It now answers only once every shard has heard of the limit, and either their shares in force add up to no more or none has room.
+After 5 s it answers 503, and the request can be repeated. Having each shard hold its orders until then would have let one that is down close the shop.
+
+**Test.** `BacklogLimitTest.aLimitThatIsLoweredToTheBacklogHoldsAtOnce`. On real processes, in `experiments/finds/refusals/lowered_limit.py`, release 0.4.0 accepted 83 of 300 orders after the answer, and this accepts none.
+
+**Cost.** While a shard is down, a lower or unchanged limit is stored but not confirmed. The same can happen while a backlog that is past the new limit drains.

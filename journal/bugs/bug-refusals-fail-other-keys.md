@@ -20,3 +20,5 @@
 **Tests.** In `LateRequestTest`: `refundsAreAcceptedJustAfterThoseOfOtherKeysWereRefused`, `refusalsOutlastASplitAndNoOrderInFlightFailsForThem` and `noReplayWithAKeyFailsInASplit`.
 
 **Still open.** An erasure, or a replay or dismissal without a key, gets 503 if its leader changes while it is in flight. The old leader may have served it, and a second copy could act on something newer.
+
+**The late 503 (K52)** came in the outside check's `lending` scenario, which refuses many orders, as a node took its shard back. That fits the first cause, though its record was not examined again. One run of that scenario with the fix held every limit.

@@ -7,12 +7,12 @@ import larkspur.platform.Loop;
  * Asks every shard or every node, a few at a time, so that a large cluster's answers and new connections don't all meet one
  * loop at once. An answer that is late gives up its place, or the nodes that are down would hold up the rest.
  */
-final class Round {
+public final class Round {
     static final int AT_ONCE = 64;
     static final Duration LATE = Duration.ofMillis(100);
 
     /** Asks one of them, and runs {@code ended} once, perhaps before returning. */
-    interface Question {
+    public interface Question {
         void ask(int number, Runnable ended);
     }
 
@@ -35,7 +35,7 @@ final class Round {
     }
 
     /** Asks the numbers from 0 to below {@code count}, which is at least 1. {@code allAsked} runs before {@code allEnded}. */
-    static void run(Loop loop, int count, Question question, Runnable allAsked, Runnable allEnded) {
+    public static void run(Loop loop, int count, Question question, Runnable allAsked, Runnable allEnded) {
         new Round(loop, count, question, allAsked, allEnded).askMore();
     }
 

@@ -45,8 +45,10 @@ record SettingsEndpoints(Cluster cluster) {
                                     : Problem.invalid("body", "is refused: " + reason));
                 }
                 case Topology.NoAnswer _ ->
-                    call.fail(Problem.unavailable(
-                            "The directory did not confirm the change, and may have made it. Send the request again."));
+                    call.fail(Problem.unavailable((texts.containsKey("backlog_limit")
+                                    ? "The change may have been made, but the directory did not confirm it, or not every shard keeps to the new backlog_limit yet."
+                                    : "The directory did not confirm the change, and may have made it.")
+                            + " Send the request again."));
             }
         };
         return call.isSecretHolders()

@@ -47,6 +47,7 @@ record SettingsEditor(
         Backup backup,
         Archive archive,
         Feed feed,
+        LoweredLimit loweredLimit,
         InstantSource clock)
         implements SettingsAccess {
     /** Tries a new value out, and calls back with why it can't be used, if it can't. */
@@ -170,8 +171,18 @@ record SettingsEditor(
         Optional.ofNullable(texts.get(named(ClusterVersion.NAME)))
                 .ifPresent(version ->
                         command.putByName(ClusterVersion.NAME, ClusterVersion.settingOf(Long.parseLong(version))));
-        Runnable submit = () -> directory.submit(
-                Command.newBuilder().setChangeSettings(command), outcome -> then.accept(resultOf(outcome)));
+        // The same limit again may be the repeat of a request that lowered it.
+        boolean lowersLimit = texts.containsKey(named(BACKLOG_LIMIT.flag))
+                && next.backlogLimit() <= Long.parseLong(live.text(BACKLOG_LIMIT));
+        Runnable submit = () -> directory.submit(Command.newBuilder().setChangeSettings(command), outcome -> {
+            if (lowersLimit && outcome instanceof Directory.Done) {
+                loweredLimit.await(
+                        next.backlogLimit(),
+                        holds -> then.accept(holds ? new Topology.Done() : new Topology.NoAnswer()));
+            } else {
+                then.accept(resultOf(outcome));
+            }
+        });
         List<Probe> probes = new ArrayList<>();
         if (next.backup().isOn() && !next.backup().store().equals(live.backup().store())) {
             probes.add(new Probe(BACKUP, answer -> backup.probe(next.backup().store(), answer)));

@@ -229,9 +229,6 @@ class BacklogLimitTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "The other shards keep some allowance until they are asked for it",
-            withExceptions = KnownFailure.class)
     void aLimitThatIsLoweredToTheBacklogHoldsAtOnce() {
         long backlog = BeyondARestoreTest.outcome(plan(3, 100 * LIMIT), Plant.NONE, shop -> {
             shop.takeDown(PAYMENT);
@@ -243,7 +240,7 @@ class BacklogLimitTest {
             return moving(shop.world);
         });
 
-        KnownFailure.of(() -> assertThat(backlog).isLessThanOrEqualTo(LIMIT));
+        assertThat(backlog).isLessThanOrEqualTo(LIMIT);
     }
 
     @Test
