@@ -96,10 +96,11 @@ class DeadLettersIT {
             // A hold that is past its expiry reads unknown.
             orders.forEach(order -> shop.awaitField(order, "hold", "unknown"));
             // So the hold of the replay that needs no operator ends too.
-            cluster.payment().setSettings("{\"hold_lifetime_s\": 0.000001}");
+            cluster.payment().setSettings("{\"hold_lifetime_s\": 0.001}");
             cluster.payment().setFaults("[]");
             orders.forEach(order -> shop.awaitField(order, "charge", "failed"));
 
+            cluster.payment().setSettings("{\"hold_lifetime_s\": 20}");
             JsonNode paid = orders.getLast();
             String[] replay = {
                 "dead-letters",
