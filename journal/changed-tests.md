@@ -431,3 +431,4 @@ Model testers who wrote none of these changes read them, and ran none.
 | `ArchiveTest.aWaitOnAnArchivedOrderEndsWhenLateNewsChangesIt` ended its fault at the first late news, which by chance was of three settled orders. It now waits for news of an unsettled one | Its assertions are the same. Nobody else has read it | |
 | `ChoreographyTest` ends with the upkeep of every step, as a node does, and not only payment's. It still demands that no row is left. `RulesBench` marks a retried event as the inbox does | As strict. Nobody else has read this | |
 | `shop.test.js` answers the new question before a cancellation, and `pressAgain` first waits until its button takes clicks | Its assertions are the same. Nobody else has read it | |
+| Two tests of `BacklogLimitTest` delete segments to play a backup that never got them, which a restore now refuses. They delete the notes of those segments too | Their assertions are the same. Nobody else has read it | |

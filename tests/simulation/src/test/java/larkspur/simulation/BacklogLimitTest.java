@@ -310,6 +310,8 @@ class BacklogLimitTest {
         Shop shop = new Shop(world);
         shop.idle(3);
         world.backupStore.files().keySet().removeIf(shipped.negate());
+        // A segment that was never shipped was never noted either.
+        world.backupStore.files().keySet().removeIf(file -> file.endsWith("/end/note"));
         world.backups.restoreFromStore(Restore.Choice.LATEST);
         shop.heal();
         shop.awaitRecovery();
