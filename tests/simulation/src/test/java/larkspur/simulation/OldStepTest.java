@@ -8,12 +8,16 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.LongStream;
 import larkspur.directory.RestoreCount;
-import larkspur.load.v1.Exchange;
 import larkspur.load.v1.SeenOrder;
+import larkspur.platform.Loop;
 import larkspur.spi.v1.RecoveryReport;
 import larkspur.testkit.KnownFailure;
+import larkspur.transport.Headers;
+import larkspur.transport.HttpClient;
+import larkspur.transport.HttpRequest;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -85,24 +89,62 @@ class OldStepTest {
 
     @Test
     void attemptsAreCountedInTheNextOutageThoughTheStepHasForgottenALongerOne() {
-        Shop.run(RecoveryTest.apart("payment"), Plant.NONE, shop -> {
+        Shop.run(Shop.apart(Duration.ofMinutes(15), 70), Plant.NONE, shop -> {
+            shop.idle(10);
             Backups.Copy copy = shop.world.backups.take();
             shop.takeDown(PAYMENT);
-            List<Exchange> earlier = shop.place(4);
+            shop.place(30);
             shop.idle(120);
             shop.heal();
-            earlier.forEach(placed -> shop.intervene("cancel", placed.getOrders(0)));
-            shop.idle(10);
+            shop.awaitRest();
             rollBack(shop.world, copy, "payment", () -> {});
             shop.awaitRecovery();
 
-            shop.cutPower(() -> shop.takeDown(PAYMENT));
+            shop.takeDown(PAYMENT);
+            shop.place(30);
+            shop.idle(10);
             SeenOrder order = shop.place(1).getFirst().getOrders(0);
-            shop.idle(4);
+            shop.idle(5);
 
             assertThat(shop.read(order).getAttempt()).isGreaterThan(1);
             assertThat(shop.read(order).getReason()).isEqualTo("payment_unavailable");
             shop.heal();
+        });
+    }
+
+    /** Intake does not know whether the replay brought a new card, and payment has only the former one. */
+    @Test
+    void aForgottenReplayOfAFailedCaptureChargesNobody() {
+        AtomicBoolean invalid = new AtomicBoolean(true);
+        Plant proxy = new Plant() {
+            @Override
+            public HttpClient providerClient(HttpClient client, Loop loop) {
+                return (request, timeout, then) -> client.send(
+                        invalid.get() && request.path().endsWith("/capture")
+                                ? HttpRequest.post(request.path(), Headers.NONE, request.body())
+                                : request,
+                        timeout,
+                        then);
+            }
+        };
+        Shop.run(Shop.apart(Duration.ofMinutes(15)), proxy, shop -> {
+            SeenOrder order = shop.placeHeldUpBy();
+            shop.idle(30);
+            invalid.set(false);
+            shop.fail("refuse capture");
+            assertThat(shop.read(order).getCharge()).isEqualTo("failed");
+            Backups.Copy copy = shop.world.backups.take();
+            shop.intervene("replay", order);
+            shop.idle(2);
+
+            rollBack(shop.world, copy, "payment", shop::heal);
+            shop.awaitRecovery();
+            shop.awaitRest();
+
+            assertThat(shop.read(order).getCharge()).isEqualTo("failed");
+            shop.intervene("replay", order);
+            shop.idle(5);
+            assertThat(shop.read(order).getCharge()).isEqualTo("charged");
         });
     }
 
