@@ -432,3 +432,5 @@ Model testers who wrote none of these changes read them, and ran none.
 | `ChoreographyTest` ends with the upkeep of every step, as a node does, and not only payment's. It still demands that no row is left. `RulesBench` marks a retried event as the inbox does | As strict. Nobody else has read this | |
 | `shop.test.js` answers the new question before a cancellation, and `pressAgain` first waits until its button takes clicks | Its assertions are the same. Nobody else has read it | |
 | Two tests of `BacklogLimitTest` delete segments to play a backup that never got them, which a restore now refuses. They delete the notes of those segments too | Their assertions are the same. Nobody else has read it | |
+| Seven tests of the simulators, which give one order many holds or reservations, and all of `PlantedBugsTest` turn [the last guard](last-guard.md) off. So does the planted restore of an adapter, whose guard would have lost its rows too | Their assertions are the same, and they meet the simulators that they met before. Nobody else has read this | `verify` now flags an order that only the guard kept from a second effect, so the guard hides nothing from other runs |
+| `aKeyOfAnotherAccountDeclinesNothingAndFailsTheHealthCheck` voids its first hold. `ApiRules` allows the reason `duplicate` on a cancelled order. `SettingsTest` expects the field `guard` | As strict. Nobody else has read this | |

@@ -1,7 +1,5 @@
 # A last guard at the adapter
 
-**This is modelled, and not built.**
-
 ## The problem
 
 Three faults end alike: the nodes have forgotten a charge, and ask for another under a new call's key. They were resumed from snapshots of their memory (K1), or dropped a client's key after its window (K7),
@@ -87,6 +85,19 @@ It asserts that:
 With no guard, each of the three faults charges twice by itself, within 382, 12,243 and 20,795 states. [The models' page](../tests/models/README.md) lists what each of the other parts prevents.
 Bookings, the dismissal of an undo, splits and two clusters at one adapter are not modelled, so the rule for `book` and the test of the caller rest on argument. Nor is it shown that a call which backs off ever gets through.
 
+## What was built differently
+
+| The design | What was built, and why |
+|---|---|
+| The second order is rejected | It is cancelled, with the reason `duplicate`. A rejection that no provider has a verdict for would turn into a cancellation in a restore, and races with the call's next try. A cancellation has its note and its way of stopping the steps already. The order does not name the other, and a restore can lose the reason |
+| A call is matched by its own digest | Orders are matched by the digests of their calls of that operation. A renewed hold carries no digest, so the design would have missed every key that was charged on one. The model gives a renewal its digest, and did not show this |
+| Every `reserve` has the digest | Not built. A second order is stopped at its hold, unless the first one's was voided for good. The key then ships twice, and is paid for once |
+| The index is made `CONCURRENTLY` | It is made in the first start's transaction. A concurrent build can't run under that start's lock, and leaves an invalid index if its process dies. The changelog has the statement for a large table |
+| Recovery lists what it lacks | It lists every call of the present fence. A resumed group has written past the lost calls' positions, so a list from its last write misses them. The model takes the list for granted. Such a recovery decides every order since the last cold start again, and is as slow as that |
+| A shard closes if the other order's stamp is above the dropped one | It also stays open if the key still belongs to that order, which is then merely archived. The model drops a key as it archives the order |
+
+The simulators guard only what they have executed since this release. Before cluster version 5 a blocked order backs off and gets stuck, and its dead letter names the other.
+
 ## What it does not give
 
 The model is asked for each of these, and fails.
@@ -96,7 +107,7 @@ The model is asked for each of these, and fails.
 - **A call that had no digest guards only its own order,** and duplicates from before the guard are still captured (`WANT_OLD_KEYS`).
 - **Of two confirmed orders with one key, only one can renew its hold** (`WANT_EVERY_RENEWAL`). The other has shipped, and reads `charge: failed`.
 
-[Bug 15's proof](bugs/bug-15-keys-expire.md) stands: a dropped key still gets 202 and a second order. That order is rejected and uncharged. The adapter's tables are the records that grow without bound.
+[Bug 15's proof](bugs/bug-15-keys-expire.md) stands: a dropped key still gets 202 and a second order. That order is cancelled and uncharged. The adapter's tables are the records that grow without bound.
 
 ## Wrong guesses
 

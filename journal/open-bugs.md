@@ -7,12 +7,12 @@ So the build fails if the test passes, or fails in another way. Whoever fixes a 
 
 | Bug | Its test, or why it has none |
 |---|---|
-| K2: an adapter restored with its fences | `BeyondARestoreTest.noCallIsRepeatedAtAnAdapterThatWasRestoredWithItsFences`. A planted bug stands for the lost rows |
+| K1, in part: [resumed nodes lack their later orders](bugs/bug-forgotten-charge-is-repeated.md) | `DuplicatesTest.aResumedShardDeniesNoOrderThoughNoKeyIsRepeated`. `WANT_FRESH_VERDICTS` in `rollback.pml` shows the booking |
+| K2, in part: [a restored adapter that does not ask its provider](bugs/bug-restored-adapter-charges-twice.md) | `BeyondARestoreTest.noCallIsRepeatedAtAnAdapterThatWasRestoredWithItsFences`. A planted bug stands for the lost rows |
 | K3: a cluster of two nodes | `TwinsTest.twoVotersLoseNothingIfAReplacedProcessAnswersAPeerThatLostItsDisk` |
 | K4: an upgrade on an old log | `UpgradedLogTest.anOldLogThatIsLaterThanEveryCheckpointIsRefused`, `anOldLogBesideStoresThatAreAsOldIsRefused` |
 | K5, in part: [old folders that no witness can expose](bugs/bug-folders-under-mount-points.md) | `SilentWitnessTest.anOrderThatNoWitnessKnowsIsNotDenied`, `anOrderOfTheCopyDoesNotGoBackWhileTheProvidersAreDown` |
 | K6: two clusters after a restore | `IdentityTest.restoredNodesServeNothingWhileTheLaterNodesAreOutOfReach` |
-| K7: a forgotten key | `ClientKeysTest.aKeyLastsForAsLongAsItsOrderCanBeRead` |
 | K8, in part: [a try without a token that is held for days](refusals-that-stand.md#what-is-left) | `RefusalsTest.aTryWithoutATokenThatIsHeldUpForDaysMakesNoOrder` |
 | K12, in part: [a store that is rolled back as a whole](bugs/bug-backup-lacks-its-newest-files.md) | `BackupTest.aBackupThatWasRolledBackAsAWholeIsRefused`. The copy from a leader's last seconds has none |
 | K64, in part: [a shard that was split off, with no sound full copy](bugs/bug-damaged-full-copy-passes.md) | `BackupTest.aShardThatWasSplitOffAndHasNoSoundBaseDoesNotStopTheRestoreOfTheOthers` |
@@ -26,7 +26,6 @@ So the build fails if the test passes, or fails in another way. Whoever fixes a 
 | [Changes of regions that left no mark](former-regions.md#what-is-left) | None yet. They need a cluster that 0.4.0 has run, or a simulated provider that can be replaced |
 | K3 after an upgrade with a node lost | None in the build, since it needs 0.4.0's processes. `upgrade_keeps_two_voters.py` in [the finds](../experiments/finds/README.md) shows it |
 | K71: the feed's numbers fall after an upgrade from 0.3.0 | None yet. No fix was tried |
-| Emptied fences at both adapters hide a split | None yet, for want of time |
 
 ## Wrong answers
 
@@ -36,7 +35,8 @@ So the build fails if the test passes, or fails in another way. Whoever fixes a 
 | K20: a status goes back in a restore | `UnwitnessedTest.aStuckOrderIsNotPendingAgainAfterARestore` |
 | K21: too late an `accepted_at` | `UnwitnessedTest.aRecoveredOrderKeepsItsTimeThoughTheClocksHadBeenSetBack` |
 | K22: the feed after a restore | `UnwitnessedTest.aConsumerHearsOnceThatAnOrderIsStuck`, `aConsumerHearsThatARecoveredOrderWasPlaced` |
-| K23: a hash that looks dated | `ClientKeysTest.aNewKeyIsTakenThoughItIsAHashThatLooksLikeAnOldDatedKey` |
+| K7, in part: [a dropped key gets a second order](bugs/bug-forgotten-charge-is-repeated.md) | `ClientKeysTest.aKeyLastsForAsLongAsItsOrderCanBeRead` |
+| K23, in part: [a hash that looks dated](bugs/bug-hash-looks-dated.md) | `ClientKeysTest.aShardWithOrdersOfAnEarlierVersionTakesAHashThatLooksLikeAnOldDatedKey` |
 | K25: a repeated job takes later orders | `OperatorActionsTest.aShardThatStartsAJobLateLeavesWhatWasParkedMeanwhileThoughItsClockIsBehind` |
 | K104: `verify` blames a sound restore | None yet. It needs real processes: a history does not say what was archived, so in a unit test it looks like a true loss |
 | [A forgotten loan is used during a recovery](bugs/bug-restore-makes-backlog-allowance.md) | None. It was read in the code, and never seen |

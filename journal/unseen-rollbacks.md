@@ -1,10 +1,12 @@
 # Two rollbacks that fences don't see
 
+[A last guard](last-guard.md) and [the header `Answered`](bugs/bug-restored-adapter-charges-twice.md) came later, and end most of both.
+
 ## The problem
 
 A [fence](fences.md) is checked against history only when it is installed, which a cold start asks for. Two rollbacks come with no cold start, and each can charge a card twice.
 
-- All nodes are resumed from snapshots of their memory, and go on under a fence that is still current. `BeyondARestoreTest` has an expected failure for it.
+- All nodes are resumed from snapshots of their memory, and go on under a fence that is still current.
 - An adapter's database is restored with its table of fences, against the manual. Its look-ups then deny calls that executed.
 
 We first argued that one rule would fix both. A model showed that argument to be wrong for each.

@@ -13,4 +13,7 @@ which covers both providers' tables being emptied. An order that would still com
 **Tests.** `RecoveryTest.theOrdersOfAForgottenSplitComeBackThoughProvidersHaveLostTheirFences` and `aLostOrderWhoseKeyNoListGivesStopsTheRecoveryUntilOneDoes`, and `FenceTableTest`.
 Two planted bugs now meet that stop, so the simulated operator overrides it for them, and the judges must still find the harm.
 
-**Cost.** One step through an index for each caller in a list of fences. If both tables are emptied, and neither adapter lists such callers, the child stays hidden.
+**Cost.** One step through an index for each caller in a list of fences.
+
+**With adapters of 0.4.0.** If both tables were emptied, and neither adapter lists such callers, the child stayed hidden. Such adapters don't name the restored shard either, so a restored shard that no adapter names now stops
+its recovery until one does, or until `--forget-lost-orders` is given. That also stops a shard that had never made a call. `DuplicatesTest.aRestoreWaitsForAnAdapterThatListsCallersWithoutFences` shows it.

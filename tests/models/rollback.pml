@@ -1,5 +1,5 @@
 /*
- * A guard that is designed and not yet built: an adapter refuses a hold or a reservation while another of the same order, or of the
+ * The last guard: an adapter refuses a hold or a reservation while another of the same order, or of the
  * same client key, stands. journal/last-guard.md has the design.
  *
  * One shard takes orders under one client key. It drops the key of an archived order, is resumed from a snapshot of its memory, or is

@@ -18,6 +18,14 @@ public interface Action {
      */
     Prepared prepare(Call call, List<Attempt> earlier) throws ProviderFailure;
 
+    /**
+     * The calls of this operation and order whose effects the provider has now, each with its plan and verdict. It is asked before each
+     * hold, reservation or booking, since a database that was restored denies calls that executed.
+     */
+    default List<Attempt> standingAtProvider(Call call) throws ProviderFailure {
+        return List.of();
+    }
+
     /** Is called at most once for a plan. */
     Verdict execute(Plan plan) throws ProviderFailure;
 

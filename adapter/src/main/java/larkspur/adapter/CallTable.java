@@ -3,6 +3,7 @@ package larkspur.adapter;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.List;
+import java.util.Optional;
 import larkspur.transport.Headers;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
@@ -42,18 +43,31 @@ record CallTable(Database database) {
             Input.optionalNameIn(body, "client_key_digest"),
             Input.optionalNameIn(body, "reason")
         };
-        database.transact(tx -> {
+        String answered = headers.get("answered");
+        Optional<FenceTable.Refusal> refusal = database.transact(tx -> {
             if (caller == null && position == null) {
                 FenceTable.requireNoFencedCluster(tx);
             } else {
-                FenceTable.requireFence(tx, Input.name("Caller", caller), Input.name("Position", position));
+                String name = Input.name("Caller", caller);
+                FenceTable.requireFence(tx, name, Input.name("Position", position));
+                if (answered != null && !hasRow(tx, name, Input.name("Answered", answered))) {
+                    return Optional.of(FenceTable.dropAfterLoss(tx, name));
+                }
             }
             tx.run("""
                     INSERT INTO calls (caller, position, order_id, customer, key, operation, amount, currency,
                                        client_key_digest, reason)
                     VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?, ?)""", row);
-            return key;
+            return Optional.empty();
         });
+        if (refusal.isPresent()) {
+            throw refusal.get();
+        }
+    }
+
+    private static boolean hasRow(Database.Transaction tx, String caller, String position) {
+        return !tx.query("SELECT FROM calls WHERE caller = ? AND position = ? LIMIT 1", _ -> true, caller, position)
+                .isEmpty();
     }
 
     /** The answer to a look-up. */

@@ -1,11 +1,15 @@
 package larkspur.adapter;
 
 import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ObjectNode;
 
 /** Each caller's fence. Calls share an advisory lock on their caller, and a new fence takes it alone, so calls update no common row. */
 record FenceTable(Database database) {
+    private static final Logger LOG = LoggerFactory.getLogger(FenceTable.class);
+
     /** A request that gets 412, with this body. */
     static final class Refusal extends RuntimeException {
         private static final long serialVersionUID = 1;
@@ -25,6 +29,20 @@ record FenceTable(Database database) {
         if (fence.isEmpty() || !position.startsWith(fence + "-")) {
             throw new Refusal(describe(caller, fence, highestOf(tx, caller)));
         }
+    }
+
+    /** The database has lost a call of this caller, so its word on any other's is worth no more. check-provider only pretends that. */
+    static Refusal dropAfterLoss(Database.Transaction tx, String caller) {
+        if (caller.startsWith("check-provider/")) {
+            tx.run("DELETE FROM fences WHERE caller = ?", caller);
+        } else {
+            LOG.error(
+                    "The database has lost a call of {} that was answered, as after a restore, so it drops its fences."
+                            + " Rebuild its rows from the provider's records, and run 'larkspur recover'",
+                    caller);
+            tx.run("DELETE FROM fences");
+        }
+        return new Refusal(describe(caller, "", highestOf(tx, caller)));
     }
 
     /** Nodes before 0.4.0 send no position. They are served until a cluster has a fence, which check-provider's don't count as. */

@@ -46,6 +46,9 @@ record KeyProtocol(KeyTable keys, Map<Operation, Action> actions, InstantSource 
                 close(call.text("of"), call.order(), Action::settleBeforeUndo);
             }
             prepared = actionOf(call.operation()).prepare(call, keys.attemptsOf(call.order()));
+            if (call.operation().effect().isPresent()) {
+                actionOf(call.operation()).standingAtProvider(call).forEach(found -> keys.putBack(found, call));
+            }
         } catch (ProviderFailure failure) {
             return free(open.get(), failure);
         }

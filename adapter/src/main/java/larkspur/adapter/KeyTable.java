@@ -7,11 +7,14 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import tools.jackson.core.type.TypeReference;
 import tools.jackson.databind.json.JsonMapper;
 
 /** Each key's state. Every change is a compare-and-set on the row's version, and gives an empty result to the loser. */
 record KeyTable(Database database) {
+    private static final Logger LOG = LoggerFactory.getLogger(KeyTable.class);
     private static final TypeReference<Map<String, String>> FIELDS = new TypeReference<>() {};
 
     enum State {
@@ -79,6 +82,32 @@ record KeyTable(Database database) {
                 "INSERT INTO keys (key, order_id, state) VALUES (?, ?, 'closed') ON CONFLICT DO NOTHING RETURNING *",
                 key,
                 order);
+    }
+
+    /** Stores a call that the provider has for the later one's order, if the database has lost it. */
+    void putBack(Attempt lost, Call later) {
+        String operation = lost.operation().word();
+        List<Boolean> stored = database.query(
+                """
+                WITH found AS (
+                    INSERT INTO keys (key, order_id, state, operation, plan, verdict) VALUES (?, ?, 'decided', ?, ?::jsonb, ?::jsonb)
+                    ON CONFLICT (key) DO UPDATE SET version = DEFAULT, state = 'decided', operation = excluded.operation,
+                        plan = excluded.plan, verdict = excluded.verdict WHERE keys.plan IS NULL
+                    RETURNING order_id, key, operation)
+                INSERT INTO calls (order_id, key, operation, customer) SELECT *, ? FROM found RETURNING id""",
+                _ -> true,
+                lost.key(),
+                later.order(),
+                operation,
+                JsonMapper.shared().writeValueAsString(lost.plan().orElseThrow().fields()),
+                JsonMapper.shared()
+                        .writeValueAsString(lost.verdict().orElseThrow().fields()),
+                later.text("customer"));
+        if (!stored.isEmpty()) {
+            LOG.error(
+                    "The database had lost {}, which the provider has executed. Rebuild its other rows from the provider's records",
+                    lost.key());
+        }
     }
 
     Optional<Row> move(Row row, State next) {

@@ -95,6 +95,34 @@ class LastGuardTest {
                 .isEqualTo("authorized");
     }
 
+    @Test
+    void aHoldThatTheDatabaseHasLostIsFoundAtStripeBeforeItsOrderGetsAnother() {
+        adapter.post("authorize", "hold", CARD);
+        loseRows();
+        assertThat(adapter.closeKey("hold")).isEqualTo("closed");
+
+        assertDuplicate(adapter.post("authorize", "second", CARD));
+        assertThat(adapter.closeKey("hold")).isEqualTo("authorized");
+        assertThat(stripe.account.of(ORDER)).isEqualTo(HELD);
+    }
+
+    @Test
+    void aChargeThatTheDatabaseHasLostIsNotMadeAgainByAReplay() {
+        adapter.post("authorize", "hold", CARD);
+        adapter.post("capture", "capture1", "'of':'hold'," + TOTAL);
+        loseRows();
+        adapter.post("void", "void", "'of':'hold'");
+
+        assertDuplicate(adapter.post("authorize", "second", CARD));
+        assertThat(adapter.post("capture", "capture2", "'of':'hold'," + TOTAL).summary())
+                .isEqualTo("captured");
+        assertThat(stripe.account.of(ORDER)).isEqualTo(new Money(0, 1000, 0));
+    }
+
+    private void loseRows() {
+        adapter.database.query("TRUNCATE calls, keys", _ -> true);
+    }
+
     private TestAdapter newAdapter() {
         return new TestAdapter(plans -> new StripeBackend(stripe.url(), FakeStripe.KEY, plans), databaseUrl);
     }

@@ -68,6 +68,16 @@ public final class Postgres implements AutoCloseable {
         return urlOf(name);
     }
 
+    /** Returns the dump, and keeps it for {@link #restore}. */
+    public String dump(String url) throws IOException {
+        run("pg_dump", "--clean", "--file=dump", url.substring("jdbc:".length()));
+        return Files.readString(dir.resolve("dump"));
+    }
+
+    public void restore(String url) throws IOException {
+        run("psql", "--single-transaction", "--set=ON_ERROR_STOP=1", "--file=dump", url.substring("jdbc:".length()));
+    }
+
     String urlOf(String database) {
         return "jdbc:postgresql://%s/%s?user=test".formatted(address(), database);
     }

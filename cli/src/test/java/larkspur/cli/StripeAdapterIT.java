@@ -2,6 +2,7 @@ package larkspur.cli;
 
 import static larkspur.adapter.FakeAccount.GOOD_CARD;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import java.io.IOException;
 import java.nio.file.Path;
@@ -130,6 +131,34 @@ class StripeAdapterIT {
                     .isFalse();
             shop.awaitField(held, "hold", "none");
             refund(charged);
+            requireExpectedMoney();
+        } finally {
+            Optional.ofNullable(adapter).ifPresent(Process::destroyForcibly);
+        }
+    }
+
+    @Test
+    void anAdapterThatIsRestoredWithItsFencesDropsThemThoughAllNodesHaveRestarted() throws Exception {
+        try (var postgres = new Postgres();
+                var started = TestCluster.up(dir.resolve("cluster"), "--shards=1", "--warm-up=0s")) {
+            cluster = started;
+            shop = cluster.storefront(0);
+            String database = postgres.createDatabase();
+            foundAgainOnTheAdapter(database);
+            await().atMost(Run.PATIENCE).until(() -> postgres.dump(database).contains("/payment-r0"));
+            charge("lost");
+            postgres.restore(database);
+            stopNodes();
+            startNodes();
+
+            JsonNode later = place("later", GOOD_CARD, CHARGED);
+
+            await().atMost(Run.PATIENCE)
+                    .untilAsserted(() ->
+                            assertThat(dir.resolve("adapter.log")).content().contains("drops its fences"));
+            assertThat(stripe.account.of(later.path("id").asString())).isEqualTo(NONE);
+            cluster.run("recover").succeeded();
+            shop.awaitField(later, "charge", "charged");
             requireExpectedMoney();
         } finally {
             Optional.ofNullable(adapter).ifPresent(Process::destroyForcibly);

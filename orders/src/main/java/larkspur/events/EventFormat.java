@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import larkspur.events.OrderEvent.CheckWanted;
+import larkspur.events.OrderEvent.DuplicateBlocked;
 import larkspur.events.OrderEvent.FollowUpParked;
 import larkspur.events.OrderEvent.HoldReleased;
 import larkspur.events.OrderEvent.HoldRenewed;
@@ -149,6 +150,8 @@ final class EventFormat {
 
             case FollowUpParked(Step step, Reason reason, String error) ->
                 out.getFollowUpParkedBuilder().setStep(step).setReason(reason).setError(error);
+            case DuplicateBlocked(String of, boolean ofThisTimeline) ->
+                out.getDuplicateBlockedBuilder().setOf(of).setOfThisTimeline(ofThisTimeline);
             case Noted(Decision decision) -> out.getNotedBuilder().setDecision(decision.word());
             case OutageTicked(Step step, OutageClock clock) ->
                 out.getOutageTickedBuilder().setStep(step).setClock(clock);
@@ -266,6 +269,10 @@ final class EventFormat {
             case STEP_PARKED ->
                 new StepParked(parked.getStep(), parked.getReason(), parked.getError(), parked.getClean());
             case FOLLOW_UP_PARKED -> new FollowUpParked(parked.getStep(), parked.getReason(), parked.getError());
+            case DUPLICATE_BLOCKED ->
+                new DuplicateBlocked(
+                        in.getDuplicateBlocked().getOf(),
+                        in.getDuplicateBlocked().getOfThisTimeline());
             case NOTED -> new Noted(decision(in.getNoted().getDecision()));
             case OUTAGE_TICKED ->
                 new OutageTicked(

@@ -7,6 +7,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 import larkspur.events.OrderEvent.CheckWanted;
+import larkspur.events.OrderEvent.DuplicateBlocked;
 import larkspur.events.OrderEvent.FollowUpParked;
 import larkspur.events.OrderEvent.HoldReleased;
 import larkspur.events.OrderEvent.HoldRenewed;
@@ -70,6 +71,7 @@ public final class Events {
             Map.entry(NoteWanted.class, KindCase.NOTE_WANTED),
             Map.entry(CheckWanted.class, KindCase.CHECK_WANTED),
             Map.entry(StockChecked.class, KindCase.STOCK_CHECKED),
+            Map.entry(DuplicateBlocked.class, KindCase.DUPLICATE_BLOCKED),
             Map.entry(Noted.class, KindCase.NOTED),
             Map.entry(OutageTicked.class, KindCase.OUTAGE_TICKED));
 

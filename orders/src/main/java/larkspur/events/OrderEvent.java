@@ -165,6 +165,9 @@ public sealed interface OrderEvent extends Message.Payload {
     /** A capture, an undo or the event that asks for one needs an operator. */
     record FollowUpParked(Step step, Reason reason, String error) implements OrderEvent {}
 
+    /** A provider has blocked the forward call. See {@link larkspur.spi.Caller#onDuplicate}. */
+    record DuplicateBlocked(String of, boolean ofThisTimeline) implements OrderEvent {}
+
     /** A provider has a note of the decision. */
     record Noted(Decision decision) implements OrderEvent {}
 

@@ -19,6 +19,7 @@ import larkspur.events.Events;
 import larkspur.events.Holds;
 import larkspur.events.Operation;
 import larkspur.events.OrderEvent;
+import larkspur.events.OrderEvent.DuplicateBlocked;
 import larkspur.events.OrderEvent.FollowUpParked;
 import larkspur.events.OrderEvent.Noted;
 import larkspur.events.OrderEvent.OrderRecovered;
@@ -31,6 +32,7 @@ import larkspur.events.OrderWork;
 import larkspur.events.Reactions;
 import larkspur.events.Steps;
 import larkspur.events.v1.Reason;
+import larkspur.platform.Releases;
 import larkspur.spi.Call;
 import larkspur.spi.Caller;
 import larkspur.spi.Half;
@@ -101,6 +103,7 @@ public final class StepService implements Caller {
         List<Class<? extends OrderEvent>> events = new ArrayList<>(rules.publishes());
         events.addAll(List.of(
                 StepDelayed.class, StepParked.class, FollowUpParked.class, OutageTicked.class, OrderRecovered.class));
+        events.add(DuplicateBlocked.class);
         return Events.typesOf(events);
     }
 
@@ -196,6 +199,13 @@ public final class StepService implements Caller {
     public void onInvalid(Transaction tx, Subject subject, Call call, String error) {
         // A follow-up that is invalid will never execute, whatever became of an earlier request under its key.
         parkForOperator(tx, subject, call.operation() == forwardOperation() ? call : call.withDoubt(false), error);
+    }
+
+    @Override
+    public void onDuplicate(Transaction tx, Subject subject, Call call, String of, boolean ofThisTimeline) {
+        if (tx.clusterVersion() >= Releases.VERSION_5) {
+            new OrderWork(tx, subject, call.replay()).publish(new DuplicateBlocked(of, ofThisTimeline));
+        }
     }
 
     @Override

@@ -28,6 +28,7 @@ import larkspur.intake.v1.Reply;
 import larkspur.intake.v1.Request;
 import larkspur.intake.v1.Restore;
 import larkspur.intake.v1.Shelve;
+import larkspur.platform.Releases;
 import larkspur.spi.Bytes;
 import larkspur.spi.Cell;
 import larkspur.spi.Message;
@@ -157,7 +158,28 @@ class ClientKeysTest {
     }
 
     @Test
-    @ExpectedToFail(value = "Its first bytes are read as a time", withExceptions = KnownFailure.class)
+    @ExpectedToFail(value = "The shard has no record of its earlier keys' times", withExceptions = KnownFailure.class)
+    void aShardWithOrdersOfAnEarlierVersionTakesAHashThatLooksLikeAnOldDatedKey() {
+        bench.clusterVersion = Releases.VERSION_5 - 1;
+        Order old = finish("dropped");
+        bench.clusterVersion = Releases.VERSION_5;
+        archive(old);
+        passDays(3);
+
+        Reply reply = bench.place("ada", "01393d2d-1bdf-7baf-b4c3-56af7cf303ac", "tok");
+
+        KnownFailure.of(() -> assertThat(reply.getRefusal()).isNotEqualTo(Refusal.KEY_EXPIRED));
+    }
+
+    @Test
+    void aKeyFromAClockThatWasNeverSetMakesNoSecondOrderOnceItIsForgotten() {
+        archive(finish(datedKey(60_000, 1)));
+        passDays(3);
+
+        assertThat(bench.place("ada", datedKey(60_000, 1), "tok").getRefusal()).isEqualTo(Refusal.KEY_EXPIRED);
+    }
+
+    @Test
     void aNewKeyIsTakenThoughItIsAHashThatLooksLikeAnOldDatedKey() {
         archive(finish("dropped"));
         passDays(3);
@@ -165,7 +187,7 @@ class ClientKeysTest {
         // The first half of the SHA-256 of "basket-21473".
         Reply reply = bench.place("ada", "01393d2d-1bdf-7baf-b4c3-56af7cf303ac", "tok");
 
-        KnownFailure.of(() -> assertThat(reply.getRefusal()).isNotEqualTo(Refusal.KEY_EXPIRED));
+        assertThat(reply.getRefusal()).isNotEqualTo(Refusal.KEY_EXPIRED);
         assertThat(reply.hasOrder()).isTrue();
     }
 

@@ -449,6 +449,11 @@ public final class RulesBench {
         }
 
         @Override
+        public void closeShard(String reason) {
+            throw new AssertionError("the shard closes, since " + reason);
+        }
+
+        @Override
         public int starts() {
             return starts;
         }

@@ -178,6 +178,9 @@ public final class HttpProvider implements Provider {
             lastOrigin = origin;
             lastHeaders = callers.computeIfAbsent(origin.caller(), caller -> JSON.with("caller", caller))
                     .with("position", origin.position());
+            if (!origin.answered().isEmpty()) {
+                lastHeaders = lastHeaders.with("answered", origin.answered());
+            }
         }
         return lastHeaders;
     }

@@ -17,8 +17,10 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import larkspur.engine.calls.Provider;
 import larkspur.engine.calls.Provider.Answer;
+import larkspur.engine.fence.Origin;
 import larkspur.events.JsonScanner;
 import larkspur.events.Operation;
+import larkspur.events.OrderRef;
 import larkspur.providers.AnswerReader.BadField;
 import larkspur.spi.v1.Verdict;
 import org.jspecify.annotations.Nullable;
@@ -95,9 +97,29 @@ final class Verdicts {
                 json,
                 in -> verdict(in).<Answer>map(Provider.Decided::new).orElseGet(Provider.Blocked::new),
                 Provider.InDoubt::new);
+        if (answer instanceof Provider.Blocked) {
+            return reader.read(json, Verdicts::duplicate, _ -> Optional.<Answer>empty())
+                    .orElse(answer);
+        }
         return answer instanceof Provider.Decided(Verdict verdict) && lacksExpiry(verdict)
                 ? new Provider.InDoubt(reader.warnOnce(NO_EXPIRY))
                 : answer;
+    }
+
+    private static Optional<Answer> duplicate(JsonScanner in) {
+        Map<String, String> other = new HashMap<>();
+        AnswerReader.fields(in, name -> {
+            boolean known = name.equals("duplicate_of");
+            if (known && !AnswerReader.skipsNull(in)) {
+                AnswerReader.requireType(in, name, '{');
+                other.putAll(AnswerReader.texts(in, Set.of("order", "caller", "position")));
+            }
+            return known;
+        });
+        return Optional.ofNullable(other.get("order"))
+                .filter(order -> OrderRef.bucketOf(order).isPresent())
+                .map(order -> new Provider.Duplicate(
+                        order, new Origin(other.getOrDefault("caller", ""), other.getOrDefault("position", ""))));
     }
 
     Answer list(byte[] json) {

@@ -18,6 +18,7 @@ const REASONS = {
   payment_declined: "Your card was declined.",
   out_of_stock: "Sorry, something in your order is sold out.",
   undeliverable: "Sorry, we can't deliver to this address.",
+  duplicate: "You had already placed this order, so we cancelled the repeat.",
 };
 
 // Any other code stays unexplained, since some tell of suspected fraud.
@@ -83,7 +84,7 @@ export function standing(order) {
     case "rejected":
       return { tone: "bad", badge: "Not completed", headline: reason ?? "We couldn't complete your order." };
     case "cancelled":
-      return { tone: "plain", badge: "Cancelled", headline: "Your order is cancelled." };
+      return { tone: "plain", badge: "Cancelled", headline: reason ?? "Your order is cancelled." };
     case "stuck":
       return { tone: "warn", badge: "Paused", headline: "We've paused your order." };
     default:

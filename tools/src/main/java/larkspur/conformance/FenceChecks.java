@@ -146,4 +146,23 @@ final class FenceChecks {
                 highest,
                 listed);
     }
+
+    static void lostRows(Caller caller) {
+        String kept = caller.nextPosition();
+        caller.send(caller.calls.note("cancelled"), kept);
+        Reply sound = sendAfter(caller, kept);
+        require(sound.hasVerdict(), "a call whose Answered names a stored position got %s", sound);
+        Reply reply = sendAfter(caller, caller.nextPosition());
+        require(
+                reply.isFencedBy(""),
+                "a call whose Answered names no stored position needs 412 and no fence, but got %s",
+                reply);
+        Reply later = caller.send(caller.calls.note("cancelled"));
+        require(later.isFencedBy(""), "that caller's fence must stay dropped, but its next call got %s", later);
+    }
+
+    private static Reply sendAfter(Caller caller, String answered) {
+        return caller.adapter.send(
+                caller.request(caller.calls.note("cancelled"), caller.nextPosition(), "answered", answered));
+    }
 }

@@ -32,6 +32,7 @@ enum Rule {
     OLD_CALLERS("A request without its caller's fence is refused and changes nothing", FenceChecks::oldCallers),
     RACING_CALLS("Of a fence and a call that race, only one passes", FenceChecks::racingCalls),
     RACING_FENCES("Of fences that race, only one is installed", FenceChecks::racingFences),
+    LOST_ROWS("An adapter that has lost an answered call drops the fence", FenceChecks::lostRows),
     ROWS("The list of calls has every request that passed the fence", ListChecks::rows),
     PAGES("A long list comes in pages that leave nothing out", ListChecks::pages);
 
@@ -54,9 +55,11 @@ enum Rule {
 
     /** What an adapter risks without this rule, if it is one that release 0.4.0 did not have. Such an adapter still works. */
     Optional<String> riskIfLacking() {
-        return this == DUPLICATES
-                ? Optional.of("A key that the nodes have forgotten can be charged or shipped twice.")
-                : Optional.empty();
+        return switch (this) {
+            case DUPLICATES -> Optional.of("A key that the nodes have forgotten can be charged or shipped twice.");
+            case LOST_ROWS -> Optional.of("Calls can be made twice if its database is restored with its fences.");
+            default -> Optional.empty();
+        };
     }
 
     /** Runs the check and takes its effects back. Returns what went wrong in either. */

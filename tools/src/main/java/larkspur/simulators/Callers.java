@@ -17,7 +17,11 @@ final class Callers {
      *
      * @param deletedUpTo the highest position whose calls can no longer be listed
      */
-    record Row(String caller, String fence, String highest, String deletedUpTo) {}
+    record Row(String caller, String fence, String highest, String deletedUpTo) {
+        Row withoutFence() {
+            return new Row(caller, "", highest, deletedUpTo);
+        }
+    }
 
     private final Books books;
     private final Map<String, Row> rows = new HashMap<>();
@@ -57,6 +61,11 @@ final class Callers {
         if (row.fence.isEmpty() || !stamp.hasFence(row.fence)) {
             return Result.FENCED;
         }
+        if (stamp.answered() != null && stamp.answered().compareTo(row.highest) > 0) {
+            // Its folder is an old copy, unless check-provider only pretends that.
+            changeAll(each -> isOfCheck(row.caller) && !each.equals(row) ? each : each.withoutFence());
+            return Result.FENCED;
+        }
         if (stamp.position().compareTo(row.highest) > 0) {
             rows.put(row.caller, new Row(row.caller, row.fence, stamp.position(), row.deletedUpTo));
             unstored.add(row.caller);
@@ -87,7 +96,7 @@ final class Callers {
 
     /** As when an adapter's database has been restored. */
     void loseFences() {
-        changeAll(row -> new Row(row.caller, "", row.highest, row.deletedUpTo));
+        changeAll(Row::withoutFence);
     }
 
     /** As when an adapter has deleted its old rows, and kept each caller's highest position. */
@@ -96,7 +105,11 @@ final class Callers {
     }
 
     private boolean hasFencedCluster() {
-        return rows.keySet().stream().anyMatch(caller -> !caller.startsWith("check-provider/"));
+        return rows.keySet().stream().anyMatch(caller -> !isOfCheck(caller));
+    }
+
+    private static boolean isOfCheck(String caller) {
+        return caller.startsWith("check-provider/");
     }
 
     private void changeAll(UnaryOperator<Row> change) {

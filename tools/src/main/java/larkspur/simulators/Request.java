@@ -47,7 +47,10 @@ record Request(
         String position = http.headers().get("position");
         if (needsFence(operation, contents) && (caller != null || position != null)) {
             if (Stamp.isWellFormed(caller) && Stamp.isWellFormed(position)) {
-                stamp = new Stamp(requireNonNull(caller), requireNonNull(position));
+                stamp = new Stamp(
+                        requireNonNull(caller),
+                        requireNonNull(position),
+                        http.headers().get("answered"));
             } else {
                 lacking = "both a Caller and a Position, each of " + Stamp.FORM;
             }

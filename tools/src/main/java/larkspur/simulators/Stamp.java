@@ -2,8 +2,8 @@ package larkspur.simulators;
 
 import org.jspecify.annotations.Nullable;
 
-/** The {@code Caller} and {@code Position} of a call. A simulator only compares them as text. */
-record Stamp(String caller, String position) {
+/** The {@code Caller}, {@code Position} and {@code Answered} of a call. A simulator only compares them as text. */
+record Stamp(String caller, String position, @Nullable String answered) {
     static final String FORM = "1 to 255 printable ASCII characters without spaces";
     private static final int LONGEST = 255;
 

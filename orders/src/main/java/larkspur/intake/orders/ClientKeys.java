@@ -64,6 +64,7 @@ public final class ClientKeys {
 
     /** Gives a key back to the order that a restore had lost, whichever order has it now. */
     static void takeBack(Transaction tx, OrderRef order, ByteString digest) {
+        DatedKeys.noteTakenBack(tx, order.stamp());
         Tables.CLIENT_KEYS.put(
                 tx,
                 nameOf(order.key(), digest),

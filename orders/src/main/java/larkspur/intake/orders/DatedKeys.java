@@ -1,7 +1,13 @@
 package larkspur.intake.orders;
 
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UInt64Value;
 import java.time.Duration;
 import java.util.regex.Pattern;
+import larkspur.intake.backlog.Backlogs;
+import larkspur.intake.tables.Tables;
+import larkspur.platform.Releases;
+import larkspur.spi.Bytes;
 import larkspur.spi.Transaction;
 
 /** Idempotency keys that hold the time of their making, as a UUIDv7 does. That time tells a forgotten key from a new one. */
@@ -10,6 +16,9 @@ final class DatedKeys {
             Pattern.compile("\\p{XDigit}{8}-\\p{XDigit}{4}-7\\p{XDigit}{3}-[89abAB]\\p{XDigit}{3}-\\p{XDigit}{12}");
     /** How far the clock that dated a key may have been ahead of the leader's that accepted it. */
     private static final Duration CLOCK_LEAD = Duration.ofHours(1);
+
+    /** Nearly all hashes that look dated lie beyond this, and would each take a row. */
+    private static final Duration FURTHEST_NOTED = Duration.ofDays(366);
 
     private DatedKeys() {}
 
@@ -24,7 +33,41 @@ final class DatedKeys {
         }
         long newestMillis = Math.min(
                 Stamps.millis(droppedStamp) + CLOCK_LEAD.toMillis(), tx.wallMillis() - KeyEpochs.droppedAgeMillis(tx));
-        return isDated(key) && millisOf(key) <= newestMillis;
+        return isDated(key)
+                && millisOf(key) <= newestMillis
+                && (!notesHours(tx) || Tables.KEY_HOURS.get(tx, hourOf(millisOf(key))) != null);
+    }
+
+    /** A hash can look like a dated key, and only the hours of the keys that were accepted show that it is none of them. */
+    static void noteAccepted(Transaction tx, String key) {
+        if (Backlogs.lastStamp(tx) == 0 && tx.clusterVersion() >= Releases.VERSION_5) {
+            Tables.KEY_EPOCH.set(
+                    tx, Tables.KEY_EPOCH.get(tx).toBuilder().setNotesHours(true).build());
+        }
+        if (isDated(key) && millisOf(key) - tx.wallMillis() < FURTHEST_NOTED.toMillis()) {
+            noteHour(tx, millisOf(key));
+        }
+    }
+
+    /** Only the digest of a lost order's key is known, so it may be dated in any hour of the day before that order. */
+    static void noteTakenBack(Transaction tx, long stamp) {
+        for (long hours = -24; hours <= CLOCK_LEAD.toHours(); hours++) {
+            noteHour(tx, Stamps.millis(stamp) + Duration.ofHours(hours).toMillis());
+        }
+    }
+
+    private static void noteHour(Transaction tx, long millis) {
+        if (notesHours(tx) && Tables.KEY_HOURS.get(tx, hourOf(millis)) == null) {
+            Tables.KEY_HOURS.put(tx, hourOf(millis), UInt64Value.getDefaultInstance());
+        }
+    }
+
+    private static boolean notesHours(Transaction tx) {
+        return Tables.KEY_EPOCH.get(tx).getNotesHours();
+    }
+
+    private static ByteString hourOf(long millis) {
+        return Bytes.of(Duration.ofMillis(millis).toHours());
     }
 
     /** How far the key is dated ahead of this leader's clock, up to the allowed lead. */

@@ -90,6 +90,7 @@ public final class KeyEpochs {
                             .setNumber(epoch.getNumber() + 1)
                             .setBeganElapsedMillis(tx.elapsedMillis())
                             .setDroppedStamp(Math.max(droppedStamp(tx), epoch.getDroppingStamp()))
+                            .setNotesHours(epoch.getNotesHours())
                             .setDroppedAgeMillis(window.toMillis())
                             .build());
         }

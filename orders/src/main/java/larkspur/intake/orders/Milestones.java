@@ -106,7 +106,7 @@ final class Milestones {
                 event(Kind.ORDER_REJECTED).setStep(step).setReason(order.reason).setDeclineCode(order.declineCode);
             case STUCK -> event(Kind.ORDER_STUCK).setStep(step).setReason(order.reason);
             case REPLAYING -> event(Kind.ORDER_REPLAYED).setStep(step);
-            case CANCELLED -> event(Kind.ORDER_CANCELLED).setStep(step);
+            case CANCELLED -> event(Kind.ORDER_CANCELLED).setStep(step).setReason(order.reason);
             case PENDING, UNRECOGNIZED -> throw new IllegalStateException("no order becomes " + order.status);
         };
     }

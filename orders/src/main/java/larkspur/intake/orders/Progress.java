@@ -10,6 +10,7 @@ import larkspur.events.Decision;
 import larkspur.events.Events;
 import larkspur.events.Holds;
 import larkspur.events.OrderEvent;
+import larkspur.events.OrderEvent.DuplicateBlocked;
 import larkspur.events.OrderEvent.FollowUpParked;
 import larkspur.events.OrderEvent.HoldReleased;
 import larkspur.events.OrderEvent.HoldRenewed;
@@ -80,6 +81,7 @@ public final class Progress {
         on(RefundAnswered.class, Refunds::answered);
         on(ShipmentNoted.class, Shipments::noted);
         on(Noted.class, (order, noted) -> Wishes.noted(order, noted.decision()));
+        on(DuplicateBlocked.class, Duplicates::blocked);
         on(PaymentDeclined.class, Rejections::declined);
         on(OutOfStock.class, (order, _) -> {
             checks.noteOutOfStock(order);

@@ -80,6 +80,7 @@ public final class Storefront {
             return stale.get();
         }
         boolean fed = turnFeed(tx);
+        DatedKeys.noteAccepted(tx, request.getIdempotencyKey());
         long stamp = Stamps.next(Backlogs.lastStamp(tx), tx.wallMillis(), tx.random());
         Backlogs.countAccepted(tx, stamp);
         OrderRef ref = OrderRef.of(request.getCustomer(), stamp);

@@ -2,6 +2,7 @@ package larkspur.intake.orders;
 
 import java.util.List;
 import larkspur.events.Decision;
+import larkspur.events.v1.Reason;
 import larkspur.events.v1.Step;
 import larkspur.intake.v1.OrderRow;
 import larkspur.spi.UnreadableException;
@@ -11,12 +12,18 @@ import org.jspecify.annotations.Nullable;
  * A decision that has been committed, and that waits for a provider's note. See {@link Wishes}.
  *
  * @param steps of a dismissal: those whose dead letters the operator has seen
+ * @param reason of a cancellation that nobody asked for
  */
-record Wish(Decision decision, List<Step> steps) {
+record Wish(Decision decision, List<Step> steps, Reason reason) {
+    Wish(Decision decision, List<Step> steps) {
+        this(decision, steps, Reason.NO_REASON);
+    }
+
     OrderRow.Wish stored() {
         return OrderRow.Wish.newBuilder()
                 .setDecision(decision.word())
                 .addAllSteps(steps)
+                .setReason(reason)
                 .build();
     }
 
@@ -28,6 +35,7 @@ record Wish(Decision decision, List<Step> steps) {
                 Decision.of(stored.getDecision())
                         .orElseThrow(() -> new UnreadableException(
                                 "a wish that this version doesn't know: " + stored.getDecision())),
-                List.copyOf(stored.getStepsList()));
+                List.copyOf(stored.getStepsList()),
+                stored.getReason());
     }
 }

@@ -37,8 +37,12 @@ public final class Wishes {
                         .map(Letter::getStep)
                         .toList()
                 : List.of();
+        make(order, new Wish(decision, steps));
+    }
+
+    static void make(StoredOrder order, Wish wish) {
         order.changeVisibly(state -> {
-            state.trouble = state.trouble.withWish(new Wish(decision, steps));
+            state.trouble = state.trouble.withWish(wish);
             state.replays = state.replays.withMayRenew(false);
         });
         ask(order);
@@ -91,7 +95,7 @@ public final class Wishes {
     static void carryOut(StoredOrder order) {
         Wish wish = wishOf(order);
         switch (wish.decision()) {
-            case CANCELLED -> cancel(order);
+            case CANCELLED -> cancel(order, wish.reason());
             case DISMISSED -> dismiss(order, wish.steps());
             case REFUND, SHIPMENT -> throw new IllegalStateException("refunds and shipments keep their own wishes");
         }
@@ -103,14 +107,14 @@ public final class Wishes {
                 || order.trouble.letters().stream().anyMatch(letter -> letter.getStep() == Step.DONE);
     }
 
-    private static void cancel(StoredOrder order) {
+    private static void cancel(StoredOrder order, Reason reason) {
         boolean moving = order.state().isMoving();
         order.change(state -> {
             state.trouble = state.trouble.withoutWish();
             DeadLetters.removeAll(order, state);
             History.add(state, state.step, Outcome.CANCELLED, order.age());
             state.status = Status.CANCELLED;
-            state.reason = Reason.NO_REASON;
+            state.reason = reason;
         });
         undoEveryStep(order, moving);
     }

@@ -53,6 +53,10 @@ public final class Tables {
 
     public static final Cell<KeyEpoch> KEY_EPOCH = new Cell<>('e', KeyEpoch.getDefaultInstance());
 
+    /** Has an empty row for each hour that an accepted key was dated in. */
+    public static final Table<UInt64Value> KEY_HOURS =
+            new Table<>('e', UInt64Value.getDefaultInstance()).inSection('h');
+
     /** Expiring keys whose orders may still be on the nodes, by bucket and stamp. */
     public static final Table<SoughtKey> SOUGHT_KEYS = new Table<>('v', SoughtKey.getDefaultInstance());
 

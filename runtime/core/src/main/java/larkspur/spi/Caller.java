@@ -39,6 +39,14 @@ public interface Caller extends Service {
     /** The provider's last word on the call's key is a verdict that the operation can't have, or can't be had. The call stays in doubt. */
     void onUnusable(Transaction tx, Subject subject, Call call, String error);
 
+    /**
+     * The provider has blocked the call, since an effect stands that it would repeat. The call then backs off, and is tried again.
+     *
+     * @param of the provider's name for the subject that has this effect, which may be this one
+     * @param ofThisTimeline whether this shard or an ancestor asked for that effect, and has not been recovered since
+     */
+    default void onDuplicate(Transaction tx, Subject subject, Call call, String of, boolean ofThisTimeline) {}
+
     /** Whether the call backs off and is tried again, instead of ending in {@link #onInvalid} or {@link #onUnusable}. */
     default boolean insistsOn(Call call) {
         return false;

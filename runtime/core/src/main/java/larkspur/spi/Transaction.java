@@ -43,6 +43,9 @@ public interface Transaction extends Rows {
     /** Says that the subject's forward call {@linkplain Caller#hasWithdrawn has been withdrawn}, so that it need not wait for its turn. */
     void withdrawCall(Subject subject);
 
+    /** Closes the shard until it is recovered, since its data has turned out to lack part of its history. */
+    void closeShard(String reason);
+
     /** 1 in a new store, and one more after each cold start or recovery. Numbers that were handed out before one may have been forgotten. */
     int starts();
 

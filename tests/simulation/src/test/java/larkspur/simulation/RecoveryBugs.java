@@ -136,7 +136,7 @@ enum RecoveryBugs implements Plant {
                 callback);
     }
 
-    private static HttpClient changingAnswers(HttpClient client, String pattern, String replacement) {
+    static HttpClient changingAnswers(HttpClient client, String pattern, String replacement) {
         return (request, timeout, callback) -> client.send(
                 request,
                 timeout,

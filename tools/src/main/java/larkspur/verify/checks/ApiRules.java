@@ -115,6 +115,9 @@ final class ApiRules {
         if (sighting.is("stuck") && sighting.order().getReason().equals("delayed")) {
             return false;
         }
+        if (sighting.order().getReason().equals("duplicate")) {
+            return sighting.is("cancelled");
+        }
         if (sighting.blamesExpiredHold()) {
             return sighting.is("stuck") && sighting.isPast(Step.PAYMENT);
         }

@@ -1,6 +1,7 @@
 package larkspur.engine.calls;
 
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
 import larkspur.engine.calls.Provider.Answer;
@@ -189,7 +190,7 @@ final class CallAttempt implements Runnable, Consumer<Answer> {
         }
         stage = Stage.SENT;
         permit.sent();
-        origin = region().origin();
+        origin = context.answered().addTo(region().origin());
         return origin;
     }
 
@@ -247,6 +248,7 @@ final class CallAttempt implements Runnable, Consumer<Answer> {
     private void end(Answer answer, boolean lookedUp) {
         context.handover().answered(task.number, answer);
         if (answer instanceof Provider.Decided(Verdict verdict) && !lookedUp) {
+            context.answered().note(Objects.requireNonNull(origin));
             context.lateCalls().forget(task);
             finish(Result.ANSWERED, new Outcome.Decided(verdict, false));
             return;
@@ -271,7 +273,7 @@ final class CallAttempt implements Runnable, Consumer<Answer> {
     /** Whether the answer shows what became of the key. A look-up that fails shows nothing. */
     private static boolean settles(Answer answer, boolean lookedUp) {
         return switch (answer) {
-            case Provider.Decided _, Provider.Blocked _ -> true;
+            case Provider.Decided _, Provider.Blocked _, Provider.Duplicate _ -> true;
             case Provider.Refused _ -> !lookedUp;
             case Provider.Throttled(boolean inDoubt) -> !lookedUp && !inDoubt;
             case Provider.Invalid(String _, boolean inDoubt) -> !lookedUp && !inDoubt;
@@ -285,6 +287,13 @@ final class CallAttempt implements Runnable, Consumer<Answer> {
             case Provider.Decided(Verdict verdict) -> new Outcome.Decided(verdict, lookedUp);
             case Provider.Invalid(String error, boolean _) -> new Outcome.Invalid(error);
             case Provider.Blocked _ -> afterBlock(lookedUp);
+            case Provider.Duplicate(String of, Origin other) -> {
+                task.call = task.call.withNextKey();
+                yield new Outcome.Duplicate(
+                        of,
+                        other.caller().startsWith(store.fence().names().familyPrefix())
+                                && other.sharesTimelineWith(region().origin().position()));
+            }
             case Provider.Throttled _ -> new Outcome.Throttled();
             case Provider.Refused(String error) -> new Outcome.Failed(error, false);
             case Provider.InDoubt(String error) -> new Outcome.Failed(error, false);

@@ -7,6 +7,7 @@ record CallContext(
         ServiceStore store,
         Provider provider,
         CallFences fences,
+        AnsweredPositions answered,
         InheritedVerdicts inherited,
         VerdictHandover handover,
         LateCalls lateCalls,

@@ -51,6 +51,10 @@ final class CallOutcomes {
                         ? fail(task, "not sent again, since a cancellation waits for a provider's note", tookMillis)
                         : RetryPolicy.postponed(historyOf(task));
             case Outcome.Expired _ -> expire(task) ? null : RetryPolicy.postponed(historyOf(task));
+            case Outcome.Duplicate(String of, boolean ofThisTimeline) -> {
+                store.attempt(tx -> caller.onDuplicate(tx, task.subject, task.call, of, ofThisTimeline));
+                yield fail(task, "the provider blocked it, since it would duplicate a call of " + of, tookMillis);
+            }
             case Outcome.Interrupted _ -> new RetryPolicy.Requeue();
             case Outcome.KeyClosed _ -> RetryPolicy.afterClosing(historyOf(task));
             case Outcome.Throttled _ ->

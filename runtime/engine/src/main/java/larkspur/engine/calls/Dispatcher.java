@@ -67,6 +67,7 @@ public final class Dispatcher {
                 store,
                 binding.provider(),
                 fences,
+                new AnsweredPositions(store),
                 inherited,
                 new VerdictHandover(store.world().loop(), router, store.id()),
                 new LateCalls(store),

@@ -19,6 +19,9 @@ sealed interface Outcome {
     /** The key that was in doubt has been closed without a verdict, and the next has not been sent. */
     record KeyClosed() implements Outcome {}
 
+    /** See {@link larkspur.spi.Caller#onDuplicate}. */
+    record Duplicate(String of, boolean ofThisTimeline) implements Outcome {}
+
     record Throttled() implements Outcome {}
 
     /** A look-up was turned down, or its answer can't be read. */

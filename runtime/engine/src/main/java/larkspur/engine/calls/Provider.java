@@ -60,7 +60,7 @@ public interface Provider {
     static Gate.Result resultOf(Answer answer) {
         return switch (answer) {
             case Decided _, Listed _, Invalid _ -> Gate.Result.ANSWERED;
-            case Blocked _ -> Gate.Result.LOOKED_UP;
+            case Blocked _, Duplicate _ -> Gate.Result.LOOKED_UP;
             case Throttled _ -> Gate.Result.THROTTLED;
             case Refused _, InDoubt _, Unusable _ -> Gate.Result.FAILED;
             case Fenced _ -> Gate.Result.UNUSED;
@@ -95,6 +95,14 @@ public interface Provider {
             this(false);
         }
     }
+
+    /**
+     * The key has been blocked, since the call would repeat an effect that stands.
+     *
+     * @param of the provider's name for the subject that has this effect
+     * @param origin that of the call which made it. Its texts are empty if the provider has none
+     */
+    record Duplicate(String of, Origin origin) implements Answer {}
 
     /**
      * The provider is over its capacity.

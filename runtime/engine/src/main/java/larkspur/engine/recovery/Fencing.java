@@ -143,6 +143,13 @@ final class Fencing {
                         .toList());
     }
 
+    /** Adapters that were written for release 0.4.0 name no caller once their fences have been emptied. */
+    private boolean mayHideASplit(List<Survey> surveys) {
+        return groups.stream().anyMatch(RecoveryReply::getRestored)
+                && knownCallers().anyMatch(caller -> upToOf(caller).isPresent())
+                && surveys.stream().allMatch(survey -> survey.names().isEmpty());
+    }
+
     private boolean isRestoredAcrossAMove(List<Survey> surveys) {
         return groups.stream().anyMatch(RecoveryReply::getRestored) && hasMoved(surveys);
     }
@@ -230,6 +237,11 @@ final class Fencing {
                     Phase.NEEDS_FORGET_LOST_ORDERS,
                     "since its data was written it has called a region that payment-url and warehouse-url don't lead to, or that has lost its fences."
                             + " Orders that only that region knows would be charged again. List every region that the cluster has had since");
+        } else if (mayHideASplit(first) && !run.row().getAsked().getForgetLostOrders()) {
+            run.finish(
+                    Phase.NEEDS_FORGET_LOST_ORDERS,
+                    "no adapter names it, so none would name a shard that was split off it after the backup, whose orders would be charged again."
+                            + " Check the adapters' addresses, and that GET /v1/fences lists callers that have calls and no fence");
         } else if (isRestoredAcrossAMove(first)
                 && !isAtVersion5()
                 && !run.row().getAsked().getForgetLostOrders()) {

@@ -15,6 +15,7 @@ import larkspur.engine.v1.RecoveryReply;
 import larkspur.engine.v1.RecoveryRequest;
 import larkspur.platform.Buckets;
 import larkspur.spi.Bytes;
+import larkspur.spi.Position;
 import larkspur.spi.RecoveryRow;
 import larkspur.spi.RecoveryRules.ListedCall;
 import larkspur.spi.Transaction;
@@ -68,7 +69,7 @@ final class Listing {
 
     private void list(Fencing.Caller caller, String cursor, Runnable then) {
         String region = caller.region().name();
-        caller.region().witness().calls(caller.name(), caller.upTo(), cursor, run.whileLive(answer -> {
+        caller.region().witness().calls(caller.name(), knownUpTo(caller), cursor, run.whileLive(answer -> {
             switch (answer) {
                 case Witness.Page(List<HeardCall> calls, String next) -> {
                     run.waitFor("");
@@ -98,6 +99,11 @@ final class Listing {
                 }
             }
         }));
+    }
+
+    /** A group that was resumed from a snapshot has passed the same positions twice, and nothing tells from which of its fence's on. */
+    private Optional<Position> knownUpTo(Fencing.Caller caller) {
+        return caller.upTo().map(last -> run.row().getResumed() ? new Position(last.fence(), 0, 0) : last);
     }
 
     private boolean take(Transaction tx, List<HeardCall> page) {

@@ -205,6 +205,7 @@ public final class ShardRecovery {
             run.changeRow(row -> row.clearUnfinishedSince()
                     .clearDoubtsAll()
                     .clearRestartsStreams()
+                    .clearResumed()
                     .clearUpgrading());
             RecoveryReport report = run.row().getReport();
             LOG.info(

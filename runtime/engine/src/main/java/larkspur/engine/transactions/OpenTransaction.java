@@ -247,6 +247,11 @@ public final class OpenTransaction implements Transaction {
     }
 
     @Override
+    public void closeShard(String reason) {
+        afterWrites(() -> store.whenCommitted(() -> store.fence().close(reason)));
+    }
+
+    @Override
     public int starts() {
         return store.fence().fence().starts();
     }

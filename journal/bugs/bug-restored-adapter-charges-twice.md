@@ -1,0 +1,28 @@
+# An adapter that was restored with its fences charged twice (K2)
+
+**Found by** a model tester, by argument.
+
+**How it showed.** `last-guard/restored_adapter.py` dumps a real PostgreSQL after 80 of 200 orders, and restores it after 150. On 0.4.0, ten orders got a second hold, and five were charged twice.
+
+**Cause.** The fences were still right, so nothing stopped the calls. Look-ups closed keys that had executed, and captures found no hold.
+
+**Fix.** There are two parts.
+
+- Each request names the position of the latest call that got a verdict, in the header `Answered`. An adapter without that row drops all its fences, as the manual had asked of the operator.
+- Before each hold, Stripe's adapter lists that customer's PaymentIntents. It stores any that it had lost, and [the last guard](../last-guard.md) then blocks the call.
+  The shard closes, and `recover` adopts the hold. [Stripe's page on search](https://docs.stripe.com/search) says that lists show a write at once, and that search does not.
+
+| Option | What became of it |
+|---|---|
+| Compare `Answered` with the highest position | One call that names an older position would raise the highest, and hide the restore. The simulators do only this |
+| Keep `Answered` in each node's memory | Built first. With all nodes restarted the fences stayed, and six orders read `charge: failed`. Stripe's list still prevented every second hold. From cluster version 5 the position is stored once a second |
+| Ask Stripe when an unknown key is closed | A look-up has no payment token, and so no customer to list |
+| Ask Stripe only for an order that was told a call had no effect | Built first. A recovery sends a new key without closing the lost one, so four orders of 200 got a second hold |
+| Have the adapter compare PostgreSQL's own ids | Not tried. A disk's snapshot keeps them all, and a failover changes the timeline |
+
+**Tests.** `StripeAdapterIT.anAdapterThatIsRestoredWithItsFencesDropsThemThoughAllNodesHaveRestarted`, two cases of `LastGuardTest`, and `DuplicatesTest.anOrderAdoptsAHoldThatItsAdapterHadDenied`.
+
+**Cost.** One header and one read of an index for each call, and one small row a second for each busy step. Each order makes four requests to Stripe, where it made three.
+
+**What is left.** [No exchange](../unseen-rollbacks.md) shows a restore that lost only unanswered calls, or after a change of leader only those of the last second. An adapter that doesn't implement `standingAtProvider` repeats those.
+Stripe's reads the newest 100 intents of the token's customer, so it misses a first charge to another Stripe customer. Other lost rows must still be rebuilt by hand, or their orders can't be refunded and their keys aren't guarded.

@@ -1,0 +1,63 @@
+package larkspur.engine.calls;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.StringValue;
+import java.util.HashMap;
+import java.util.Map;
+import larkspur.engine.fence.Origin;
+import larkspur.engine.transactions.ServiceStore;
+import larkspur.platform.Releases;
+import larkspur.spi.Table;
+
+/**
+ * For each region, the position of the service's latest call to get a verdict. Later requests name it, and an adapter that has no row of it
+ * then knows that it has been restored.
+ */
+final class AnsweredPositions {
+    /** By caller. */
+    private static final Table<StringValue> STORED =
+            new Table<>('C', StringValue.getDefaultInstance()).inSection('a').lenient();
+
+    private static final long STORE_EVERY_MILLIS = 1000;
+
+    private static final class Latest {
+        String position = "";
+        long storeAtMillis;
+    }
+
+    private final ServiceStore store;
+    private final Map<String, Latest> byCaller = new HashMap<>();
+
+    AnsweredPositions(ServiceStore store) {
+        this.store = store;
+    }
+
+    /** A recovery has dealt with whatever the adapter lost before it, so a position of an earlier timeline is left out. */
+    Origin addTo(Origin origin) {
+        String answered = of(origin.caller()).position;
+        return origin.sharesTimelineWith(answered) ? new Origin(origin.caller(), origin.position(), answered) : origin;
+    }
+
+    void note(Origin answered) {
+        Latest latest = of(answered.caller());
+        latest.position = answered.position();
+        if (store.elapsedMillis() >= latest.storeAtMillis
+                && store.isCurrent()
+                && store.fence().isWorking()
+                && store.world().clusterVersion().getAsInt() >= Releases.VERSION_5) {
+            latest.storeAtMillis = store.elapsedMillis() + STORE_EVERY_MILLIS;
+            STORED.put(store.rows(), ByteString.copyFromUtf8(answered.caller()), StringValue.of(latest.position));
+        }
+    }
+
+    private Latest of(String caller) {
+        Latest latest = byCaller.get(caller);
+        if (latest == null) {
+            latest = new Latest();
+            latest.position = STORED.getOrEmpty(store.rows(), ByteString.copyFromUtf8(caller))
+                    .getValue();
+            byCaller.put(caller, latest);
+        }
+        return latest;
+    }
+}
