@@ -24,7 +24,7 @@ One thing differs from being cut off: this node still reaches the shards. With i
 So while it knows of settings that it can't save, it checks no key and answers 503. It drops other news meanwhile, since a disk can stay full for days and their senders repeat them.
 The `welcome` file only stands in for members that don't answer, so a node without room keeps the one that it has.
 
-**Test.** `NoRoomForTheMapTest`. [`no_free_byte.py`](../../experiments/finds/hung-disks/no_free_byte.py) fills a real joiner's disk, replaces a key and restarts the node. It passes, and release 0.4.0 halts in it.
+**Test.** `NoRoomForTheMapTest`. `no_free_byte.py` in [the finds](../../experiments/finds/README.md) fills a real joiner's disk, replaces a key and restarts the node. It passes, and release 0.4.0 halts in it.
 
 ## What is left
 
