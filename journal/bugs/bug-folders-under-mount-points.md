@@ -6,15 +6,16 @@
 
 **Cause.** Requests waited 3 s for the providers, and not at all for the backup's store. The nodes also never compared what their folders remembered of each other.
 
-## Fix 1: a shard denies nothing until every witness has answered
+## Fix 1: a shard answers no 404 until every witness has answered
 
 A cold start marks the group's fence row `unvouched`, so the mark outlasts its leader. It goes once every region has taken the fence, the shard's other groups have too, and the backup's store, if there is one, has shown no later history.
-Until then a 404, a list and an export become 503. Orders are accepted and are read by their ids as before, and `recover` keeps them if the shard then closes.
+Until then a 404 and an export become 503. Orders are accepted and are read by their ids as before, and `recover` keeps them if the shard then closes.
 
 | Option | Why not |
 |---|---|
 | Hold every request until the witnesses answer | A power cut during an outage of payment would stop sales |
-| Withhold only the 404 | A list without the order denies it too, and a storefront that reconciles by an export would act on that |
+| Withhold only the 404 | An export without the order denies it too, and a storefront that reconciles by one would act on that |
+| Withhold customers' lists too | I built that, and undid it. The shop's test restarts all nodes while payment is down, and its customer no longer saw any order, against the brief |
 | Stop waiting for the store after some time | A mount that is missing is the likeliest cause of both the old folders and the silent store |
 
 ## Fix 2: a majority of folders that are known to be old does not start
@@ -29,17 +30,17 @@ The accounts are votes of logs without entries, as epochs are, and the messages 
 
 **Tests.** `SilentWitnessTest`, and in `IdentityTest` `aTrioDoesNotServeFromFoldersThatLieUnderItsMountPoints` and `twoOldFolders…`. On real processes, `silent_witness.py` and `folders_of_different_starts.py` in `experiments/finds/old-folders/`.
 
-**Cost.** After most of a shard's nodes have restarted together, its lists and exports answer 503 for as long as a provider or the backup's store stays down. Each start of a replica costs four more messages and three small records.
+**Cost.** After most of a shard's nodes have restarted together, its exports and reads of unknown orders answer 503 for as long as a provider or the backup's store stays down. Each start of a replica costs four more messages and three small records.
 Copies that were taken node by node, with restarts between them, must now each be marked.
 
 ## What is left, and why
 
 **An order that no witness has.** In run A all nodes are copied at time t and lose power. In run B they go on, accept an order whose call payment never stores, with no backup or before the next segment, and are then started on the copy.
-The folders, the providers' tables and the store are equal in both, so the nodes answer alike. In A, lists must come back by themselves. So B denies the order. The only way out is a write to a witness before each 202. At payment that ends sales in its outage.
+The folders, the providers' tables and the store are equal in both, so the nodes answer alike. In A, exports must come back by themselves. So B denies the order. The only way out is a write to a witness before each 202. At payment that ends sales in its outage.
 At the store it is `--backup-wait`. A mark at the *warehouse* for each batch of orders that payment has not taken would narrow this to an outage of both, and was not built. Folders of one start, or of which only one is known to be old, give fix 2 nothing to see.
 `SilentWitnessTest.anOrderThatNoWitnessKnowsIsNotDenied` is expected to fail.
 
 **The status of an order that the copy has.** Take A as above with both providers down afterwards, and B in which the order was charged before the rollback. Again the nodes see the same. In A the brief demands that the order shows its attempts, and then `stuck` and uncharged.
-So B shows that too, until a provider answers. `anOrderOfTheCopyDoesNotGoBackWhileTheProvidersAreDown` is expected to fail. For the same reason a lost order's key gets a second 202, and recovery cancels that order.
+So B shows that too, until a provider answers. `anOrderOfTheCopyDoesNotGoBackWhileTheProvidersAreDown` is expected to fail. A must also serve lists, so B's lack the later orders (`noListLeavesOutAnOrderThatOnlyPaymentKnowsWhilePaymentIsDown`). For the same reason a lost order's key gets a second 202, and recovery cancels that order.
 
 Two more cases were only read in the code. A cluster's very first start waits for no witness, or a new cluster with payment down would list nothing. And a 404 that the archive gives is not withheld, which matters only if the store stays silent until orders from after the start are archived.

@@ -43,7 +43,7 @@ The proof above is older than fences, and its "Larkspur has none" no longer hold
 | The restored founders | What they serve |
 |---|---|
 | Were marked by `restore`, as the manual says | Nothing until `recover`, which asks for `--take-over` if the later nodes are calling |
-| Were not, and a witness has heard from the later nodes since the copy | They close when it answers, and [deny no order](bug-folders-under-mount-points.md) until then |
+| Were not, and a witness has heard from the later nodes since the copy | They close when it answers, and [answer no 404](bug-folders-under-mount-points.md) until then |
 | Were not, and no witness has | Everything. They take the fences |
 
 In the first and last row the later nodes are shut out. While they had no call to make they never noticed, and answered 404 for the other cluster's orders for good. A group now [looks at an idle fence](bug-second-copy-of-the-cluster.md) every 30 s, and closes.

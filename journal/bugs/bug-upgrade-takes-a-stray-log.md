@@ -34,4 +34,4 @@ So a start that refuses B refuses A. The two expected failures are such a B, and
 The one witness left is the operator. Demanding a word before every upgrade from 0.2.0 would make both tests pass, by refusing all sound folders too. It would tell nothing apart: the steps of that upgrade already say to mount the disks first. It was not built.
 A read of a lost id could ask the providers, but 0.2.0 told them no key, so the order could not come back with it.
 
-What has changed is that an upgrade's first start [denies no order](bug-folders-under-mount-points.md) until both providers have taken its fence. That covers old folders that are started after the true ones were upgraded.
+What has changed is that an upgrade's first start [answers no 404](bug-folders-under-mount-points.md) until both providers have taken its fence. That covers old folders that are started after the true ones were upgraded.

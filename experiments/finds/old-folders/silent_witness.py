@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""K5: all nodes start on old folders while the providers are down. No read, list, search or export may deny the later order, and new ones are accepted.
+"""K5: all nodes start on old folders while the providers are down. No read, search or export may deny the later order, and new ones are accepted.
 
 With --control the nodes start on their own folders.
 """
@@ -17,8 +17,8 @@ def story(c):
         c.faults(provider, {"fault": "refuse"})
     up(c, 0, 1, 2)
     time.sleep(5)
-    answers = [c.ask("GET", path) for path in (c.path("ada", later["id"]), c.path("ada"), "/v1/orders/" + later["id"], "/v1/orders")]
-    say("read, list, search and export:", [status for status, _ in answers])
+    answers = [c.ask("GET", path) for path in (c.path("ada", later["id"]), "/v1/orders/" + later["id"], "/v1/orders")]
+    say("read, search and export:", [status for status, _ in answers])
     if any(status != 503 and not (status == 200 and later["id"] in json.dumps(body)) for status, body in answers):
         return "an accepted order was denied"
     meanwhile = c.accepted("ada", "meanwhile")

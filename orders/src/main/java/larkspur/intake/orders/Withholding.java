@@ -50,13 +50,13 @@ public final class Withholding {
         return withheld ? Storefront.refuse(Refusal.NOT_RECONCILED) : reply;
     }
 
-    /** A list or an export denies every order that it leaves out. */
+    /** An export denies every order that it leaves out. So does a list, but customers must see their orders while a provider is down. */
     public static Optional<Reply> insteadOfDenial(Request request, Reply reply) {
         OrderSearch search = request.getSearch();
         boolean foundNowhere = search.hasStamp()
                 && reply.getOrders().getOrdersCount() == 0
                 && reply.getSearchedTo().equals(OrderKeys.startOf(search.getEndBucket()));
-        return isNotFound(reply) || request.hasList() || search.hasSpan() || foundNowhere
+        return isNotFound(reply) || search.hasSpan() || foundNowhere
                 ? Optional.of(Storefront.refuse(Refusal.NOT_RECONCILED).build())
                 : Optional.empty();
     }

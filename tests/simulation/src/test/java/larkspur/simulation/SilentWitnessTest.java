@@ -31,7 +31,7 @@ class SilentWitnessTest {
             shop.awaitNodes();
             shop.idle(30);
 
-            assertThat(readAndList(shop, lost)).containsOnly(503);
+            assertThat(shop.readOnce(lost).getHttpStatus()).isEqualTo(503);
             SeenOrder meanwhile = shop.place(1).getFirst().getOrders(0);
             assertThat(shop.readOnce(meanwhile).getHttpStatus()).isEqualTo(200);
 
@@ -40,7 +40,7 @@ class SilentWitnessTest {
             shop.idle(10);
             shop.world.fleet.startIfDead(leader);
             shop.awaitNodes();
-            assertThat(readAndList(shop, lost)).containsOnly(503);
+            assertThat(shop.readOnce(lost).getHttpStatus()).isEqualTo(503);
 
             shop.heal();
             shop.awaitRecovery();
@@ -63,7 +63,7 @@ class SilentWitnessTest {
         shop.awaitNodes();
         shop.idle(30);
 
-        assertThat(readAndList(shop, lost)).containsOnly(503);
+        assertThat(shop.readOnce(lost).getHttpStatus()).isEqualTo(503);
 
         shop.world.backupStore.setTrouble(BackupStore.Trouble.NONE);
         shop.idle(5);
@@ -72,11 +72,11 @@ class SilentWitnessTest {
 
     @ParameterizedTest
     @EnumSource
-    void afterAPowerCutListsWaitOnlyForEachProvidersFirstAnswer(Provider down) {
+    void afterAPowerCutOrdersAreReadAndListedWhileAProviderIsDown(Provider down) {
         Shop.run(SMALL, Plant.NONE, shop -> {
             SeenOrder order = shop.placeHeldUpBy();
             shop.cutPower(() -> shop.takeDown(down));
-            assertThat(readAndList(shop, order)).containsExactly(200, 503);
+            assertThat(readAndList(shop, order)).containsOnly(200);
 
             shop.heal();
             shop.idle(2);
@@ -117,6 +117,23 @@ class SilentWitnessTest {
         });
 
         KnownFailure.of(() -> assertThat(shown).extracting(SeenOrder::getStatus).doesNotContain("pending"));
+    }
+
+    @Test
+    @ExpectedToFail(value = "Lists must be served after a power cut in an outage", withExceptions = KnownFailure.class)
+    void noListLeavesOutAnOrderThatOnlyPaymentKnowsWhilePaymentIsDown() {
+        List<Integer> statuses = Shop.outcome(SMALL, Plant.NONE, shop -> {
+            Backups.Copy copy = shop.world.backups.take();
+            SeenOrder lost = shop.placeHeldUpBy("refuse reserve");
+            shop.world.backups.rollBack(copy, () -> shop.takeDown(PAYMENT));
+            shop.awaitNodes();
+            List<Integer> answers = readAndList(shop, lost);
+            shop.heal();
+            shop.awaitRecovery();
+            return answers;
+        });
+
+        KnownFailure.of(() -> assertThat(statuses).containsOnly(503));
     }
 
     private static List<Integer> readAndList(Shop shop, SeenOrder order) {
