@@ -47,7 +47,7 @@ import picocli.CommandLine.TypeConversionException;
         footer = {
             "",
             "Any option can also come from a variable (--data-dir is LARKSPUR_DATA_DIR) or from the --config file.",
-            "`larkspur stripe-adapter` runs payment's adapter for Stripe, and has its own --help.",
+            "`larkspur stripe-adapter` runs payment's adapter for Stripe. It reads no --config, and has its own --help.",
             "In a checkout, `./larkspur test` runs the lint and every test."
         },
         synopsisSubcommandLabel = "COMMAND",

@@ -88,7 +88,7 @@ final class UpCommand implements Callable<Integer> {
     @Option(
             names = "--key-window",
             paramLabel = "TIME",
-            description = "How long a key outlasts its order's archiving. Default: 24h.")
+            description = "How long an archived order's key lasts beyond --archive-after. Default: 24h.")
     private @Nullable String keyWindow;
 
     @Option(

@@ -130,7 +130,7 @@ final class FounderOptions {
             defaultValue = "24h",
             paramLabel = "TIME",
             description =
-                    "How long an idempotency key is remembered after its order has been archived (default: ${DEFAULT-VALUE}).")
+                    "How long an idempotency key is remembered at least, once its order is archived and as old as --archive-after (default: ${DEFAULT-VALUE}).")
     Duration keyWindow;
 
     @Option(

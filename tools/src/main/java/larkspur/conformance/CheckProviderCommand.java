@@ -27,7 +27,7 @@ import picocli.CommandLine.Spec;
         name = "check-provider",
         sortOptions = false,
         description = {
-            "Test an adapter against all that the promises need.",
+            "Test an adapter's answers against what the promises need.",
             "It makes about 100 small orders and takes them back, so put the provider's test account behind the adapter."
         })
 public final class CheckProviderCommand implements Callable<Integer> {
