@@ -63,6 +63,7 @@ Each bug that was fixed has its story in [bugs](bugs/).
 - [A last guard at the adapter](last-guard.md)
 - [Fences on the wire: the simulators, the nodes' client and the commands](fence-protocol.md)
 - [Recovering a shard, and the upgrade](recovery.md)
+- [What no provider witnesses](what-no-provider-witnesses.md)
 - [Where the cases for old data live](old-data.md)
 - [Calls that were made under another list of regions](former-regions.md)
 - [A continuous backup](continuous-backup.md)

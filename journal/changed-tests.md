@@ -434,3 +434,7 @@ Model testers who wrote none of these changes read them, and ran none.
 | Two tests of `BacklogLimitTest` delete segments to play a backup that never got them, which a restore now refuses. They delete the notes of those segments too | Their assertions are the same. Nobody else has read it | |
 | Seven tests of the simulators, which give one order many holds or reservations, and all of `PlantedBugsTest` turn [the last guard](last-guard.md) off. So does the planted restore of an adapter, whose guard would have lost its rows too | Their assertions are the same, and they meet the simulators that they met before. Nobody else has read this | `verify` now flags an order that only the guard kept from a second effect, so the guard hides nothing from other runs |
 | `aKeyOfAnotherAccountDeclinesNothingAndFailsTheHealthCheck` voids its first hold. `ApiRules` allows the reason `duplicate` on a cancelled order. `SettingsTest` expects the field `guard` | As strict. Nobody else has read this | |
+| The simulation's judge no longer blanks a recovered order's `accepted_at` in runs with clock steps | Stricter. Nobody else has read it | |
+| The simulated consumer skips a repeated `order.stuck` or `payment.capture_failed` by its new id | It follows the manual, and a wrong skip now fails a story. Nobody else has read it | |
+| The outside check takes any ending for those two ids, where it demanded the sequence | It still demands distinct ids, and repeats that are equal to the byte. Nobody else has read it | |
+| `verify` [dates no backup by an order that the archive may have given back](bugs/bug-verify-blames-a-sound-restore.md) | Looser by that. Nobody else has read it | |

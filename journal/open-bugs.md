@@ -25,25 +25,20 @@ So the build fails if the test passes, or fails in another way. Whoever fixes a 
 | K118, in part: [intake is rolled back alone, or a step from before a move](bugs/bug-one-service-rolled-back.md) | `OldStepTest.anOrderThatAnOldIntakeAcceptsWhileTheStepsAreDownOutlastsTheRemedy`, `aDirectoryThatHasMovedOntoTheStepsNodesSinceTheCopyWorksAgain` |
 | [Changes of regions that left no mark](former-regions.md#what-is-left) | None yet. They need a cluster that 0.4.0 has run, or a simulated provider that can be replaced |
 | K3 after an upgrade with a node lost | None in the build, since it needs 0.4.0's processes. `upgrade_keeps_two_voters.py` in [the finds](../experiments/finds/README.md) shows it |
-| K71: the feed's numbers fall after an upgrade from 0.3.0 | None yet. No fix was tried |
 
 ## Wrong answers
 
 | Bug | Its test, or why it has none |
 |---|---|
 | K19, in part: [a returned refund just after a restore](bugs/bug-returned-refund-reads-refunded.md) | `ReturnedRefundTest.itReadsFailedRightAfterARestore` |
-| K20: a status goes back in a restore | `UnwitnessedTest.aStuckOrderIsNotPendingAgainAfterARestore` |
-| K21: too late an `accepted_at` | `UnwitnessedTest.aRecoveredOrderKeepsItsTimeThoughTheClocksHadBeenSetBack` |
-| K22: the feed after a restore | `UnwitnessedTest.aConsumerHearsOnceThatAnOrderIsStuck`, `aConsumerHearsThatARecoveredOrderWasPlaced` |
 | K7, in part: [a dropped key gets a second order](bugs/bug-forgotten-charge-is-repeated.md) | `ClientKeysTest.aKeyLastsForAsLongAsItsOrderCanBeRead` |
 | K23, in part: [a hash that looks dated](bugs/bug-hash-looks-dated.md) | `ClientKeysTest.aShardWithOrdersOfAnEarlierVersionTakesAHashThatLooksLikeAnOldDatedKey` |
-| K25: a repeated job takes later orders | `OperatorActionsTest.aShardThatStartsAJobLateLeavesWhatWasParkedMeanwhileThoughItsClockIsBehind` |
-| K104: `verify` blames a sound restore | None yet. It needs real processes: a history does not say what was archived, so in a unit test it looks like a true loss |
+| K20: [a status goes back in a restore](what-no-provider-witnesses.md) | `UnwitnessedTest.aStuckOrderIsNotPendingAgainAfterARestore`, `anOrdersReplaysDoNotFallInARestore` |
+| [Two histories' orders are listed by their clocks](what-no-provider-witnesses.md#what-is-left) | `UnwitnessedTest.ordersOfTwoHistoriesAreListedNewestFirstThoughAClockWasAhead` |
+| K22, in part: [lost replays and partitions in the feed](what-no-provider-witnesses.md#what-is-left) | `FeedPartitionsTest.alsoIfARestoreHasLostItAndTheTopicsGrowth`. K20's second test shows a lost replay |
 | [A forgotten loan is used during a recovery](bugs/bug-restore-makes-backlog-allowance.md) | None. It was read in the code, and never seen |
-| `recover` is not listed | `OperatorActionsTest.aRecoveryIsListed` |
 | [The console's small faults](bugs/bug-console-all-clear-again.md) | None yet. They need a browser |
 | Founders whose options differ, and an edit of `feed-properties` | None yet, for want of time |
-| The feed returns to a topic that has gained partitions | None yet. The simulated topic has one partition |
 
 ## Keys and erased data that stay
 

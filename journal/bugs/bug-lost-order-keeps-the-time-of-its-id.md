@@ -13,4 +13,4 @@ The archive had the whole row, but `LostOrders` took only the basket from it.
 
 **Test.** `ArchiveTest.aLostOrderGetsItsTimeFromTheArchiveThoughItsIdIsAheadOfTheClock`.
 
-**Cost.** None. A lost order that no archive has still shows the time in its id, since nothing knows a better one.
+**Cost.** None. A lost order that no archive has now [gets its time from its first call's key](../what-no-provider-witnesses.md#too-late-an-accepted_at-k21).

@@ -9,6 +9,15 @@ The first caller then repeated its request, as it had been told to, and the spar
 
 **Fix.** A stop that finds shards without the job writes a stopped part there, which is also logged. A late shard without a preview is given the job's `started_at`, and leaves letters parked after it.
 
-**What is left.** That bound compares two nodes' clocks. A shard that was away has no letter number from the job's start, and keeping every shard's number in every other would not help, since it could not be asked. A job with a `preview`, as the console and the command line start, needs no clock.
-
 **Test.** `OperatorActionsTest`.
+
+## The bound compared two clocks (K25)
+
+A late shard whose clock was behind still took orders that were parked after the start. We had thought that no number could replace the time, since a shard that is away can't be asked.
+But a job with a key starts only once every shard has said that it lacks that job. From cluster version 5 each shard then keeps a count under a random id, and the job's parts keep the id for any shard that misses the start.
+
+Our first try kept the count of the next round, and started nothing unless all shards had answered that too. Six tests rightly expect a repeat to complete such a job.
+
+**Test.** `OperatorActionsTest.aShardThatStartsAJobLateLeavesWhatWasParkedMeanwhileThoughItsClockIsBehind`.
+
+**Cost.** One more write in each shard for a job. A late shard that has no count takes nothing. That follows a restore, or a hundred more requests that started nothing there. A job from before cluster version 5 still goes by the clock.

@@ -13,4 +13,4 @@ but those are written with every event, so the list would have needed a limit. O
 
 **Cost.** Each shard keeps one small row for each topic that it has left. It is read and written only when the topic changes.
 
-**Still open.** Brokers before Kafka 2.8 give every topic the same id, so by the code a shard can't tell their topics apart. That would need the topic's name and cluster in each read. It was not run on such a broker.
+**Old brokers.** Before Kafka 2.8 every topic has the same id. From cluster version 5 a shard tells such topics apart by their cluster and name. `FeedPartitionsTest.alsoIfTheBrokersAreTooOldToGiveTopicsIds` shows it. It was not run on such a broker.

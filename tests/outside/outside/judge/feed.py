@@ -48,6 +48,8 @@ def _id(order: str, event: dict[str, Any]) -> str:
     if "carrier" in event["data"]:
         return f"{order}.shipment_added.{event['id'].rpartition('.')[2]}"
     repeatable = _type(event) in (*PAUSES, "payment.capture_failed")
+    if repeatable and event["id"].startswith(f"{order}.{_type(event).replace('.', '_')}."):
+        return str(event["id"])
     return f"{order}.{event['ordersequence'] if repeatable else _type(event).replace('.', '_')}"
 
 

@@ -10,7 +10,8 @@ import org.jspecify.annotations.Nullable;
  * What a call says besides the order's name and basket. Each operation sends the fields that docs/providers.md lists.
  *
  * @param of the key of the call that is captured or undone
- * @param keyDigest names the client's idempotency key on an order's first call and on notes, so that a lost order gets its key back
+ * @param keyDigest names the client's idempotency key on an order's first call and on notes, so that a lost order gets its key back.
+ *     The time of its {@link Acceptance} may follow
  * @param reason the decision that this undo is a note of
  * @param holdExpiresAt when the hold expires on which goods are reserved or booked, or 0 for never. It is not sent
  * @param renews this authorization replaces an earlier one. It is not sent

@@ -77,7 +77,10 @@ public final class Intake implements RequestHandler<Request, Reply> {
 
     private final BulkJobs jobs;
     private final ArchiveRequests archiveRequests;
-    private final Optional<Recoverable> recovery = Optional.of(new OrderRecovery(BulkJobs::stopAll));
+    private final Optional<Recoverable> recovery = Optional.of(new OrderRecovery(tx -> {
+        ActionLog.recordRecovery(tx);
+        BulkJobs.stopAll(tx);
+    }));
     private Duration keyWindow;
     private boolean hasArchive;
 
@@ -264,7 +267,10 @@ public final class Intake implements RequestHandler<Request, Reply> {
                 Reply.newBuilder().setCauses(DeadLetters.causes(tx, request.getCountDeadLetters()));
             case START_JOB -> BulkJobs.start(tx, request);
             case STOP_JOB -> BulkJobs.stop(tx, request.getStopJob());
-            case READ_JOBS -> BulkJobs.read(tx, request.getReadJobs(), request.getOlderJobsList());
+            case READ_JOBS -> {
+                BulkJobs.keepCount(tx, request);
+                yield BulkJobs.read(tx, request.getReadJobs(), request.getOlderJobsList());
+            }
             case READ_ACTIONS ->
                 Reply.newBuilder()
                         .setActions(ActionLog.latestBefore(

@@ -1,6 +1,7 @@
 package larkspur.step;
 
 import java.util.Objects;
+import larkspur.events.Acceptance;
 import larkspur.events.CallRequest;
 import larkspur.events.Holds;
 import larkspur.events.Operation;
@@ -97,7 +98,13 @@ final class OpenStep {
     }
 
     Call newCall(Operation operation, CallRequest request, CallKey key) {
-        return new Call(operation, request, key, replay, false, deadlineOf(operation, request));
+        return new Call(
+                operation,
+                request,
+                Acceptance.spellIn(key, request.keyDigest()),
+                replay,
+                false,
+                deadlineOf(operation, request));
     }
 
     Call asking(Call call, CallRequest request) {

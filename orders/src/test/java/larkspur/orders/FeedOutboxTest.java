@@ -6,6 +6,8 @@ import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.stream.IntStream;
 import larkspur.events.OrderRef;
+import larkspur.intake.feed.FeedMode;
+import larkspur.intake.feed.FeedOutbox;
 import larkspur.intake.feed.Sequences;
 import larkspur.intake.tables.Tables;
 import larkspur.intake.v1.FeedBounds;
@@ -14,9 +16,12 @@ import larkspur.intake.v1.FeedNote;
 import larkspur.intake.v1.FeedPage;
 import larkspur.intake.v1.Order;
 import larkspur.intake.v1.ReadFeed;
+import larkspur.intake.v1.RefundOrder;
 import larkspur.intake.v1.Request;
 import larkspur.spi.Bytes;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The events that an earlier release has left in the outbox. */
 class FeedOutboxTest {
@@ -43,6 +48,38 @@ class FeedOutboxTest {
                 .doesNotHaveDuplicates()
                 .allMatch(sequence -> sequence > 1_000_000_000 && sequence < Sequences.jump(5, 1));
         assertThat(pageAfterUpgrade().getEventsList()).isEqualTo(sent);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {4, 5})
+    void aSettledOrdersLaterEventsFollowThoseThatJumped(int clusterVersion) {
+        bench.clusterVersion = clusterVersion;
+        bench.payment.answer("declined");
+        FeedOutbox.turn(bench.intake, FeedMode.ON);
+        Order order = bench.place("fed");
+        bench.payment.answer("authorized");
+        bench.stock.answer("reserved");
+        bench.shipping.answer("booked");
+        bench.payment.answer("captured");
+        Tables.FEED_BOUNDS.set(
+                bench.intake,
+                Tables.FEED_BOUNDS.get(bench.intake).toBuilder()
+                        .setUnread(ByteString.EMPTY)
+                        .build());
+        bench.timeline = 1;
+        pageAfterUpgrade();
+
+        bench.decide(Request.newBuilder()
+                .setRefund(RefundOrder.newBuilder()
+                        .setOrder(RulesBench.nameOf(order))
+                        .setKey("a")
+                        .setAmount(500)));
+
+        assertThat(pageAfterUpgrade().getEventsList())
+                .extracting(FeedEvent::getSequence)
+                .hasSize(6)
+                .isSorted()
+                .doesNotHaveDuplicates();
     }
 
     @Test

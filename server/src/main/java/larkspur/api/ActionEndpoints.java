@@ -13,6 +13,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import larkspur.intake.v1.Action;
 import larkspur.intake.v1.Request;
+import larkspur.intake.v1.Verb;
 import larkspur.platform.Buckets;
 import tools.jackson.core.JsonGenerator;
 
@@ -21,7 +22,7 @@ final class ActionEndpoints {
     /**
      * An action on orders, or a change of settings.
      *
-     * @param job equal for all shards' records of one start or stop of a job
+     * @param job equal for all shards' records of one start or stop of a job, or of one recovery
      */
     private record Listed(long sequence, long source, Optional<Long> job, Consumer<JsonGenerator> fields) {}
 
@@ -79,9 +80,11 @@ final class ActionEndpoints {
 
     private static Listed listed(int shard, Action action) {
         String verb = Json.name(action.getVerb());
-        Optional<Long> job = action.hasJob()
-                ? Optional.of((long) Buckets.hashOf((verb + action.getJob().getId()).getBytes(UTF_8)))
-                : Optional.empty();
+        String name = action.getVerb() == Verb.RECOVER
+                ? Integer.toString(action.getTimeline())
+                : action.getJob().getId();
+        Optional<Long> job =
+                !name.isEmpty() ? Optional.of((long) Buckets.hashOf((verb + name).getBytes(UTF_8))) : Optional.empty();
         return new Listed(action.getSequence(), shard, job, json -> write(json, action, verb));
     }
 

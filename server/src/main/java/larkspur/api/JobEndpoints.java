@@ -57,7 +57,7 @@ final class JobEndpoints {
                         preview.map(seen -> seen.token().getChecksum()).orElse(0))
                 .build();
         return key == null
-                ? () -> startEverywhere(call, spec, preview, 0)
+                ? () -> startEverywhere(call, spec, preview, 0, 0)
                 : () -> startUnlessBarred(call, spec, preview);
     }
 
@@ -135,9 +135,17 @@ final class JobEndpoints {
         });
     }
 
-    /** Looks first, or the shards that missed a job would start it with another filter, or after it was stopped. */
+    /**
+     * Looks first, or the shards that missed a job would start it with another filter, or after it was stopped. Without a preview each
+     * shard also keeps a count, which bounds its part if it misses the start.
+     */
     private void startUnlessBarred(Call call, StartJob spec, Optional<Preview> preview) {
-        WholeJob.gather(shards, Request.newBuilder().setReadJobs(spec.getId()), (found, heard) -> {
+        long countId = preview.isEmpty() ? random.nextLong() | 1 : 0;
+        Request.Builder look = Request.newBuilder()
+                .setReadJobs(spec.getId())
+                .setCountForJob(spec.getFilter())
+                .setCountId(countId);
+        WholeJob.gather(shards, look, (found, heard) -> {
             if (found.stream().anyMatch(job -> job.differsFrom(spec) || job.hasPart(Job.State.STOPPED))) {
                 answerStart(call, spec, found, heard);
             } else if (found.isEmpty() && !heard.complete() && preview.isEmpty()) {
@@ -150,15 +158,16 @@ final class JobEndpoints {
                         call,
                         spec,
                         preview,
-                        found.isEmpty() ? 0 : found.getFirst().startedAt());
+                        found.isEmpty() ? 0 : found.getFirst().startedAt(),
+                        found.isEmpty() ? countId : found.getFirst().countId());
             }
         });
     }
 
     /** @param startedAt when an earlier try started the job in some shards, or 0 */
-    private void startEverywhere(Call call, StartJob spec, Optional<Preview> preview, long startedAt) {
+    private void startEverywhere(Call call, StartJob spec, Optional<Preview> preview, long startedAt, long countId) {
         if (preview.isEmpty() && startedAt == 0) {
-            countAndStart(call, spec);
+            countAndStart(call, spec, countId);
             return;
         }
         WholeJob.gather(
@@ -167,7 +176,7 @@ final class JobEndpoints {
                     Request.Builder start = Request.newBuilder().setStartJob(spec);
                     preview.ifPresentOrElse(
                             seen -> start.setPreviewed(seen.part(shard, shards.map())),
-                            () -> start.setJobStartedAt(startedAt));
+                            () -> start.setJobStartedAt(startedAt).setCountId(countId));
                     return start.build();
                 },
                 (found, heard) -> answerStart(call, spec, found, heard));
@@ -177,12 +186,13 @@ final class JobEndpoints {
      * A start can reach a shard long after the others have begun, and must take no letter that was parked meanwhile. So the job
      * makes a preview of its own. A shard that misses that gets no part.
      */
-    private void countAndStart(Call call, StartJob spec) {
+    private void countAndStart(Call call, StartJob spec, long countId) {
         Map<Integer, Previewed> counts = new HashMap<>();
         IntFunction<Request> start = shard -> counts.containsKey(shard)
                 ? Request.newBuilder()
                         .setStartJob(spec)
                         .setPreviewed(counts.get(shard))
+                        .setCountId(countId)
                         .build()
                 : Request.newBuilder().setReadJobs(spec.getId()).build();
         shards.askAll(

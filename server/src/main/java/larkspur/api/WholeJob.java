@@ -22,6 +22,7 @@ final class WholeJob {
     private boolean specsDiffer;
     private long startedAt = Long.MAX_VALUE;
     private long sequence = Long.MAX_VALUE;
+    private long countId;
     private long matched;
     private long mostMatched = Long.MAX_VALUE;
     private long done;
@@ -61,6 +62,10 @@ final class WholeJob {
         return spec;
     }
 
+    long countId() {
+        return countId;
+    }
+
     long startedAt() {
         return startedAt;
     }
@@ -98,6 +103,9 @@ final class WholeJob {
         startedAt = Math.min(startedAt, part.getStartedAt());
         // Earlier releases stored only the time.
         sequence = Math.min(sequence, part.getSequence() == 0 ? part.getStartedAt() : part.getSequence());
+        if (part.getCountId() != 0) {
+            countId = part.getCountId();
+        }
         matched += part.getMatched();
         if (part.getMostMatchedInAll() > 0) {
             mostMatched = part.getMostMatchedInAll();

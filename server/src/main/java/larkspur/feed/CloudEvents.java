@@ -91,6 +91,9 @@ final class CloudEvents {
             return name(event.getKind()) + "."
                     + HexFormat.of().toHexDigits(event.getShipment().getKeyDigest());
         }
+        if (!event.getOccasion().isEmpty()) {
+            return name(event.getKind()) + "." + event.getOccasion();
+        }
         return event.getIdByKind() && !REPEATABLE.contains(event.getKind())
                 ? name(event.getKind())
                 : Integer.toString(event.getSequence());

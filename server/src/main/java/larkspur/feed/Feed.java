@@ -289,8 +289,10 @@ public final class Feed {
             }
             Destination to = destination;
             ReadFeed.Builder request = report.toBuilder()
-                    .setPartitions(
-                            Partitions.newBuilder().setTopicId(to.topicId()).setCount(sink.partitions()));
+                    .setPartitions(Partitions.newBuilder()
+                            .setTopicId(to.topicId())
+                            .setName(to.cluster() + "/" + to.topic())
+                            .setCount(sink.partitions()));
             boolean aside = anyAside && loop.nanoTime() - asideDueNanos >= 0;
             if (aside) {
                 request.setAsideFrom(asideFrom);

@@ -3,6 +3,7 @@ package larkspur.providers;
 import static larkspur.events.JsonBuffer.fragment;
 
 import com.google.protobuf.ByteString;
+import larkspur.events.Acceptance;
 import larkspur.events.BasketJson;
 import larkspur.events.CallRequest;
 import larkspur.events.Decision;
@@ -49,7 +50,9 @@ final class CallBodies {
             json.raw(AMOUNT).number(request.amount()).raw(CURRENCY).string(request.currency());
         }
         if (!request.keyDigest().isEmpty()) {
-            json.raw(KEY_DIGEST).raw(hex(request.keyDigest())).raw('"');
+            json.raw(KEY_DIGEST)
+                    .raw(hex(Acceptance.digestIn(request.keyDigest())))
+                    .raw('"');
         }
         Decision reason = request.reason();
         if (reason != null) {

@@ -40,6 +40,26 @@ class CloudEventsTest {
     }
 
     @Test
+    void aLostOrderIsPlacedWithoutLines() {
+        FeedEvent.Builder placed = event(Kind.ORDER_PLACED, 1 << 30)
+                .setTotal(3998)
+                .setBasket(Basket.newBuilder().setCurrency("USD").build().toByteString());
+
+        assertThat(CloudEvents.write(placed.build()))
+                .asString(UTF_8)
+                .contains(".order_placed\"")
+                .endsWith("\"total\":3998,\"currency\":\"USD\",\"lines\":[]}}");
+    }
+
+    @Test
+    void anEventThatCanRecurIsNamedByItsOccasion() {
+        assertThat(CloudEvents.write(
+                        event(Kind.ORDER_STUCK, 7).setOccasion("1.950.2").build()))
+                .asString(UTF_8)
+                .contains(ORDER.id() + ".order_stuck.1.950.2\"");
+    }
+
+    @Test
     void theFirstStepIsNamedToo() {
         FeedEvent.Builder stuck =
                 event(Kind.ORDER_STUCK, 2).setStep(Step.PAYMENT).setReason(Reason.PAYMENT_UNAVAILABLE);

@@ -86,6 +86,9 @@ final class FakeCluster implements AutoCloseable {
         if (request.path().equals("/v1/recovery")) {
             return json(200, "{\"shards\":[{\"shard\":0,\"timeline\":" + timeline + "}],\"unanswered_shards\":[]}");
         }
+        if (request.path().equals("/v1/settings")) {
+            return json(200, "{\"archive\":null}");
+        }
         if (request.path().equals("/v1/topology")) {
             return json(
                     200,

@@ -106,6 +106,48 @@ class RestoresTest {
     }
 
     @TestFactory
+    Stream<DynamicTest> aLaterOrderThatHasItsBasket() {
+        return Stream.of(
+                breaks(
+                        "the archive gave it back",
+                        withALaterOrderLookedUp(cameBack(accepted())).recoveredWithAnArchive()),
+                breaks(
+                        "the same, after an order that no provider heard of",
+                        withALaterOrderLookedUp(accepted()).recoveredWithAnArchive()),
+                breaks(
+                        "there is no archive",
+                        withALaterOrderLookedUp(cameBack(accepted())).recovered(),
+                        P2),
+                breaks(
+                        "recovery never asked about it, so the backup had it",
+                        withALaterOrderWhole(cameBack(accepted())).recoveredWithAnArchive(),
+                        P2),
+                breaks(
+                        "it was unfinished, so the backup had it",
+                        withALaterOrderLookedUp(cameBack(accepted()))
+                                .doctor("capture", call -> call.setPosition(LATER_POSITION))
+                                .recoveredWithAnArchive(),
+                        P2),
+                breaks(
+                        "an order with a hold is lost all the same",
+                        withALaterOrderLookedUp(accepted().did(100, "authorize"))
+                                .recoveredWithAnArchive(),
+                        P1,
+                        P2));
+    }
+
+    private static Story withALaterOrderLookedUp(Story story) {
+        return withALaterOrderWhole(story)
+                .did(
+                        5_000,
+                        "void",
+                        call -> call.setOperation("lookup")
+                                .setResult("looked_up")
+                                .setExecuted(false)
+                                .clearOf());
+    }
+
+    @TestFactory
     Stream<DynamicTest> twoOrdersUnderOneKey() {
         return Stream.of(
                 breaks("the copy held one that the cluster had dropped", rivalled(new Story().timeout(0), POSITION)),

@@ -249,7 +249,12 @@ final class Story {
     }
 
     Story recovered(int times) {
-        recoveries = new Recoveries(1, List.of(times));
+        recoveries = new Recoveries(1, List.of(times), false);
+        return this;
+    }
+
+    Story recoveredWithAnArchive() {
+        recoveries = new Recoveries(1, List.of(1), true);
         return this;
     }
 

@@ -30,7 +30,7 @@ public final class FeedOutbox {
 
     /** Returns whether the feed is on afterwards. */
     public static boolean turn(Transaction tx, FeedMode mode) {
-        FeedBounds bounds = bounds(tx);
+        FeedBounds bounds = Sequences.noteTimeline(tx, bounds(tx));
         if (mode == FeedMode.ON && !bounds.getOn()) {
             Tables.FEED_BOUNDS.set(tx, bounds.toBuilder().setOn(true).build());
             return true;

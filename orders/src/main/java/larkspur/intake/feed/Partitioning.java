@@ -16,7 +16,7 @@ import larkspur.spi.Transaction;
  * of when it was accepted, so only new orders use the new ones.
  */
 final class Partitioning {
-    /** Brokers before Kafka 2.8 give every topic this id, so only a lower count shows that one was made again. */
+    /** Brokers before Kafka 2.8 give every topic this id. Names tell such topics apart, and only a lower count shows that one was made again. */
     private static final String ZERO_ID = "A".repeat(22);
 
     private static final ByteString FORMER = Bytes.ofByte('f');
@@ -24,8 +24,12 @@ final class Partitioning {
     private Partitioning() {}
 
     /** A topic never loses partitions, so a lower count is from a node that has yet to hear of the others. */
-    static Partitions update(Transaction tx, Partitions last, Partitions seen) {
-        Partitions known = seen.getTopicId().equals(last.getTopicId()) ? last : changeTopic(tx, last, seen);
+    static Partitions update(Transaction tx, Partitions last, Partitions reported) {
+        boolean byName = reported.getTopicId().equals(ZERO_ID) && tx.clusterVersion() >= Releases.VERSION_5;
+        Partitions seen = byName ? reported : reported.toBuilder().clearName().build();
+        boolean same = seen.getTopicId().equals(last.getTopicId())
+                && (last.getName().isEmpty() || last.getName().equals(seen.getName()));
+        Partitions known = same ? last.toBuilder().setName(seen.getName()).build() : changeTopic(tx, last, seen);
         if (!seen.getTopicId().equals(known.getTopicId())
                 || (seen.getTopicId().equals(ZERO_ID) && seen.getCount() < known.getCount())) {
             return seen;
@@ -51,7 +55,7 @@ final class Partitioning {
     }
 
     private static ByteString keyOf(Partitions topic) {
-        return FORMER.concat(topic.getTopicIdBytes());
+        return FORMER.concat(topic.getTopicIdBytes()).concat(topic.getNameBytes());
     }
 
     static FeedEvent withCount(Partitions partitions, FeedEvent event) {

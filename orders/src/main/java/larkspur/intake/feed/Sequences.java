@@ -1,9 +1,11 @@
 package larkspur.intake.feed;
 
+import larkspur.intake.backlog.Backlogs;
 import larkspur.intake.recovery.Versions;
 import larkspur.intake.tables.Tables;
 import larkspur.intake.v1.FeedBounds;
 import larkspur.intake.v1.FeedEvent;
+import larkspur.platform.Releases;
 import larkspur.spi.Bytes;
 import larkspur.spi.Transaction;
 
@@ -26,6 +28,32 @@ public final class Sequences {
     /** The count from which a recovered order's events go on. */
     public static int jump(int count, int timeline) {
         return Math.max(count, FIRST_JUMP + (Math.min(timeline, Versions.LAST_TIMELINE) << TIMELINE_SHIFT));
+    }
+
+    /**
+     * The count from which a settled order's events go on. No recovery or upgrade touches such an order, which may be in the archive, and yet
+     * a lost history or release 0.3.0 may have sent its events under higher numbers than it has counted.
+     */
+    public static int afterSettling(Transaction tx, long stamp, int count) {
+        if (tx.timeline() == 0) {
+            return count;
+        }
+        FeedBounds bounds = Tables.FEED_BOUNDS.get(tx);
+        boolean ofThisTimeline = bounds.getTimeline() == tx.timeline() && stamp > bounds.getLastStampBefore();
+        return ofThisTimeline ? count : jump(count, tx.timeline());
+    }
+
+    /** Spares the orders that are accepted from now on a jump. Returns the bounds as they then are. */
+    static FeedBounds noteTimeline(Transaction tx, FeedBounds bounds) {
+        if (bounds.getTimeline() == tx.timeline() || tx.clusterVersion() < Releases.VERSION_5) {
+            return bounds;
+        }
+        FeedBounds noted = bounds.toBuilder()
+                .setTimeline(tx.timeline())
+                .setLastStampBefore(Backlogs.lastStamp(tx))
+                .build();
+        Tables.FEED_BOUNDS.set(tx, noted);
+        return noted;
     }
 
     /**

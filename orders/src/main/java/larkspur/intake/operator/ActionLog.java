@@ -63,6 +63,13 @@ public final class ActionLog {
         return reply;
     }
 
+    /** Only a shard that needed the recovery records it. */
+    public static void recordRecovery(Transaction tx) {
+        if (tx.clusterVersion() >= Releases.VERSION_5) {
+            record(tx, Action.newBuilder().setVerb(Verb.RECOVER).setTimeline(tx.timeline()));
+        }
+    }
+
     /** Keeps a job for as long as the action that displaces it. */
     static void keep(Transaction tx, Job job, Action.Builder displacing) {
         displacing.setDisplacedJob(job.getSpec().getId());

@@ -3,6 +3,7 @@ package larkspur.intake.operator;
 import com.google.protobuf.ByteString;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -17,12 +18,14 @@ import larkspur.intake.v1.Action;
 import larkspur.intake.v1.Job;
 import larkspur.intake.v1.JobBook;
 import larkspur.intake.v1.Jobs;
+import larkspur.intake.v1.Previewed;
 import larkspur.intake.v1.Refusal;
 import larkspur.intake.v1.Reply;
 import larkspur.intake.v1.Request;
 import larkspur.intake.v1.StartJob;
 import larkspur.intake.v1.Status;
 import larkspur.intake.v1.Verb;
+import larkspur.platform.Releases;
 import larkspur.spi.Bytes;
 import larkspur.spi.Half;
 import larkspur.spi.Transaction;
@@ -54,6 +57,45 @@ public final class BulkJobs {
         void apply(Transaction tx, JobBook.Entry.Builder entry, DeadLetters.Filed letter);
     }
 
+    /** The shard may miss the job's start, and must then leave what has been parked since. */
+    public static void keepCount(Transaction tx, Request request) {
+        if (countIdOf(tx, request) == 0
+                || indexOf(book(tx).toBuilder(), request.getReadJobs()).isPresent()) {
+            return;
+        }
+        JobBook.Builder book = book(tx).toBuilder();
+        if (book.getCountedCount() >= KEPT) {
+            book.removeCounted(0);
+        }
+        book.addCountedBuilder()
+                .setId(request.getCountId())
+                .getPreviewedBuilder()
+                .setMatched(DeadLetters.count(tx, request.getCountForJob()))
+                .setLastNumber(LetterNumbers.last(tx));
+        Tables.JOB_BOOK.set(tx, book.build());
+    }
+
+    private static long countIdOf(Transaction tx, Request request) {
+        return tx.clusterVersion() >= Releases.VERSION_5 ? request.getCountId() : 0;
+    }
+
+    /** What bounds the job, unless it takes what matches now. A shard that starts late and has lost its count takes nothing. */
+    private static Optional<Previewed> takeBound(Transaction tx, JobBook.Builder book, Request request) {
+        int place = book.getCountedList().stream()
+                .map(JobBook.Counted::getId)
+                .toList()
+                .indexOf(request.getCountId());
+        Previewed kept = Previewed.getDefaultInstance();
+        if (place >= 0) {
+            kept = book.getCounted(place).getPreviewed();
+            book.removeCounted(place);
+        }
+        if (request.hasPreviewed()) {
+            return Optional.of(request.getPreviewed());
+        }
+        return countIdOf(tx, request) == 0 ? Optional.empty() : Optional.of(kept);
+    }
+
     public static Reply.Builder start(Transaction tx, Request request) {
         StartJob spec = request.getStartJob();
         JobBook.Builder book = book(tx).toBuilder();
@@ -70,21 +112,23 @@ public final class BulkJobs {
             }
             long matched = DeadLetters.count(tx, spec.getFilter());
             long lastNumber = LetterNumbers.last(tx);
-            if (request.hasPreviewed()) {
-                lastNumber = request.getPreviewed().getLastNumber();
+            Optional<Previewed> bound = takeBound(tx, book, request);
+            if (bound.isPresent()) {
+                lastNumber = bound.get().getLastNumber();
                 matched = LetterNumbers.wasIssued(tx, lastNumber)
-                        ? Math.min(matched, request.getPreviewed().getMatched())
+                        ? Math.min(matched, bound.get().getMatched())
                         : 0;
             }
             long sequence = ActionLog.record(tx, action);
             book.addEntriesBuilder()
                     .setLastNumber(lastNumber)
-                    .setParkedBy(request.getJobStartedAt())
+                    .setParkedBy(bound.isPresent() ? 0 : request.getJobStartedAt())
                     .setJob(Job.newBuilder()
                             .setSpec(spec)
                             // A shard that starts later still may hear of the job from this one alone.
                             .setStartedAt(request.getJobStartedAt() == 0 ? tx.wallMillis() : request.getJobStartedAt())
                             .setSequence(sequence)
+                            .setCountId(countIdOf(tx, request))
                             .setMatched(stopped ? 0 : matched)
                             .setMostMatchedInAll(request.getPreviewed().getMatchedInAll())
                             .setState(
@@ -291,7 +335,7 @@ public final class BulkJobs {
         return letter.row().getNumber() <= entry.getLastNumber() && !cameTooLate(entry, letter);
     }
 
-    /** A shard that missed the job's start has no number from that moment, and goes by the time. */
+    /** Before cluster version 5, a shard that missed the job's start has no number from that moment, and goes by the time. */
     private static boolean cameTooLate(JobBook.EntryOrBuilder entry, DeadLetters.Filed letter) {
         return entry.getParkedBy() != 0 && letter.row().getParkedAt() > entry.getParkedBy();
     }

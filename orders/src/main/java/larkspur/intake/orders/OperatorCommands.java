@@ -29,7 +29,7 @@ public final class OperatorCommands {
             case REPLAY -> replay(order, paymentToken);
             case CANCEL -> cancel(order);
             case DISMISS -> dismiss(order);
-            case STOP, ERASE, REFUND, SHIP, UNRECOGNIZED ->
+            case STOP, ERASE, REFUND, SHIP, RECOVER, UNRECOGNIZED ->
                 throw new IllegalArgumentException(verb + " is nothing to do to an order");
         };
     }

@@ -147,7 +147,7 @@ public final class OrderRecovery implements RecoveryRules {
     static StoredOrder bringBack(Transaction tx, OrderRef ref, long total, String currency, ByteString key) {
         StoredOrder order = StoredOrder.createLost(tx, ref, total, currency, key);
         if (Tables.FEED_BOUNDS.get(tx).getOn()) {
-            order.changeUnseen(state -> state.feedEvents = 1);
+            order.announceAsLost();
         }
         RecoveryRow.change(tx, row -> {
             RecoveryFindings.Builder findings = row.getReportBuilder().getFindingsBuilder();

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import larkspur.events.Acceptance;
 import larkspur.events.Decision;
 import larkspur.events.Effect;
 import larkspur.events.Holds;
@@ -79,6 +80,7 @@ final class RecoveredOrder {
         // otherwise.
         order.changeUnseen(state -> raiseNumbers(state, order.tx().timeline()));
         order.tx().takeParked(order.subject().key());
+        Acceptance.timeIn(ledger.calls()).ifPresent(order::learnAcceptedAt);
         ledger.latestAuthorization()
                 .ifPresent(verdict -> order.changeUnseen(state -> state.paymentReference = verdict.getReceipt()));
         switch (ruling) {
@@ -99,7 +101,7 @@ final class RecoveredOrder {
         order.publish(new OrderRecovered(plans.outcome(order.tx())
                 .setTotal(state.total)
                 .setCurrency(currency)
-                .setKeyDigest(state.keyDigest)
+                .setKeyDigest(order.acceptance())
                 .setPaymentToken(StockChecks.takeToken(order.tx(), order.ref()).orElse(note.getPaymentToken()))
                 .setNewPaymentToken(note.getNewPaymentToken())
                 .setHoldExpiresAt(holdExpiresAt())

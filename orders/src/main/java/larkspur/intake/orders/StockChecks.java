@@ -99,7 +99,7 @@ public final class StockChecks {
         soldOut.noteInStock(basket);
         OrderState state = order.state();
         if (state.isUndecided()) {
-            order.publish(new OrderPlaced(state.total, order.currency(), token, state.keyDigest));
+            order.publish(new OrderPlaced(state.total, order.currency(), token, order.acceptance()));
         }
     }
 

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import larkspur.events.Acceptance;
 import larkspur.events.OrderEvent;
 import larkspur.events.OrderRef;
 import larkspur.events.OrderWork;
@@ -12,6 +13,7 @@ import larkspur.events.PackedBasket;
 import larkspur.events.v1.Basket;
 import larkspur.intake.backlog.Backlogs;
 import larkspur.intake.feed.FeedOutbox;
+import larkspur.intake.feed.Sequences;
 import larkspur.intake.recovery.Versions;
 import larkspur.intake.tables.Tables;
 import larkspur.intake.v1.Charge;
@@ -23,6 +25,7 @@ import larkspur.intake.v1.OrderName;
 import larkspur.intake.v1.OrderRow;
 import larkspur.intake.v1.PlaceOrder;
 import larkspur.intake.v1.Status;
+import larkspur.platform.Releases;
 import larkspur.spi.Bytes;
 import larkspur.spi.Layout;
 import larkspur.spi.Rows;
@@ -91,6 +94,14 @@ public final class StoredOrder {
         return new StoredOrder(tx, subject, state).insert(false);
     }
 
+    /** The first event may have been lost with the order. A consumer that has had it skips this one, which has the same id and no lines. */
+    void announceAsLost() {
+        changeUnseen(lost -> {
+            lost.feedEvents = Sequences.jump(0, tx.timeline());
+            announce(Milestones.placed(subject.body(), lost.total));
+        });
+    }
+
     private StoredOrder insert(boolean fed) {
         state.version = 1;
         Attempts.restart(tx, state);
@@ -153,6 +164,18 @@ public final class StoredOrder {
 
     String currency() {
         return state.currency != null ? state.currency : PackedBasket.currency(subject.body());
+    }
+
+    /** The order's {@link Acceptance}. */
+    ByteString acceptance() {
+        return state.stampAheadMillis == 0 || tx.clusterVersion() < Releases.VERSION_5
+                ? state.keyDigest
+                : Acceptance.withTime(state.keyDigest, acceptedAt(stamp(), state.stampAheadMillis));
+    }
+
+    /** Until now a lost order had the time of its stamp. */
+    void learnAcceptedAt(long millis) {
+        changeUnseen(lost -> lost.stampAheadMillis = Stamps.millis(stamp()) - millis);
     }
 
     private long stamp() {
@@ -229,7 +252,12 @@ public final class StoredOrder {
             state.close();
         }
         if (state.feedEvents > 0) {
-            Milestones.between(before, state).forEach(this::announce);
+            for (FeedEvent.Builder event : Milestones.between(before, state)) {
+                if (wasSettled) {
+                    state.feedEvents = Sequences.afterSettling(tx, stamp(), state.feedEvents);
+                }
+                announce(Occasions.name(tx, before, event));
+            }
         }
         Backlogs.recount(tx, stamp(), tally, state.tally());
         write();

@@ -95,7 +95,7 @@ public final class Storefront {
                         order.state().total,
                         order.currency(),
                         order.state().free ? "" : request.getPaymentToken(),
-                        order.state().keyDigest));
+                        order.acceptance()));
         return Reply.newBuilder().setOrder(view);
     }
 

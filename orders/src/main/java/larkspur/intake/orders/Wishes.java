@@ -54,7 +54,7 @@ public final class Wishes {
             case CANCEL -> order.getStatus() == Status.CANCELLED;
             case DISMISS ->
                 order.getHistoryList().stream().anyMatch(entry -> HistoryEntries.outcomeOf(entry) == Outcome.DISMISSED);
-            case REPLAY, STOP, ERASE, REFUND, SHIP, UNRECOGNIZED -> true;
+            case REPLAY, STOP, ERASE, REFUND, SHIP, RECOVER, UNRECOGNIZED -> true;
         };
     }
 
@@ -71,7 +71,7 @@ public final class Wishes {
         order.publish(new NoteWanted(
                 wishOf(order).decision(),
                 state.version,
-                state.keyDigest,
+                order.acceptance(),
                 mayBeBooked(state) || (state.isMoving() && order.tx().clusterVersion() < Releases.VERSION_5),
                 state.total,
                 PackedBasket.currency(order.subject().body()),

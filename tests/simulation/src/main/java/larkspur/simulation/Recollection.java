@@ -216,10 +216,7 @@ final class Recollection {
                 continue;
             }
             Place first = request.getPlace();
-            SeenOrder.Builder whole = order.toBuilder().setContentsDigest(OrderJson.digest(first.getContents()));
-            // Its time is read from its id, which a clock that was ahead has pushed on, and not the other history's ids
-            // with it.
-            recalled.addOrders(forks.plan().faults().contains(Fault.CLOCK_STEP) ? whole.setAcceptedMicros(0) : whole);
+            recalled.addOrders(order.toBuilder().setContentsDigest(OrderJson.digest(first.getContents())));
             // With no basket to compare, the key returns its order whatever is sent under it.
             if (exchange.hasPlace()) {
                 recalled.getPlaceBuilder().setContents(first.getContents()).setPaymentToken(first.getPaymentToken());

@@ -325,6 +325,53 @@ class FeedTest {
         });
     }
 
+    /** The first recovery raises the order's numbers. The second backup has it settled, under its first ones. */
+    @Test
+    void aSettledOrdersNumbersDoNotFallAfterARecoveryThatLeftItAlone() {
+        withFeed((shop, topic) -> {
+            SeenOrder order = shop.placeHeldUpBy("refuse book");
+            Backups.Copy open = shop.world.backups.take();
+            shop.heal();
+            drain(shop);
+            Backups.Copy settled = shop.world.backups.take();
+            restore(shop, topic, open);
+            drain(shop);
+            restore(shop, topic, settled);
+
+            shop.refund(order, "refund", 1);
+            SeenOrder later = shop.placeHeldUpBy();
+            shop.refund(later, "refund", 1);
+
+            assertThat(topic.differences(drain(shop))).isEmpty();
+            assertThat(topic.eventsOf(order).getLast().getKind()).isEqualTo(FeedEvent.Kind.REFUND_PAID);
+            assertThat(topic.eventsOf(later).getLast().getSequence()).isEqualTo(7);
+        });
+    }
+
+    @Test
+    void aConsumerHearsThatAReplayAfterARestoreHasFailedLikeTheLostOne() {
+        withFeed((shop, topic) -> {
+            SeenOrder order = shop.placeHeldUpBy("refuse authorize");
+            RestoreTest.awaitStuck(shop, order);
+            Backups.Copy copy = shop.world.backups.take();
+            shop.intervene("replay", order);
+            RestoreTest.awaitStuck(shop, order);
+            shop.idle(2);
+
+            topic.allowsJumps = true;
+            shop.world.backups.restore(copy);
+            shop.awaitRecovery();
+            shop.intervene("replay", order);
+            RestoreTest.awaitStuck(shop, order);
+            shop.idle(2);
+
+            assertThat(topic.eventsOf(order))
+                    .filteredOn(event -> event.getKind() == FeedEvent.Kind.ORDER_STUCK)
+                    .hasSize(3);
+            shop.heal();
+        });
+    }
+
     /** No provider hears of the first replay, so the recovery has no call by which to find the order. */
     @Test
     void aConsumerHearsOfAnOrderWhoseOnlyEventsSinceTheBackupReachedNoProvider() {

@@ -12,14 +12,12 @@ import java.util.stream.IntStream;
 import larkspur.client.ApiRequests;
 import larkspur.load.Requests;
 import larkspur.platform.Buckets;
-import larkspur.testkit.KnownFailure;
 import larkspur.testkit.SimulatedCluster;
 import larkspur.testkit.SimulatedProcess;
 import larkspur.transport.HttpRequest;
 import larkspur.transport.HttpResponse;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -78,9 +76,6 @@ class OperatorActionsTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "The shard compares its own clock with the job's start",
-            withExceptions = KnownFailure.class)
     void aShardThatStartsAJobLateLeavesWhatWasParkedMeanwhileThoughItsClockIsBehind() {
         stickOneInEachShard();
         startWithoutShardZero();
@@ -92,7 +87,7 @@ class OperatorActionsTest {
 
         List<String> statuses = later.stream().map(this::statusOf).toList();
         assertThat(statuses).contains("stuck").isSubsetOf("stuck", "cancelled");
-        KnownFailure.of(() -> assertThat(statuses).containsOnly("stuck"));
+        assertThat(statuses).containsOnly("stuck");
     }
 
     @Test
@@ -149,12 +144,12 @@ class OperatorActionsTest {
     }
 
     @Test
-    @ExpectedToFail(value = "Nothing records it as an action", withExceptions = KnownFailure.class)
     void aRecoveryIsListed() {
         new Shop(world).restore(world.backups.take());
 
         List<String> verbs = get("/v1/actions").required("actions").findValuesAsString("verb");
-        KnownFailure.of(() -> assertThat(verbs).contains("recover"));
+        assertThat(verbs).contains("recover");
+        assertThat(verbs).as("once for all shards").hasSize(1);
     }
 
     @Test

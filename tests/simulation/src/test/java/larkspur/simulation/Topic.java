@@ -245,9 +245,10 @@ final class Topic implements Plant {
     /** As a consumer does that skips the ids which it has had. */
     private void consume(FeedEvent event) {
         List<FeedEvent> had = firstCopies.computeIfAbsent(new OrderRef(event.getOrder()).id(), _ -> new ArrayList<>());
-        if (RECURRING.contains(event.getKind())
+        if ((RECURRING.contains(event.getKind()) && event.getOccasion().isEmpty())
                 || had.stream()
                         .noneMatch(each -> each.getKind() == event.getKind()
+                                && each.getOccasion().equals(event.getOccasion())
                                 && each.getRefund().equals(event.getRefund())
                                 && each.getShipment().equals(event.getShipment()))) {
             had.add(event);

@@ -12,6 +12,7 @@ import larkspur.load.v1.SeenOrder;
 import larkspur.testkit.KnownFailure;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import tools.jackson.databind.JsonNode;
 
 /** What no provider hears of, and so no recovery brings back. */
 class UnwitnessedTest {
@@ -30,7 +31,24 @@ class UnwitnessedTest {
     }
 
     @Test
-    @ExpectedToFail(value = "The time comes from its id, which never falls", withExceptions = KnownFailure.class)
+    @ExpectedToFail(value = "A replay in an outage reaches no provider", withExceptions = KnownFailure.class)
+    void anOrdersReplaysDoNotFallInARestore() {
+        SeenOrder seen = Shop.outcome(PLAN, Plant.NONE, shop -> {
+            SeenOrder order = shop.placeHeldUpBy("refuse authorize");
+            shop.idle(200);
+            Backups.Copy copy = shop.world.backups.take();
+            shop.intervene("replay", order);
+            shop.idle(200);
+            restoreStuck(shop, order, copy);
+            SeenOrder restored = shop.read(order);
+            shop.heal();
+            return restored;
+        });
+
+        KnownFailure.of(() -> assertThat(seen.getReplays()).isOne());
+    }
+
+    @Test
     void aRecoveredOrderKeepsItsTimeThoughTheClocksHadBeenSetBack() {
         List<String> beforeAndAfter = BeyondARestoreTest.outcome(PLAN, Plant.NONE, shop -> {
             PLAN.founders().forEach(node -> shop.world.fleet.stepClock(node, 1));
@@ -47,14 +65,35 @@ class UnwitnessedTest {
             return List.of(before, shop.get(path).required("accepted_at").asString());
         });
 
-        KnownFailure.of(() -> assertThat(Instant.parse(beforeAndAfter.getLast()))
-                .isCloseTo(Instant.parse(beforeAndAfter.getFirst()), within(1, ChronoUnit.SECONDS)));
+        assertThat(Instant.parse(beforeAndAfter.getLast()))
+                .isCloseTo(Instant.parse(beforeAndAfter.getFirst()), within(1, ChronoUnit.SECONDS));
     }
 
     @Test
-    @ExpectedToFail(
-            value = "The shard doesn't know what it has told since the backup",
-            withExceptions = KnownFailure.class)
+    @ExpectedToFail(value = "Only their clocks order two histories' ids", withExceptions = KnownFailure.class)
+    void ordersOfTwoHistoriesAreListedNewestFirstThoughAClockWasAhead() {
+        List<String> newestAndFirst = BeyondARestoreTest.outcome(PLAN, Plant.NONE, shop -> {
+            Backups.Copy empty = shop.world.backups.take();
+            PLAN.founders().forEach(node -> shop.world.fleet.stepClock(node, 1));
+            SeenOrder older = shop.placeHeldUpBy("refuse authorize");
+            PLAN.founders().forEach(node -> shop.world.fleet.stepClock(node, -1));
+            Backups.Copy withOlder = shop.world.backups.take();
+            shop.restore(empty);
+            SeenOrder newer = shop.decide(shop.world.shoppers.newOrder(older.getCustomer()))
+                    .getOrders(0);
+            shop.awaitRest();
+
+            shop.restore(withOlder);
+            JsonNode listed =
+                    shop.get("/v1/customers/" + older.getCustomer() + "/orders").required("orders");
+            assertThat(listed).hasSize(2);
+            return List.of(newer.getId(), listed.get(0).required("id").asString());
+        });
+
+        KnownFailure.of(() -> assertThat(newestAndFirst.getLast()).isEqualTo(newestAndFirst.getFirst()));
+    }
+
+    @Test
     void aConsumerHearsOnceThatAnOrderIsStuck() {
         Topic topic = new Topic(1);
         topic.allowsJumps = true;
@@ -68,11 +107,10 @@ class UnwitnessedTest {
         });
 
         assertThat(heard).contains(FeedEvent.Kind.ORDER_STUCK);
-        KnownFailure.of(() -> assertThat(heard).containsOnlyOnce(FeedEvent.Kind.ORDER_STUCK));
+        assertThat(heard).containsOnlyOnce(FeedEvent.Kind.ORDER_STUCK);
     }
 
     @Test
-    @ExpectedToFail(value = "The event was lost with the basket", withExceptions = KnownFailure.class)
     void aConsumerHearsThatARecoveredOrderWasPlaced() {
         Topic topic = new Topic(1);
         topic.allowsJumps = true;
@@ -89,7 +127,7 @@ class UnwitnessedTest {
         });
 
         assertThat(heard).contains(FeedEvent.Kind.PAYMENT_CAPTURED);
-        KnownFailure.of(() -> assertThat(heard).contains(FeedEvent.Kind.ORDER_PLACED));
+        assertThat(heard).contains(FeedEvent.Kind.ORDER_PLACED);
     }
 
     @Test
@@ -113,10 +151,14 @@ class UnwitnessedTest {
         SeenOrder order = shop.placeHeldUpBy("refuse authorize");
         Backups.Copy copy = shop.world.backups.take();
         shop.idle(200);
+        restoreStuck(shop, order, copy);
+        return order;
+    }
+
+    private static void restoreStuck(Shop shop, SeenOrder order, Backups.Copy copy) {
         assertThat(shop.read(order).getStatus()).isEqualTo("stuck");
         shop.world.backups.restore(copy);
         shop.awaitRecovery();
-        return order;
     }
 
     private static List<FeedEvent.Kind> kindsOf(Topic topic, SeenOrder order) {

@@ -14,9 +14,10 @@ import larkspur.verify.evidence.Sighting;
  * timeline that the shard doesn't confirm excuses nothing.
  *
  * @param timelines each shard's present one
+ * @param hasArchive whether recovery may have taken lost orders' baskets from an archive
  */
-public record Recoveries(int foundedShards, List<Integer> timelines) {
-    public static final Recoveries NONE = new Recoveries(1, List.of(0));
+public record Recoveries(int foundedShards, List<Integer> timelines, boolean hasArchive) {
+    public static final Recoveries NONE = new Recoveries(1, List.of(0), false);
 
     private static final int VERSION_BITS = 42;
     private static final int TIMELINE_DIGITS = 8;

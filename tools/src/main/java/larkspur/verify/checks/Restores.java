@@ -15,9 +15,11 @@ import larkspur.verify.evidence.Sighting;
 
 /**
  * Takes out of a customer's evidence the little that a restore may cost, so that every other check can stay as strict as it is
- * without one. Of the orders that were placed after the backup, one that no provider heard of is lost, and any other loses its basket.
+ * without one. Of the orders that were placed after the backup, one that no provider heard of is lost, and any other loses its basket unless it was archived.
  */
 record Restores(Recoveries recoveries, Backups backups) {
+    private static final Set<String> FORWARD = Set.of("authorize", "reserve", "book", "capture");
+
     /** Orders that are gone, as a restore allows. */
     List<OrderEvidence> lost(CustomerEvidence customer) {
         return customer.orders().stream()
@@ -93,9 +95,22 @@ record Restores(Recoveries recoveries, Backups backups) {
             }
         } else if (end.order().getBasketLost()) {
             backups.lacked(shard, origin, order);
-        } else if (origin < present) {
+        } else if (origin < present && !mayBeFromTheArchive(order, origin)) {
             backups.had(shard, origin, order);
         }
+    }
+
+    /**
+     * A basket shows that the backup had its order only if the archive can't have given it back. Only finished orders are archived, and
+     * recovery looks up every order that it brings back.
+     */
+    private boolean mayBeFromTheArchive(OrderEvidence order, long origin) {
+        return recoveries.hasArchive()
+                && !order.calls("lookup").isEmpty()
+                && order.sightings().stream().anyMatch(Sighting::isFinal)
+                && order.calls().stream()
+                        .filter(call -> FORWARD.contains(call.getOperation()))
+                        .noneMatch(call -> Recoveries.timelineOf(call).orElse(origin) > origin);
     }
 
     /** A call that was turned away has no position, and a look-up names neither the order's key nor its total. */

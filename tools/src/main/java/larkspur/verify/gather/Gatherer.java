@@ -107,7 +107,8 @@ public final class Gatherer implements AutoCloseable {
                                 .sorted(Comparator.comparingInt(
                                         shard -> shard.path("shard").asInt()))
                                 .map(shard -> shard.path("timeline").asInt())
-                                .toList());
+                                .toList(),
+                        ask("/v1/settings").hasNonNull("archive"));
             }
             LockSupport.parkNanos(Patience.POLL.toNanos());
         }
