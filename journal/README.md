@@ -54,6 +54,7 @@ Each bug that was fixed has its story in [bugs](bugs/).
 - [Showing what waits for a note](pending-changes.md)
 - [Tracking that comes later](shipments.md)
 - [Erasing a customer](erasure.md)
+- [Erasures that last](erasures-that-last.md)
 
 ## Restarts and restores
 

@@ -44,10 +44,7 @@ So the build fails if the test passes, or fails in another way. Whoever fixes a 
 
 | Bug | Its test, or why it has none |
 |---|---|
-| K27, in part: a check in an order's first second | `ErasureTest.noStockCheckSendsMetadataAfterTheErasure` |
-| K28: a restore undoes an erasure | `UnwitnessedTest.anErasureOutlastsARestore`. The other places in which the data stays have none |
-| K80: an address stays in the logs | `ErasureTest.anOrderThatWasCancelledInAnOutageLeavesTheLogsWhilePaymentIsStillDown` |
-| K81, in part: a clock steps while its node is down | `PurgeTest.aClockThatIsSetBackWhileTheNodeIsDownDoesNotPutAPurgeOff` |
+| K28, in part: [where erased data returns or stays](bugs/bug-restore-undoes-an-erasure.md) | `ErasureTest.anErasureOutlastsARecoveryWithoutTheProvidersLists`, `metadataLeavesTheRowsWhileTheFeedIsDown`. The backup, a bucket's versions and free blocks have none |
 | A restore brings back earlier keys and settings | None yet, for want of time |
 | A founder of 0.4.0 undoes a setting | None yet. It needs that release's processes |
 

@@ -1,6 +1,6 @@
 # A clock that was set back kept erased data too long
 
-**Found by** a model tester, on real processes. It is K81, and is fixed for a step while the node runs.
+**Found by** a model tester, on real processes. It is K81.
 
 **How it showed.** With `--erase-within` at 60 s and a step back of 52 s, an erased address stayed on that node for 78 s, with no warning.
 
@@ -10,4 +10,5 @@
 
 **Test.** `PurgeTest.aClockThatIsSetBackDoesNotPutAPurgeOff` fails without the fix, with and without a restart after the step. The tester's case now passes.
 
-**What is left.** A step back while the node is down can't be seen, and still delays one purge by as much. Purging at every start would end that, but would rewrite every store in each rolling restart.
+**A step while the node is down.** Purging at every start would rewrite every store in each rolling restart. Instead the node notes the time 50 times in each `erase-within`. If it starts before the last such time, the purge counts as old as it was then.
+A smaller step hides only time in which the node was down. `aClockThatIsSetBackWhileTheNodeIsDownDoesNotPutAPurgeOff` was expected to fail, and passes.

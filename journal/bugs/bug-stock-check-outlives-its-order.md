@@ -6,8 +6,9 @@ K27, found by [a script of seed 8771252](bug-check-after-an-erasure.md).
 
 **Cause.** A check was tried for a minute, with its own copy of the basket, while its order waits for only a second.
 
-**Fix.** The check's deadline is that second. Only an order that is cancelled and erased within its first second can still be followed by its check.
+**Fix.** The check's deadline is that second. An order can be cancelled and erased within it, so an erasure waits until intake has stopped waiting for the check.
+The second counts from the order's stamp, since with `--service-nodes` the event may be late. If stock's clock is a second ahead of intake's, no check is sent, and the order goes on without.
 
-**Test.** `SoldOutTest.aCheckIsNotSentOnceItsOrderHasGoneOn`.
+**Test.** `SoldOutTest.aCheckIsNotSentOnceItsOrderHasGoneOn`, and `ErasureTest.noStockCheckSendsMetadataAfterTheErasure`, which was expected to fail.
 
 **Cost.** A node that has not yet heard the provider's time sends no check, and the order goes on after its second.

@@ -19,7 +19,9 @@ public enum Decision {
     /** Money is to go back to the card. The note's key says which refund and how much. */
     REFUND,
     /** A parcel has been reported. The note's key spells it. */
-    SHIPMENT;
+    SHIPMENT,
+    /** The order's address and metadata have been erased. From cluster version 5. */
+    ERASED;
 
     private final String word = name().toLowerCase(Locale.ROOT);
 

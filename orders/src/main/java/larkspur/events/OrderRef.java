@@ -23,6 +23,9 @@ import org.jspecify.annotations.Nullable;
  * lie together, newest first. A stamp is unique in its bucket, so the two make an id that names no shard.
  */
 public record OrderRef(ByteString key) {
+    /** A stamp has so many random bits below its time. */
+    public static final int FINE_BITS = 21;
+
     private static final String ID_PREFIX = "ord_";
     private static final byte[] ID_PREFIX_BYTES = ID_PREFIX.getBytes(US_ASCII);
     private static final int STAMP_DIGITS = 2 * Long.BYTES;

@@ -86,6 +86,9 @@ final class IntakeSplit {
                         Tables.CLIENT_KEYS,
                         Tables.SOUGHT_KEYS,
                         Tables.LATE_EVENTS,
+                        Tables.ERASED_CUSTOMERS,
+                        Tables.UNNOTED_ERASURES,
+                        Tables.BEGUN_ERASURES,
                         Tables.COPY_NOTES,
                         Tables.DEPARTURES)
                 .forEach(table -> half.dropByBucket(tx, table, ByteString.EMPTY));

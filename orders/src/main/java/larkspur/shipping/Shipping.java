@@ -53,7 +53,7 @@ public final class Shipping implements StepRules {
         events.on(StockStopped.class, (step, _) -> step.stop());
         events.on(NoteWanted.class, (step, wanted) -> {
             // Other decisions are about money, so payment notes them unless the order is free.
-            if (wanted.decision() == Decision.CANCELLED || wanted.free()) {
+            if (wanted.decision() == Decision.CANCELLED || wanted.decision() == Decision.ERASED || wanted.free()) {
                 step.note(wanted);
             }
         });

@@ -14,6 +14,7 @@ import larkspur.events.OrderEvent;
 import larkspur.events.OrderEvent.CheckWanted;
 import larkspur.events.OrderEvent.NoteWanted;
 import larkspur.events.OrderEvent.StepParked;
+import larkspur.events.OrderRef;
 import larkspur.events.OrderWork;
 import larkspur.events.v1.Reason;
 import larkspur.platform.Releases;
@@ -83,7 +84,11 @@ public final class StepWork {
     /** Asks whether the order's goods are in stock. The call is dropped once intake has stopped waiting, since the order may then finish, and be erased. */
     public void check(CheckWanted wanted) {
         CallRequest request = CallRequest.toPay(wanted.total(), wanted.currency(), "", wanted.keyDigest());
-        long deadline = step.providerMillis() + CheckWanted.PATIENCE_MILLIS;
+        // Intake's wait began at the acceptance, and the event may have been held up since.
+        long ageMillis = step.tx.wallMillis() - (new OrderRef(step.subject.key()).stamp() >>> OrderRef.FINE_BITS);
+        long deadline = step.providerMillis()
+                + CheckWanted.PATIENCE_MILLIS
+                - Math.clamp(ageMillis, 0, 2 * CheckWanted.PATIENCE_MILLIS);
         step.submit(step.newCall(Operation.CHECK, request).asking(request, deadline));
     }
 

@@ -161,7 +161,9 @@ public final class Archive {
                 new StoreWorker(loop, setup.readers(), "The archive's old place gets no note of the move");
         // On threads of its own, since it must not seem to hang behind a long piece of work.
         StoreWorker looks = newWorker(setup.readers().fresh(), ARCHIVING_FAILS);
-        looks.expectPromptAnswers(() -> Optional.of(objectStore.address()));
+        looks.expectPromptAnswers(
+                () -> Optional.of(objectStore.address()),
+                new RemountWatch(loop, setup.readers(), setup.open(), () -> workers.forEach(StoreWorker::leaveStore)));
         Labels labels = new Labels(loop, random, intakes, objectStore, looks, departures);
         StoreWorker sightings = newWorker(setup.readers(), "This node can't find what another has just archived");
         PeerReadCheck witnesses = new PeerReadCheck(loop, network, intakes, labels, sightings);

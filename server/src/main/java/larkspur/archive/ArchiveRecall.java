@@ -50,6 +50,7 @@ final class ArchiveRecall {
             }
             Restore.Builder restore = Restore.newBuilder()
                     .setEdition(wanted.getEdition())
+                    .setTimeline(wanted.getTimeline())
                     .setCopy(found.copies().stream()
                             .findFirst()
                             .orElse(Copy.newBuilder().setKey(wanted.getFrom()).build()));

@@ -1,5 +1,6 @@
 package larkspur.archive;
 
+import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -16,6 +17,8 @@ import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import larkspur.archive.SweepBatch.File;
 import larkspur.intake.v1.ArchiveRequest;
+import larkspur.intake.v1.Erasure;
+import larkspur.intake.v1.ErasurePage;
 import larkspur.intake.v1.Sweep;
 import larkspur.intake.v1.SweepProgress;
 import larkspur.platform.Loop;
@@ -84,7 +87,31 @@ final class ErasureSweeper {
                 ArchiveRequest.newBuilder().setSweep(question),
                 reply -> reply.map(answer -> answer.getChore().getSweep())
                         .filter(due -> due.getErasuresCount() > 0)
-                        .ifPresentOrElse(due -> new Run(shard, home, due).start(), () -> revisit(shard, home)));
+                        .ifPresentOrElse(
+                                due -> begin(
+                                        shard, home, due, new ArrayList<>(due.getErasuresList()), ByteString.EMPTY),
+                                () -> revisit(shard, home)));
+    }
+
+    /** First adds the earlier erasures that the shard remembers, from this place in their list on. */
+    private void begin(int shard, Home home, Sweep due, List<Erasure> all, ByteString from) {
+        if (!due.getRemembers()) {
+            new Run(shard, home, due, all).start();
+            return;
+        }
+        intakes.ask(shard, ArchiveRequest.newBuilder().setListErasures(from), reply -> {
+            if (reply.isEmpty()) {
+                visitFrom(shard + 1);
+                return;
+            }
+            ErasurePage page = reply.get().getChore().getErasures();
+            all.addAll(page.getErasuresList());
+            if (page.getNext().isEmpty()) {
+                new Run(shard, home, due, all).start();
+            } else {
+                begin(shard, home, due, all, page.getNext());
+            }
+        });
     }
 
     /** Keeps the alarm on between sweeps, and cleans a file as soon as it has been put back. */
@@ -107,7 +134,7 @@ final class ErasureSweeper {
         private final FileEraser eraser;
         private final Deque<File> failed = new ArrayDeque<>();
 
-        Run(int shard, Home home, Sweep sweep) {
+        Run(int shard, Home home, Sweep sweep, List<Erasure> erasures) {
             this.shard = shard;
             this.home = home;
             this.sweep = sweep;
@@ -116,7 +143,7 @@ final class ErasureSweeper {
                     .map(id -> home.orders(id, intakes.folderOf(shard)))
                     .distinct()
                     .toList();
-            this.eraser = new FileEraser(sweep.getErasuresList(), home::require, undeleted);
+            this.eraser = new FileEraser(erasures, home::require, undeleted);
         }
 
         void start() {

@@ -4,12 +4,14 @@ import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.time.Duration;
 import java.util.LinkedHashSet;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import larkspur.platform.Loop;
 import larkspur.platform.StorageFailure;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -39,6 +41,7 @@ public final class StoreWorker {
     private long failedNanos;
     private String lastCause = "";
     private Supplier<Optional<StoreAddress>> promptStore = Optional::empty;
+    private @Nullable RemountWatch remounts;
 
     public StoreWorker(Loop loop, StoreThreads threads, String consequence) {
         this.loop = loop;
@@ -51,7 +54,8 @@ public final class StoreWorker {
      *
      * @param store empty once nobody waits for it
      */
-    public void expectPromptAnswers(Supplier<Optional<StoreAddress>> store) {
+    public void expectPromptAnswers(Supplier<Optional<StoreAddress>> store, RemountWatch watch) {
+        remounts = watch;
         promptStore = store;
     }
 
@@ -60,6 +64,12 @@ public final class StoreWorker {
                 PATIENCE,
                 () -> promptStore.get().filter(_ -> open.contains(work)).ifPresent(store -> {
                     complain("%s has not answered for %d s".formatted(store, waited.toSeconds()));
+                    Objects.requireNonNull(remounts)
+                            .noteHang(
+                                    store,
+                                    waited,
+                                    () -> open.contains(work)
+                                            && promptStore.get().isPresent());
                     watch(work, waited.plus(PATIENCE));
                 }));
     }

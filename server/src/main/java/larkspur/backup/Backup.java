@@ -19,6 +19,7 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import larkspur.api.v1.NodeReport;
 import larkspur.archive.ObjectStore;
+import larkspur.archive.RemountWatch;
 import larkspur.archive.StoreAddress;
 import larkspur.archive.StoreProbe;
 import larkspur.archive.StoreThreads;
@@ -72,6 +73,7 @@ public final class Backup {
     private final ClusterSecret secret;
     private final Supplier<ClusterShape> shape;
     private final Supplier<Settings> clusterSettings;
+    private final RemountWatch remounts;
     private StoreWorker segments;
     private StoreWorker bulk;
     private final AtomicInteger chains = new AtomicInteger();
@@ -97,6 +99,7 @@ public final class Backup {
         this.secret = secret;
         this.shape = shape;
         this.clusterSettings = clusterSettings;
+        this.remounts = new RemountWatch(world.loop(), setup.segments(), setup.open(), this::startOver);
         renewWorkers();
     }
 
@@ -104,7 +107,8 @@ public final class Backup {
     private void renewWorkers() {
         segments = new StoreWorker(world.loop(), setup.segments().fresh(), "The backup is falling behind");
         StoreAddress address = settings.store();
-        segments.expectPromptAnswers(() -> Optional.of(address).filter(settings.store()::equals));
+        StoreWorker renewed = segments;
+        segments.expectPromptAnswers(() -> Optional.of(address).filter(_ -> renewed.equals(segments)), remounts);
         bulk = new StoreWorker(world.loop(), setup.bulk().fresh(), "The backup may not be whole");
     }
 
@@ -115,14 +119,18 @@ public final class Backup {
         revision = nextRevision;
         if (moved) {
             LOG.info(next.isOn() ? "Backing up to " + next.store() : "The backup has been turned off");
-            shippers.values().forEach(Shipper::stop);
-            shippers.clear();
-            destination = null;
-            renewWorkers();
-            changedNanos = world.loop().nanoTime();
-            if (next.isOn()) {
-                open(next.store());
-            }
+            startOver();
+        }
+    }
+
+    private void startOver() {
+        shippers.values().forEach(Shipper::stop);
+        shippers.clear();
+        destination = null;
+        renewWorkers();
+        changedNanos = world.loop().nanoTime();
+        if (settings.isOn()) {
+            open(settings.store());
         }
     }
 

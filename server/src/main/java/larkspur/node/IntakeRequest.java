@@ -14,12 +14,16 @@ import larkspur.intake.v1.Request;
  * order to change goes back to the shard, and waits there for the order to return.
  */
 final class IntakeRequest implements Asker<Reply> {
+    /** Before cluster version 5, any batch that is archived during a look-up has the shard turn the copy down. */
+    private static final int MOST_RECALLS = 10;
+
     private final ClusterView cluster;
     private final int shard;
     private final Request request;
     private final Duration wait;
     private final long waitUntilNanos;
     private final Cluster.Listener callback;
+    private int recalls;
 
     IntakeRequest(ClusterView cluster, int shard, Request request, Duration wait, Cluster.Listener callback) {
         this.cluster = cluster;
@@ -51,7 +55,9 @@ final class IntakeRequest implements Asker<Reply> {
             return;
         }
         cluster.archive().complete(shard, request, reply, whole -> {
-            if (whole.hasRecalled()) {
+            if (whole.hasRecalled() && ++recalls > MOST_RECALLS) {
+                callback.accept(Undecided.UNAVAILABLE);
+            } else if (whole.hasRecalled()) {
                 Request withOrder =
                         request.toBuilder().setRecalled(whole.getRecalled()).build();
                 cluster.intake().ask(shard, withOrder, wait, this);

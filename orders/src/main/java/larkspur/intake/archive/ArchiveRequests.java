@@ -75,6 +75,8 @@ public final class ArchiveRequests {
                         yield origin == null ? result.setDone(false) : result.setOrigin(origin);
                     }
                     case LIST_BATCHES -> result.setBatches(Provenance.batches(tx, archiveRequest.getListBatches()));
+                    case LIST_ERASURES ->
+                        result.setErasures(ErasureQueue.remembered(tx, archiveRequest.getListErasures()));
                     case RESTORE -> result.setDone(ArchivedOrderEvents.restore(tx, archiveRequest.getRestore()));
                     case KIND_NOT_SET -> throw new IllegalArgumentException("a chore that this version doesn't know");
                 });

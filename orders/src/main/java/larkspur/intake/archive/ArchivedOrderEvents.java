@@ -50,11 +50,10 @@ public final class ArchivedOrderEvents {
         return first.stream().findFirst().flatMap(key -> ArchiveLookups.lookup(tx, new OrderRef(key)));
     }
 
-    /** The edition shows that no later copy has been archived since this one was looked up. */
     static boolean restore(Transaction tx, Restore restore) {
         Copy copy = restore.getCopy();
         LateEvents late = Tables.LATE_EVENTS.get(tx, copy.getKey());
-        if (late == null || restore.getEdition() != ArchiveCatalog.edition(tx)) {
+        if (late == null || !Provenance.isLatest(tx, restore)) {
             return false;
         }
         boolean stored = Tables.ORDERS.lenient().get(tx, copy.getKey()) != null;
@@ -87,7 +86,7 @@ public final class ArchivedOrderEvents {
     /** Takes back an order that a request is about to change. It does nothing if the order is here, or the copy may be out of date. */
     public static void recall(Transaction tx, Restore restore) {
         if (!restore(tx, restore)
-                && restore.getEdition() == ArchiveCatalog.edition(tx)
+                && Provenance.isLatest(tx, restore)
                 && Tables.ORDERS.get(tx, restore.getCopy().getKey()) == null) {
             putBack(tx, restore.getCopy());
         }

@@ -8,8 +8,10 @@ import larkspur.intake.v1.Catalog;
 import larkspur.intake.v1.Erasure;
 import larkspur.intake.v1.ErasureBounds;
 import larkspur.intake.v1.ErasureMark;
+import larkspur.intake.v1.ErasurePage;
 import larkspur.intake.v1.Sweep;
 import larkspur.intake.v1.SweepProgress;
+import larkspur.platform.Releases;
 import larkspur.spi.Bytes;
 import larkspur.spi.Transaction;
 
@@ -20,9 +22,39 @@ public final class ErasureQueue {
     /** With the longest ids they take a megabyte. */
     private static final int MOST_IN_A_SWEEP = 4096;
 
+    private static final int IN_A_PAGE = 1024;
+    private static final OrderRef NOBODY = OrderRef.of("", 0);
+
     private ErasureQueue() {}
 
     public static void add(Transaction tx, OrderRef newest) {
+        ByteString customer = OrderRef.prefixOf(newest.customer());
+        Erasure earlier = Tables.ERASED_CUSTOMERS.get(tx, customer);
+        if (tx.clusterVersion() >= Releases.VERSION_5
+                && (earlier == null || new OrderRef(earlier.getNewestOrder()).stamp() < newest.stamp())) {
+            Tables.ERASED_CUSTOMERS.put(
+                    tx,
+                    customer,
+                    Erasure.newBuilder().setNewestOrder(newest.key()).build());
+        }
+        enqueue(tx, newest);
+    }
+
+    /** One page of all that the shard has ever had. Each sweep takes them all, since it can't tell which files have been put back. */
+    static ErasurePage.Builder remembered(Transaction tx, ByteString from) {
+        ErasurePage.Builder page = ErasurePage.newBuilder();
+        Tables.ERASED_CUSTOMERS.scan(tx, ByteString.EMPTY, from, (customer, erasure) -> {
+            if (page.getErasuresCount() == IN_A_PAGE) {
+                page.setNext(customer);
+            } else {
+                page.addErasures(erasure);
+            }
+            return page.getNext().isEmpty();
+        });
+        return page;
+    }
+
+    private static void enqueue(Transaction tx, OrderRef newest) {
         ErasureBounds.Builder bounds = bounds(tx).toBuilder();
         append(tx, bounds, newest.key());
         Tables.ERASURE_BOUNDS.put(tx, ByteString.EMPTY, bounds.build());
@@ -31,7 +63,7 @@ public final class ErasureQueue {
     /** A copy of the archive may have both a file and its replacement. Any sweep leaves only what is in both, so it needs no customer. */
     static void sweepAgain(Transaction tx) {
         if (bounds(tx).getLast() > 0) {
-            add(tx, OrderRef.of("", 0));
+            enqueue(tx, NOBODY);
         }
     }
 
@@ -65,7 +97,8 @@ public final class ErasureQueue {
     static Sweep.Builder answer(Transaction tx, SweepProgress progress) {
         ErasureBounds before = bounds(tx);
         ErasureBounds.Builder bounds = before.toBuilder();
-        Sweep.Builder sweep = Sweep.newBuilder().setTimeline(tx.timeline());
+        Sweep.Builder sweep =
+                Sweep.newBuilder().setTimeline(tx.timeline()).setRemembers(tx.clusterVersion() >= Releases.VERSION_5);
         if (progress.getRound() > 0) {
             takeReport(tx, bounds, progress);
         } else if (!LostOrders.awaitSearch(tx)) {
@@ -109,10 +142,17 @@ public final class ErasureQueue {
 
     private static void beginIfDue(Transaction tx, ErasureBounds.Builder bounds, long withinMillis) {
         Erasure oldest = Tables.ERASURES.get(tx, Bytes.of(bounds.getSwept() + 1));
-        if (bounds.getSweeping() == bounds.getSwept()
+        if (oldest == null
+                && bounds.getLast() > 0
+                && tx.clusterVersion() >= Releases.VERSION_5
+                && tx.elapsedMillis() - bounds.getBeganElapsedMillis() >= withinMillis / PARTS_UNTIL_DUE) {
+            // Nobody announces a file that is put back, so a sweep begins in each half of the time.
+            append(tx, bounds, NOBODY.key());
+        } else if (bounds.getSweeping() == bounds.getSwept()
                 && oldest != null
                 && tx.elapsedMillis() - oldest.getElapsedMillis() >= withinMillis / PARTS_UNTIL_DUE) {
             bounds.setRound(bounds.getRound() + 1)
+                    .setBeganElapsedMillis(tx.elapsedMillis())
                     .setSweeping(Math.min(bounds.getLast(), bounds.getSwept() + MOST_IN_A_SWEEP));
         }
     }

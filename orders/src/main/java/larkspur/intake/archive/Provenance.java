@@ -11,6 +11,7 @@ import larkspur.intake.v1.CopyNote;
 import larkspur.intake.v1.Departures;
 import larkspur.intake.v1.Editions;
 import larkspur.intake.v1.Gathered;
+import larkspur.intake.v1.Restore;
 import larkspur.platform.Releases;
 import larkspur.spi.Transaction;
 
@@ -48,6 +49,7 @@ final class Provenance {
                     tx,
                     catalog.toBuilder()
                             .setUnnotedThroughStamp(catalog.getNewestStamp())
+                            .setNotedSinceEdition(catalog.getEdition())
                             .build());
         }
         gathered.setNoted(true);
@@ -93,6 +95,24 @@ final class Provenance {
         if (!after.equals(before)) {
             Tables.DEPARTURES.put(tx, customers, after);
         }
+    }
+
+    /** Whether the order has not left the nodes with a later copy since this one was looked up. Other orders' batches don't count. */
+    static boolean isLatest(Transaction tx, Restore found) {
+        Catalog catalog = Tables.CATALOG.get(tx);
+        long edition = found.getEdition();
+        // An order's first copy leaves no note, so only its own edition shows that the archive has none.
+        boolean notedSince = !found.getCopy().getRow().isEmpty()
+                && found.hasTimeline()
+                && found.getTimeline() == tx.timeline()
+                && catalog.hasNotedSinceEdition()
+                && catalog.getNotedSinceEdition() <= edition;
+        return edition == catalog.getEdition()
+                || (notedSince
+                        && Tables.COPY_NOTES
+                                        .getOrEmpty(tx, found.getCopy().getKey())
+                                        .getLatestEdition()
+                                <= edition);
     }
 
     private static boolean isKept(Transaction tx) {

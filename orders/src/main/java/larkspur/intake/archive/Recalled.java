@@ -45,6 +45,10 @@ public final class Recalled {
      * left out of it, and its cursor leads to the rest. It is empty if it would have no order.
      */
     public static Optional<Reply> beginning(Request request, Reply reply, List<Copy> first) {
+        if (request.hasErase() && !first.isEmpty()) {
+            // An erasure goes on until the archive has nothing more.
+            return Optional.of(complete(request, reply, first));
+        }
         if (!request.hasList()) {
             return Optional.empty();
         }
@@ -70,6 +74,7 @@ public final class Recalled {
             return Reply.newBuilder()
                     .setErasing(reply.getErasing().toBuilder()
                             .setEdition(reply.getLookup().getEdition())
+                            .setTimeline(reply.getLookup().getTimeline())
                             .addAllArchived(found))
                     .build();
         }
@@ -128,6 +133,7 @@ public final class Recalled {
         return Reply.newBuilder()
                 .setRecalled(Restore.newBuilder()
                         .setEdition(reply.getLookup().getEdition())
+                        .setTimeline(reply.getLookup().getTimeline())
                         .setCopy(order));
     }
 }

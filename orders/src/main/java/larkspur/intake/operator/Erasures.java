@@ -1,5 +1,6 @@
 package larkspur.intake.operator;
 
+import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.Optional;
 import larkspur.events.OrderRef;
@@ -7,9 +8,11 @@ import larkspur.intake.archive.ArchivedOrderEvents;
 import larkspur.intake.archive.ErasureQueue;
 import larkspur.intake.backlog.Backlogs;
 import larkspur.intake.orders.ArchiveLookups;
+import larkspur.intake.orders.ErasureNotes;
 import larkspur.intake.orders.LostOrders;
 import larkspur.intake.orders.PageRoom;
 import larkspur.intake.orders.PersonalData;
+import larkspur.intake.orders.StockChecks;
 import larkspur.intake.orders.StoredOrder;
 import larkspur.intake.orders.Storefront;
 import larkspur.intake.tables.Tables;
@@ -17,12 +20,14 @@ import larkspur.intake.v1.Action;
 import larkspur.intake.v1.Copy;
 import larkspur.intake.v1.ErasureStep;
 import larkspur.intake.v1.ErasureStep.Stage;
+import larkspur.intake.v1.ErasureStepOrBuilder;
 import larkspur.intake.v1.OrderName;
 import larkspur.intake.v1.Refusal;
 import larkspur.intake.v1.Reply;
 import larkspur.intake.v1.Request;
 import larkspur.intake.v1.Restore;
 import larkspur.intake.v1.Verb;
+import larkspur.platform.Releases;
 import larkspur.spi.Bytes;
 import larkspur.spi.Transaction;
 
@@ -44,14 +49,22 @@ public final class Erasures {
         }
         ErasureStep.Builder step = request.getErase().toBuilder();
         if (step.getStage() == Stage.BEGIN) {
-            enter(Stage.CHECK, step.setThroughStamp(Backlogs.lastStamp(tx)));
+            enter(Stage.CHECK, step.setThroughStamp(Backlogs.lastStamp(tx)).setBeganIn(tx.timeline()));
+        } else if (step.hasBeganIn() && step.getBeganIn() != tx.timeline()) {
+            // A restore may have undone the earlier steps.
+            return Storefront.refuse(Refusal.NOT_RECONCILED);
         }
         if (step.getStage() == Stage.CHECK) {
-            Optional<Refusal> refusal = nextPage(tx, step, Stage.ERASE_ON_NODES).stream()
+            ErasureStep before = step.build();
+            List<StoredOrder> orders = nextPage(tx, step, Stage.ERASE_ON_NODES);
+            Optional<Refusal> refusal = orders.stream()
                     .flatMap(order -> PersonalData.whyStillNeeded(order).stream())
                     .findFirst();
             if (refusal.isPresent()) {
                 return Storefront.refuse(refusal.get());
+            }
+            if (orders.stream().anyMatch(StockChecks::isUnderWay)) {
+                return Reply.newBuilder().setErasing(before);
             }
         }
         if (step.getStage() == Stage.ERASE_ON_NODES) {
@@ -59,6 +72,13 @@ public final class Erasures {
         }
         if (step.getStage() == Stage.ERASE_ARCHIVED) {
             eraseArchived(tx, step);
+        }
+        // A scan misses its own transaction's rows, so the notes take a step of their own. Release 0.4.0 knows no such
+        // step.
+        if (step.getStage() == Stage.AWAIT_NOTES
+                && (request.getErase().getStage() == Stage.AWAIT_NOTES || tx.clusterVersion() < Releases.VERSION_5)) {
+            ErasureNotes.firstAwaited(tx, step.getCustomer(), step.getFrom())
+                    .ifPresentOrElse(step::setFrom, () -> step.setStage(Stage.DONE));
         }
         Reply.Builder reply = Reply.newBuilder().setErasing(step);
         if (step.getStage() == Stage.ERASE_ARCHIVED) {
@@ -89,32 +109,65 @@ public final class Erasures {
         return orders;
     }
 
-    /** A step that has not read the archive has edition 0, as an empty archive does. Copies of an outdated edition are read again. */
+    /** A step that has not read the archive has edition 0, as an empty archive does. */
     private static void eraseArchived(Transaction tx, ErasureStep.Builder step) {
-        if (step.getEdition() == Tables.CATALOG.get(tx).getEdition()) {
-            for (Copy copy : step.getArchivedList()) {
-                if (!PersonalData.isErased(copy.getRow())) {
-                    ArchivedOrderEvents.recall(
-                            tx,
-                            Restore.newBuilder()
-                                    .setEdition(step.getEdition())
-                                    .setCopy(copy)
-                                    .build());
-                    PersonalData.erase(StoredOrder.get(tx, new OrderRef(copy.getKey())));
-                }
-                step.setFrom(Bytes.next(copy.getKey())).setHasOrders(true);
+        // Whatever has been archived since the look-up was on the nodes before it, and is erased.
+        boolean ended = step.getArchivedCount() == 0
+                && (step.hasTimeline()
+                        || step.getEdition() == Tables.CATALOG.get(tx).getEdition());
+        for (Copy copy : step.getArchivedList()) {
+            if (!PersonalData.isErased(copy.getRow()) && !recallAndErase(tx, step, copy)) {
+                break;
             }
-            if (step.getArchivedCount() == 0) {
-                step.setStage(Stage.DONE);
-            }
+            step.setFrom(Bytes.next(copy.getKey())).setHasOrders(true);
         }
-        step.clearEdition().clearArchived();
+        step.clearEdition().clearTimeline().clearArchived();
+        if (step.getHasOrders() && tx.clusterVersion() >= Releases.VERSION_5) {
+            keepPlace(tx, step, ended);
+        }
+        if (ended) {
+            if (step.getHasOrders()) {
+                ErasureQueue.add(tx, newestOf(step));
+            }
+            enter(Stage.AWAIT_NOTES, step);
+        }
+    }
+
+    /** Once a repeat has reached the orders that an earlier try began with, it goes on where that ended. So impatient callers get through too. */
+    private static void keepPlace(Transaction tx, ErasureStep.Builder step, boolean ended) {
+        ByteString customer = OrderRef.prefixOf(step.getCustomer());
+        ErasureStep earlier = Tables.BEGUN_ERASURES.get(tx, customer);
+        if (ended) {
+            if (earlier != null) {
+                Tables.BEGUN_ERASURES.delete(tx, customer);
+            }
+            return;
+        }
+        if (earlier != null
+                && earlier.getBeganIn() == tx.timeline()
+                && Bytes.compare(step.getFrom(), earlier.getFrom()) < 0) {
+            if (Bytes.compare(step.getFrom(), newestOf(earlier).key()) < 0) {
+                return;
+            }
+            step.setFrom(earlier.getFrom());
+        }
+        Tables.BEGUN_ERASURES.put(tx, customer, step.build());
+    }
+
+    /** Returns false if the copy may be outdated, and must be read again. */
+    private static boolean recallAndErase(Transaction tx, ErasureStep.Builder step, Copy copy) {
+        Restore.Builder found =
+                Restore.newBuilder().setEdition(step.getEdition()).setCopy(copy);
+        if (step.hasTimeline()) {
+            found.setTimeline(step.getTimeline());
+        }
+        ArchivedOrderEvents.recall(tx, found.build());
+        Optional<StoredOrder> order = StoredOrder.find(tx, tx.subject(copy.getKey()));
+        order.ifPresent(PersonalData::erase);
+        return order.isPresent();
     }
 
     private static void record(Transaction tx, ErasureStep.Builder step, long afterAction) {
-        if (step.getHasOrders()) {
-            ErasureQueue.add(tx, newestOf(step));
-        }
         OrderName.Builder customer = OrderName.newBuilder().setCustomer(step.getCustomer());
         ActionLog.record(
                 tx, Action.newBuilder().setVerb(Verb.ERASE).setOrder(customer).setSequence(afterAction));
@@ -124,7 +177,7 @@ public final class Erasures {
         step.setStage(stage).setFrom(newestOf(step).key());
     }
 
-    private static OrderRef newestOf(ErasureStep.Builder step) {
+    private static OrderRef newestOf(ErasureStepOrBuilder step) {
         return OrderRef.of(step.getCustomer(), step.getThroughStamp());
     }
 }

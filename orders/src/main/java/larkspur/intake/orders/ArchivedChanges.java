@@ -11,14 +11,14 @@ import larkspur.intake.v1.Shipment;
 import larkspur.spi.Transaction;
 
 /**
- * Keeps the refunds and shipments that recovery finds of an order which the backup had archived. They wait in the row that has the order brought back,
+ * Keeps the refunds, shipments and erasure that recovery finds of an order which the backup had archived. They wait in the row that has the order brought back,
  * and until then its archived copy is not shown.
  */
 public final class ArchivedChanges {
     private ArchivedChanges() {}
 
     /** The lists are all that the providers have, or empty if they have yet to be asked. */
-    static void keep(Transaction tx, OrderRef order, List<Refund> refunds, List<Shipment> shipments) {
+    static void keep(Transaction tx, OrderRef order, List<Refund> refunds, List<Shipment> shipments, boolean erased) {
         Tables.LATE_EVENTS.put(
                 tx,
                 order.key(),
@@ -28,6 +28,7 @@ public final class ArchivedChanges {
                         .addAllFoundRefunds(refunds)
                         .clearFoundShipments()
                         .addAllFoundShipments(shipments)
+                        .setFoundErasure(erased)
                         .build());
     }
 
@@ -38,14 +39,18 @@ public final class ArchivedChanges {
             order.changeUnseen(state -> RecoveredOrder.raiseNumbers(state, tx.timeline()));
             Refunds.recover(order, waiting.getFoundRefundsList());
             Shipments.recover(order, waiting.getFoundShipmentsList());
+            if (waiting.getFoundErasure()) {
+                ErasureNotes.recover(order);
+            }
         }
     }
 
-    static boolean mayBeLacking(Transaction tx, Lookup lookup) {
+    /** @param erasing an erasure need not wait for an order that is erased as it comes back */
+    static boolean mayBeLacking(Transaction tx, Lookup lookup, boolean erasing) {
         boolean[] lacking = {false};
         if (tx.timeline() > 0) {
             tx.scan(Tables.LATE_EVENTS, lookup.getFrom(), lookup.getTo(), (_, waiting) -> {
-                lacking[0] = waiting.getMayLackChanges();
+                lacking[0] = waiting.getMayLackChanges() && !(erasing && waiting.getFoundErasure());
                 return !lacking[0];
             });
         }

@@ -113,7 +113,7 @@ public final class OrderRecovery implements RecoveryRules {
                 .anyMatch(operation -> operation.word().equals(call.operation()))) {
             UndecidedOrders.take(tx, order, note -> note.setMayLackChanges(true));
             if (!isStored(tx, order) && mayBeArchived(tx, order)) {
-                ArchivedChanges.keep(tx, order, List.of(), List.of());
+                ArchivedChanges.keep(tx, order, List.of(), List.of(), false);
             }
         }
         String digest = call.clientKeyDigest();
@@ -348,8 +348,9 @@ public final class OrderRecovery implements RecoveryRules {
     private static void finishSteps(Transaction tx, Subject subject, Ledger ledger, Ruling ruling) {
         OrderRef ref = new OrderRef(subject.key());
         List<Shipment> shipments = ShipmentNotes.shipmentsIn(ledger.calls());
-        if (!(ledger.refunds().isEmpty() && shipments.isEmpty()) && mayBeArchived(tx, ref)) {
-            ArchivedChanges.keep(tx, ref, ledger.refunds(), shipments);
+        boolean erased = ledger.hasNote(Decision.ERASED);
+        if ((erased || !ledger.refunds().isEmpty() || !shipments.isEmpty()) && mayBeArchived(tx, ref)) {
+            ArchivedChanges.keep(tx, ref, ledger.refunds(), shipments, erased);
         }
         StepPlans plans = new StepPlans(ledger);
         if (!(ruling instanceof Ruling.Confirmed)) {

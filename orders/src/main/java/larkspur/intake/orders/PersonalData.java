@@ -25,6 +25,13 @@ public final class PersonalData {
 
     public static void erase(StoredOrder order) {
         if (!order.state().erased) {
+            remove(order);
+            ErasureNotes.ask(order);
+        }
+    }
+
+    static void remove(StoredOrder order) {
+        if (!order.state().erased) {
             order.changeVisibly(state -> state.erased = true);
             ClientKeys.forgetContent(order.tx(), order.ref(), order.state().keyDigest);
         }

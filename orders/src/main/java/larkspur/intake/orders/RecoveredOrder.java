@@ -93,6 +93,9 @@ final class RecoveredOrder {
         announce(ruling);
         Refunds.recover(order, ledger.refunds());
         Shipments.recover(order, ShipmentNotes.shipmentsIn(ledger.calls()));
+        if (ledger.hasNote(Decision.ERASED)) {
+            ErasureNotes.recover(order);
+        }
     }
 
     private void announce(Ruling ruling) {

@@ -1,10 +1,11 @@
 package larkspur.intake.orders;
 
+import static larkspur.events.OrderRef.FINE_BITS;
+
 import java.util.random.RandomGenerator;
 
 /** Orders' stamps: the time of acceptance above some random bits. They rise in a shard whatever its leaders' clocks do. */
 final class Stamps {
-    private static final int FINE_BITS = 21;
     /** The random step keeps two clusters that share a provider from making the same ids. */
     private static final int LONGEST_STEP = 1 << 12;
 

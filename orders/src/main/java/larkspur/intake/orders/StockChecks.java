@@ -84,6 +84,11 @@ public final class StockChecks {
         return overdue.size() == AT_A_TIME;
     }
 
+    /** A check has its own copy of the basket, and may be sent for as long as this holds, even if its order has been cancelled. */
+    public static boolean isUnderWay(StoredOrder order) {
+        return Tables.AWAITED_CHECKS.lenient().get(order.tx(), keyOf(order.ref())) != null;
+    }
+
     /** Ends the order's wait, if it is waiting, and returns the only copy of its payment token. */
     static Optional<String> takeToken(Transaction tx, OrderRef order) {
         ByteString key = keyOf(order);

@@ -81,7 +81,9 @@ public final class Wishes {
 
     /** The other provider's answer comes to an order that has no wish any more. */
     static void noted(StoredOrder order, Decision decision) {
-        if (order.state().wishes(decision)) {
+        if (decision == Decision.ERASED) {
+            ErasureNotes.noted(order.tx(), order.ref());
+        } else if (order.state().wishes(decision)) {
             carryOut(order);
         }
     }
@@ -97,7 +99,8 @@ public final class Wishes {
         switch (wish.decision()) {
             case CANCELLED -> cancel(order, wish.reason());
             case DISMISSED -> dismiss(order, wish.steps());
-            case REFUND, SHIPMENT -> throw new IllegalStateException("refunds and shipments keep their own wishes");
+            case REFUND, SHIPMENT, ERASED ->
+                throw new IllegalStateException("refunds, shipments and erasures keep their own wishes");
         }
     }
 

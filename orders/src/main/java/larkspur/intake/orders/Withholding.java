@@ -37,7 +37,9 @@ public final class Withholding {
                         || ordersIn(reply).stream().anyMatch(order -> UnlistedChanges.mayAffect(tx, refOf(order))))) {
             return Storefront.refuse(Refusal.ARCHIVE_UNAVAILABLE);
         }
-        if (reply.hasLookup() && !reply.hasChore() && ArchivedChanges.mayBeLacking(tx, reply.getLookup())) {
+        if (reply.hasLookup()
+                && !reply.hasChore()
+                && ArchivedChanges.mayBeLacking(tx, reply.getLookup(), reply.hasErasing())) {
             return Storefront.refuse(Refusal.NOT_RECONCILED);
         }
         if (!UndecidedOrders.any(tx)) {

@@ -160,10 +160,13 @@ public record Ledger(String order, List<Verdict> calls, Set<String> inDoubt) {
     }
 
     private boolean bearsMark(Verdict call, Decision decision) {
-        return Stream.of(Effect.values())
-                .filter(effect -> isUndo(call, effect))
-                .anyMatch(effect ->
-                        (CallKey.parse(call.getKey(), order, effect.undo).tries() - 1) / TRIES_OF_A_MARK
+        return MARKS.contains(decision)
+                && Stream.of(Effect.values())
+                        .filter(effect -> isUndo(call, effect))
+                        .anyMatch(effect -> (CallKey.parse(call.getKey(), order, effect.undo)
+                                                        .tries()
+                                                - 1)
+                                        / TRIES_OF_A_MARK
                                 == MARKS.indexOf(decision) + 1);
     }
 

@@ -11,6 +11,7 @@ import larkspur.intake.v1.CopyNote;
 import larkspur.intake.v1.Departures;
 import larkspur.intake.v1.Erasure;
 import larkspur.intake.v1.ErasureBounds;
+import larkspur.intake.v1.ErasureStep;
 import larkspur.intake.v1.FeedBounds;
 import larkspur.intake.v1.FeedEvent;
 import larkspur.intake.v1.FeedNote;
@@ -29,6 +30,7 @@ import larkspur.intake.v1.Slice;
 import larkspur.intake.v1.SliceEnds;
 import larkspur.intake.v1.SoughtKey;
 import larkspur.intake.v1.Totals;
+import larkspur.intake.v1.UnnotedErasure;
 import larkspur.spi.Cell;
 import larkspur.spi.Table;
 import larkspur.spi.v1.OutageClock;
@@ -128,6 +130,15 @@ public final class Tables {
     /** One row, under the empty key. */
     public static final Table<ErasureBounds> ERASURE_BOUNDS =
             new Table<>('b', ErasureBounds.getDefaultInstance()).inSection('f');
+
+    /** Each customer's latest erasure, for good, since a file that is put back may have the data again. From cluster version 5. */
+    public static final Table<Erasure> ERASED_CUSTOMERS = new Table<>('b', Erasure.getDefaultInstance()).inSection('p');
+    /** By customer, how far an unfinished erasure has got in the archive. From cluster version 5. */
+    public static final Table<ErasureStep> BEGUN_ERASURES =
+            new Table<>('b', ErasureStep.getDefaultInstance()).inSection('w');
+    /** By order. */
+    public static final Table<UnnotedErasure> UNNOTED_ERASURES =
+            new Table<>('b', UnnotedErasure.getDefaultInstance()).inSection('n');
 
     // The feed.
 

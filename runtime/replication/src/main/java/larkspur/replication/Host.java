@@ -1,5 +1,6 @@
 package larkspur.replication;
 
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -36,6 +37,9 @@ final class Host {
 
     /** Runs before a peer's snapshot replaces a replica's rows. */
     Runnable beforeInstall = () -> {};
+
+    /** Those that the {@link Purger} has not closed. */
+    final List<StoreExport> exports = new ArrayList<>();
 
     boolean gatesHeld;
 

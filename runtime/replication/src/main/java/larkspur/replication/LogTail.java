@@ -99,6 +99,7 @@ public final class LogTail {
     /** Calls back with a copy of the last checkpoint, or with nothing if the disk has no room for its names. */
     public void export(Consumer<Optional<StoreExport>> then) {
         StoreExport export = new StoreExport(host.machine);
+        host.exports.add(export);
         host.rowsWorker.call(() -> Optional.of(export).filter(_ -> export.link(rows.database())), then);
     }
 }

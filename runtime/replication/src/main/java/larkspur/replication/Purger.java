@@ -5,6 +5,7 @@ import java.time.Instant;
 import java.time.InstantSource;
 import java.util.Collection;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
@@ -35,16 +36,23 @@ final class Purger {
     /** A snapshot brings dead rows that may be as old as its sender's last purge. This node's own then counts as at least this old. */
     private static final double SNAPSHOT_SHARE = 0.45;
 
+    /** So often the time is noted, to tell after a restart whether the clock has been set back. */
+    private static final double NOTING_SHARE = 0.02;
+    /** A copy of the rows that the backup has not read for so long is deleted, since its store may hang for good. */
+    private static final double IDLE_EXPORT_SHARE = 0.5;
+
     private final Host host;
     private final Collection<Replica> replicas;
     private final Supplier<Duration> within;
     private final InstantSource clock;
-    /** Only the time of day outlasts a restart. A clock that jumps ahead brings a purge forward. */
+    /** Only the time of day outlasts a restart. The lowest is when the last purge began, and the highest a recent time. A clock that jumps ahead brings a purge forward. */
     private final NotedNumbers note;
 
     private volatile long lastBeganMillis;
     private long snapshotMillis = Long.MAX_VALUE;
     private long purgeBeganMillis;
+    private long startedMillis;
+    private long notedMillis;
     /** The time of day less the loop's time, which changes only when the clock is set. */
     private long clockOffsetMillis;
 
@@ -59,16 +67,19 @@ final class Purger {
     }
 
     void start() {
-        lastBeganMillis = clock.millis();
+        startedMillis = clock.millis();
+        lastBeganMillis = startedMillis;
         clockOffsetMillis = clockOffsetMillis();
         host.beforeInstall = this::noteSnapshot;
-        host.machine
-                .loop()
-                .schedule(
-                        FIRST_LOOK,
-                        () -> host.rowsWorker.call(
-                                () -> note.list().stream().min(Long::compare).orElse(lastBeganMillis),
-                                this::restAfter));
+        host.machine.loop().schedule(FIRST_LOOK, () -> host.rowsWorker.call(note::list, this::resume));
+    }
+
+    /** The last purge is at least as old as it was when the time was last noted, however the clock has been set while the node was down. */
+    private void resume(List<Long> noted) {
+        long began = noted.stream().min(Long::compare).orElse(lastBeganMillis);
+        long latest = noted.stream().max(Long::compare).orElse(lastBeganMillis);
+        long unnoted = (long) (NOTING_SHARE * within.get().toMillis());
+        restAfter(latest > startedMillis ? startedMillis - (latest + unnoted - began) : began);
     }
 
     double shareSinceLast() {
@@ -79,7 +90,14 @@ final class Purger {
         long millis = Math.min(beganMillis, snapshotMillis);
         lastBeganMillis = millis;
         warned = false;
-        host.rowsWorker.call(() -> note.replaceAll(millis), _ -> await(this::isDue, this::purge));
+        noteTimes(() -> await(this::isDue, this::purge));
+    }
+
+    private void noteTimes(Runnable then) {
+        long began = lastBeganMillis;
+        long now = clock.millis();
+        notedMillis = now;
+        host.rowsWorker.call(() -> note.replaceAll(began) && note.add(now), _ -> then.run());
     }
 
     private void noteSnapshot() {
@@ -151,12 +169,31 @@ final class Purger {
             lastBeganMillis = millis;
             purgeBeganMillis -= setBack;
             snapshotMillis -= setBack;
-            host.rowsWorker.call(() -> note.add(millis), _ -> {});
+        }
+        if (setBack > POLL.toMillis() || shareSince(notedMillis) >= NOTING_SHARE) {
+            noteTimes(() -> {});
+        }
+    }
+
+    private void closeIdleExports() {
+        long now = host.machine.loop().nanoTime();
+        for (StoreExport export : List.copyOf(host.exports)) {
+            if (export.idleNanos(now)
+                    > IDLE_EXPORT_SHARE * (double) within.get().toNanos()) {
+                host.exports.remove(export);
+                host.rowsWorker.call(
+                        () -> {
+                            export.close();
+                            return export;
+                        },
+                        _ -> {});
+            }
         }
     }
 
     private void await(BooleanSupplier condition, Runnable next) {
         followClock();
+        closeIdleExports();
         if (condition.getAsBoolean()) {
             next.run();
             return;

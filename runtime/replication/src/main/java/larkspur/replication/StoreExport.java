@@ -2,6 +2,7 @@ package larkspur.replication;
 
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import larkspur.platform.Disk;
 import larkspur.storage.Database;
 import larkspur.storage.DiskFull;
@@ -17,6 +18,9 @@ public final class StoreExport implements AutoCloseable {
     private final Disk disk;
     private final Database.Engine engine;
     private final String folder;
+    private final AtomicBoolean used = new AtomicBoolean(true);
+    private volatile boolean closed;
+    private long usedNanos;
 
     StoreExport(Machine machine) {
         this.disk = machine.disk();
@@ -40,6 +44,7 @@ public final class StoreExport implements AutoCloseable {
 
     /** Reads the files through, and returns their sizes by name. Throws {@link larkspur.storage.Corruption} if one is damaged. */
     public SortedMap<String, Long> verify() {
+        use();
         engine.verify(folder, () -> {});
         SortedMap<String, Long> sizes = new TreeMap<>();
         for (String name : disk.list(folder)) {
@@ -47,17 +52,37 @@ public final class StoreExport implements AutoCloseable {
                 sizes.put(name, file.size());
             }
         }
+        // A deletion meanwhile would have left files out.
+        use();
         return sizes;
     }
 
-    public byte[] read(String name, long offset, int length) {
+    public synchronized byte[] read(String name, long offset, int length) {
+        use();
         try (Disk.File file = disk.open(folder + "/" + name)) {
             return file.read(offset, length);
         }
     }
 
+    private void use() {
+        if (closed) {
+            throw new IllegalStateException(
+                    "a copy of the rows has waited for too long, and was deleted since it may hold erased data");
+        }
+        used.set(true);
+    }
+
+    /** For how long nobody has read it, if this is asked often. Call it on the loop. It does not block. */
+    long idleNanos(long nowNanos) {
+        if (used.getAndSet(false)) {
+            usedNanos = nowNanos;
+        }
+        return nowNanos - usedNanos;
+    }
+
     @Override
-    public void close() {
+    public synchronized void close() {
+        closed = true;
         disk.delete(folder);
     }
 }

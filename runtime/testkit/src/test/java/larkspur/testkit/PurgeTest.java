@@ -8,7 +8,6 @@ import java.util.function.DoubleSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** When a node purges. Its age is a share of the time that it has, and falls with each purge. */
 class PurgeTest {
@@ -68,7 +67,6 @@ class PurgeTest {
     }
 
     @Test
-    @ExpectedToFail(value = "Only the time of day outlasts a restart", withExceptions = KnownFailure.class)
     void aClockThatIsSetBackWhileTheNodeIsDownDoesNotPutAPurgeOff() {
         office.run(90);
         office.cluster.kill(2);
@@ -79,7 +77,7 @@ class PurgeTest {
         DoubleSupplier age = start();
         office.run(30);
 
-        KnownFailure.of(() -> assertThat(age.getAsDouble()).isBetween(0.08, 0.12));
+        assertThat(age.getAsDouble()).isBetween(0.08, 0.12);
     }
 
     private DoubleSupplier start() {

@@ -37,6 +37,7 @@ final class BackupStore implements ObjectStore {
     private final NavigableMap<String, byte[]> files = new TreeMap<>();
     private final NavigableSet<String> partials = new TreeSet<>();
     private final Set<String> unsynced = new HashSet<>();
+    private int mounts;
     private Trouble trouble = Trouble.NONE;
     private List<String> refused = List.of();
     private Duration bulkDelay = Duration.ZERO;
@@ -72,6 +73,12 @@ final class BackupStore implements ObjectStore {
         bulkDelay = delay;
     }
 
+    /** Ends any trouble. The calls that are under way never return. */
+    void remount() {
+        mounts++;
+        trouble = Trouble.NONE;
+    }
+
     void setTrouble(Trouble next) {
         trouble = next;
     }
@@ -81,8 +88,8 @@ final class BackupStore implements ObjectStore {
         BooleanSupplier hangs = () -> trouble == Trouble.HANGING;
         return new Backup.Setup(
                 _ -> this,
-                new SimulatedThreads(loop, this::delay, hangs),
-                new SimulatedThreads(loop, () -> delay().plus(bulkDelay), hangs));
+                new SimulatedThreads(loop, this::delay, hangs, () -> mounts),
+                new SimulatedThreads(loop, () -> delay().plus(bulkDelay), hangs, () -> mounts));
     }
 
     private Duration delay() {

@@ -60,6 +60,7 @@ final class ObjectStores {
     private Duration writersDelay = Duration.ZERO;
     private Duration betweenChecks = BETWEEN_CHECKS;
     private long reads;
+    private int mounts;
     private Runnable afterUploadBegins = () -> {};
     private Runnable afterWrite = () -> {};
     private Consumer<String> duringRead = _ -> {};
@@ -140,6 +141,12 @@ final class ObjectStores {
         return copiedFiles;
     }
 
+    /** Ends all trouble. The calls that are under way never return. */
+    void remount() {
+        mounts++;
+        troubles.clear();
+    }
+
     void end(int node) {
         troubles.remove(node);
     }
@@ -158,11 +165,13 @@ final class ObjectStores {
         StoreThreads slowly = new SimulatedThreads(
                 loop,
                 () -> writersDelay.plus(stalls && dice.chance(0.1) ? dice.millis(50, 3000) : dice.millis(1, 50)),
-                hangs);
+                hangs,
+                () -> mounts);
         StoreThreads soon = new SimulatedThreads(
                 loop,
                 () -> troubles.get(node) == Trouble.SLOW ? dice.millis(2100, 2500) : dice.millis(0.1, 200),
-                hangs);
+                hangs,
+                () -> mounts);
         // At these sizes a few orders reach merges, splits and trees of several levels.
         return new Archive.Setup(
                 address -> plant.objectStore(new View(node, address.place().equals(ELSEWHERE))),

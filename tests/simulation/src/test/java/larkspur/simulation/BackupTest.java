@@ -326,6 +326,21 @@ class BackupTest {
     }
 
     @Test
+    void aStoreThatIsMountedInPlaceOfAHungOneGetsWhatItHasMissed() {
+        Shop.run(shop -> {
+            turnOn(shop, WEEK, false);
+            shop.world.backupStore.setTrouble(Trouble.HANGING);
+            List<Exchange> sold = shop.sell(1);
+            shop.idle(30);
+            shop.world.backupStore.remount();
+            shop.idle(40);
+
+            restore(shop, Restore.Choice.LATEST);
+            assertWhole(shop, sold);
+        });
+    }
+
+    @Test
     void thePeriodicCheckNamesALostManifestAndANewBaseIsWritten() {
         Shop.run(shop -> {
             turnOn(shop, WEEK, false);

@@ -17,12 +17,17 @@ import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import larkspur.api.Cluster;
 import larkspur.archive.ArchiveSettings;
 import larkspur.archive.StoreAddress;
+import larkspur.intake.v1.ErasureStep;
+import larkspur.intake.v1.Request;
 import larkspur.load.v1.Contents;
 import larkspur.load.v1.Exchange;
 import larkspur.load.v1.SeenOrder;
+import larkspur.platform.Buckets;
 import larkspur.platform.Disk;
 import larkspur.simulators.Provider;
 import larkspur.testkit.KnownFailure;
@@ -112,7 +117,6 @@ class ErasureTest {
 
     /** A check's retry comes at a random time, so this takes several orders. */
     @Test
-    @ExpectedToFail(value = "A check has its own copy of the basket", withExceptions = KnownFailure.class)
     void noStockCheckSendsMetadataAfterTheErasure() {
         List<String> sentAfterwards = new ArrayList<>();
         run(shop -> {
@@ -134,7 +138,7 @@ class ErasureTest {
             shop.heal();
         });
 
-        KnownFailure.of(() -> assertThat(sentAfterwards).noneMatch(call -> call.contains(secretOf(ERASED))));
+        assertThat(sentAfterwards).noneMatch(call -> call.contains(secretOf(ERASED)));
     }
 
     private static SeenOrder buyWhatIsGone(Shop shop, String customer) {
@@ -170,7 +174,6 @@ class ErasureTest {
     }
 
     @Test
-    @ExpectedToFail(value = "It stays until payment is back", withExceptions = KnownFailure.class)
     void anOrderThatWasCancelledInAnOutageLeavesTheLogsWhilePaymentIsStillDown() {
         AtomicBoolean inALog = new AtomicBoolean();
         run(shop -> {
@@ -190,7 +193,7 @@ class ErasureTest {
                     .isFalse();
         });
 
-        KnownFailure.of(() -> assertThat(inALog).isFalse());
+        assertThat(inALog).isFalse();
     }
 
     @Test
@@ -412,6 +415,195 @@ class ErasureTest {
             follow.accept(stores.settings());
             shop.idle(WITHIN_SECONDS);
         });
+    }
+
+    @Test
+    void aSlowArchiveLetsAnErasureThroughThoughNoCallerWaitsForAllOfIt() {
+        run(shop -> {
+            List<Exchange> placed = archiveOrdersOfBoth(shop, 12);
+            slowDown(shop);
+            int status = erase(shop, ERASED).getHttpStatus();
+            PLAN.founders().forEach(shop.world.objectStores::end);
+
+            assertThat(status).isEqualTo(202);
+            assertThat(shop.read(placed)).allMatch(SeenOrder::getErased);
+        });
+    }
+
+    @Test
+    void anErasureStopsOnceItsCallerHasGone() {
+        run(shop -> {
+            List<Exchange> placed = archiveOrdersOfBoth(shop, 12);
+            slowDown(shop);
+            shop.world.clients.shop(Clients.erasing(ERASED), _ -> {});
+            shop.idle(60);
+            PLAN.founders().forEach(shop.world.objectStores::end);
+
+            assertThat(shop.read(placed)).map(SeenOrder::getErased).contains(true, false);
+        });
+    }
+
+    @Test
+    void aCopyIsTakenBackThoughOtherOrdersWereArchivedSinceButNotOnceItIsOutdated() {
+        run(shop -> {
+            SeenOrder order = archiveOrdersOfBoth(shop, 1).getFirst().getOrders(0);
+            ErasureStep first = ErasureStep.newBuilder().setCustomer(ERASED).build();
+            ErasureStep outdated = takeStep(shop, first);
+            shop.refund(order, "return", 1);
+            awaitArchived(shop);
+            ErasureStep latest = takeStep(shop, outdated);
+            assertThat(shop.read(order).getErased()).isFalse();
+
+            place(shop, ERASED, 1);
+            awaitArchived(shop);
+            takeStep(shop, latest);
+            assertThat(shop.read(order).getErased()).isTrue();
+            assertThat(shop.read(order).getRefundsList()).hasSize(1);
+        });
+    }
+
+    @Test
+    void anArchivedOrdersErasureOutlastsARestoreOfTheNodesAndOfTheFiles() {
+        run(shop -> {
+            List<Exchange> placed = archiveOrdersOfBoth(shop, 3);
+            Map<String, byte[]> files = Map.copyOf(shop.world.objectStores.files());
+            Backups.Copy copy = shop.world.backups.take();
+            erase(shop, ERASED);
+
+            for (int restores = 0; restores < 2; restores++) {
+                shop.restore(copy);
+                assertThat(shop.read(placed)).allMatch(SeenOrder::getErased);
+                shop.idle(WITHIN_SECONDS);
+                assertThat(archiveText(shop).contains(secretOf(ERASED))).isFalse();
+                putBackUnannounced(shop, files);
+            }
+        });
+    }
+
+    @Test
+    void anErasureThatNoProviderHasNotedTakesEffectButGetsNo202UntilOneHas() {
+        run(shop -> {
+            List<Exchange> placed = place(shop, ERASED, 1);
+            shop.awaitRest();
+            Backups.Copy before = shop.world.backups.take();
+            shop.takeDown(Provider.PAYMENT, Provider.WAREHOUSE);
+            assertThat(shop.askOnce(Clients.erasing(ERASED)).getHttpStatus()).isEqualTo(503);
+            assertThat(shop.read(placed)).allMatch(SeenOrder::getErased);
+
+            shop.heal();
+            assertThat(erase(shop, ERASED).getHttpStatus()).isEqualTo(202);
+            shop.restore(before);
+            assertThat(shop.read(placed)).allMatch(SeenOrder::getErased);
+        });
+    }
+
+    @Test
+    void filesThatArePutBackInPlaceOfTheirReplacementsAreSweptUnasked() {
+        run(shop -> {
+            archiveOrdersOfBoth(shop, 3);
+            Map<String, byte[]> files = Map.copyOf(shop.world.objectStores.files());
+            erase(shop, ERASED);
+            shop.idle(2 * WITHIN_SECONDS);
+
+            putBackUnannounced(shop, files);
+            assertThat(archiveText(shop).contains(secretOf(ERASED))).isTrue();
+            shop.idle(WITHIN_SECONDS);
+            assertThat(archiveText(shop).contains(secretOf(ERASED))).isFalse();
+            assertThat(archiveText(shop).contains(secretOf(KEPT))).isTrue();
+        });
+    }
+
+    @Test
+    void anArchiveThatIsMountedInPlaceOfAHungOneIsSwept() {
+        run(shop -> {
+            archiveOrdersOfBoth(shop, 1);
+            erase(shop, ERASED);
+            PLAN.founders().forEach(node -> shop.world.objectStores.begin(node, ObjectStores.Trouble.HANGING));
+            shop.idle(30);
+            shop.world.objectStores.remount();
+
+            shop.idle(WITHIN_SECONDS);
+            assertThat(archiveText(shop).contains(secretOf(ERASED))).isFalse();
+        });
+    }
+
+    @Test
+    void aBackupThatHangsKeepsNoCopyOfTheRowsOnTheNodes() {
+        run(shop -> {
+            BackupTest.turnOn(shop, Duration.ofSeconds(70), false);
+            Supplier<List<String>> exports = () -> PLAN.founders().stream()
+                    .flatMap(node -> shop.world.fleet.cluster().disk(node).list("stores/exports").stream())
+                    .toList();
+            place(shop, ERASED, 1);
+            shop.idle(10);
+            shop.world.backupStore.delayBulk(Duration.ofDays(1));
+            for (int seconds = 0; exports.get().isEmpty(); seconds++) {
+                assertThat(seconds).isLessThan(100);
+                shop.idle(1);
+            }
+
+            erase(shop, ERASED);
+            shop.idle(WITHIN_SECONDS);
+            assertThat(exports.get()).isEmpty();
+        });
+    }
+
+    @Test
+    @ExpectedToFail(value = "Nothing else has a record of it", withExceptions = KnownFailure.class)
+    void anErasureOutlastsARecoveryWithoutTheProvidersLists() {
+        SeenOrder seen = BeyondARestoreTest.outcome(PLAN, Plant.NONE, shop -> {
+            SeenOrder order = shop.placeHeldUpBy();
+            Backups.Copy copy = shop.world.backups.take();
+            erase(shop, order.getCustomer());
+            List.of(Provider.values()).forEach(shop.world.providers::deleteOldCalls);
+
+            shop.world.recoveries.forgetLostOrders();
+            shop.restore(copy);
+            return shop.read(order);
+        });
+
+        KnownFailure.of(() -> assertThat(seen.getErased()).isTrue());
+    }
+
+    @Test
+    @ExpectedToFail(value = "The unsent events keep it", withExceptions = KnownFailure.class)
+    void metadataLeavesTheRowsWhileTheFeedIsDown() {
+        Topic topic = new Topic(1);
+        boolean kept = Shop.outcome(PLAN, topic, shop -> {
+            topic.standIn(shop.world);
+            topic.failingShare = 1;
+            place(shop, ERASED, 1);
+            shop.idle(5);
+            assertThat(erase(shop, ERASED).getHttpStatus()).isEqualTo(202);
+            shop.idle(5);
+            return !shop.world.fleet.leaders().rowsWith(secretOf(ERASED)).isEmpty();
+        });
+
+        KnownFailure.of(() -> assertThat(kept).isFalse());
+    }
+
+    private static void putBackUnannounced(Shop shop, Map<String, byte[]> originals) {
+        Map<String, byte[]> files = shop.world.objectStores.files();
+        originals
+                .keySet()
+                .forEach(original -> files.keySet().removeIf(name -> name.startsWith(original.replace(".zst", "/"))));
+        files.putAll(originals);
+    }
+
+    private static void slowDown(Shop shop) {
+        PLAN.founders().forEach(node -> shop.world.objectStores.begin(node, ObjectStores.Trouble.SLOW));
+    }
+
+    private static ErasureStep takeStep(Shop shop, ErasureStep step) {
+        List<Cluster.Outcome> answers = new ArrayList<>();
+        Cluster cluster = shop.world.fleet.node(0).cluster();
+        cluster.ask(
+                cluster.shardMap().shardOf(Buckets.of(ERASED)),
+                Request.newBuilder().setErase(step).build(),
+                Duration.ZERO,
+                answers::add);
+        shop.idle(1);
+        return ((Cluster.Answered) answers.getFirst()).reply().getErasing();
     }
 
     private static long failedWrites(Shop shop) {

@@ -131,7 +131,6 @@ class UnwitnessedTest {
     }
 
     @Test
-    @ExpectedToFail(value = "No provider is told of an erasure", withExceptions = KnownFailure.class)
     void anErasureOutlastsARestore() {
         SeenOrder seen = BeyondARestoreTest.outcome(PLAN, Plant.NONE, shop -> {
             SeenOrder order = shop.placeHeldUpBy();
@@ -143,7 +142,7 @@ class UnwitnessedTest {
             return shop.read(order);
         });
 
-        KnownFailure.of(() -> assertThat(seen.getErased()).isTrue());
+        assertThat(seen.getErased()).isTrue();
     }
 
     /** Payment still refuses the order afterwards. */

@@ -70,14 +70,13 @@ final class Erasures {
         }
     }
 
-    /** A restore may undo an erasure. Its answer names no timeline, so after a recovery only the orders that were seen erased count. */
+    /** A restore may undo an erasure that was seen, but has had no 202. */
     private static void checkNotErasedBefore(
             OrderEvidence order, Sighting whole, List<Exchange> requests, Terms terms, Findings findings) {
-        boolean answered = terms.recoveries().present(order.customer()) == 0
-                && requests.stream()
-                        .anyMatch(request -> request.getHttpStatus() == 202
-                                && terms.before(order.firstSeenMicros(), request.getSentMicros())
-                                && terms.before(request.getAnsweredMicros(), whole.sentMicros()));
+        boolean answered = requests.stream()
+                .anyMatch(request -> request.getHttpStatus() == 202
+                        && terms.before(order.firstSeenMicros(), request.getSentMicros())
+                        && terms.before(request.getAnsweredMicros(), whole.sentMicros()));
         boolean shown = order.states().stream()
                 .map(State::first)
                 .anyMatch(earlier -> earlier.order().getErased()

@@ -409,6 +409,9 @@ public final class Dispatcher {
 
         @Override
         public void start(Task task, Gate.Permit permit) {
+            if (!isForward(task.call)) {
+                task.leaveSpilledSlot(store.slots());
+            }
             task.subject = store.slots().pin(task.subject, task);
             task.attempt = new CallAttempt(context, task, permit, listener);
             addBytesInFlight(task.call, task.attempt.bytes);

@@ -7,12 +7,14 @@ import larkspur.engine.gate.Traits;
 import larkspur.engine.transactions.ProviderTime;
 import larkspur.engine.transactions.ServiceStore;
 import larkspur.engine.transactions.Slot;
+import larkspur.engine.transactions.Slots;
 import larkspur.engine.v1.StoredTask;
 import larkspur.spi.Call;
 import larkspur.spi.Caller;
 import larkspur.spi.RecordReader;
 import larkspur.spi.RecordWriter;
 import larkspur.spi.UnreadableException;
+import larkspur.spi.v1.StoredCall;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -128,6 +130,18 @@ final class Task extends Slot.Pin implements Traits {
                         row.getUnusableSince())
                 .orNone();
         return task;
+    }
+
+    /**
+     * Leaves a slot that has been spilled, and takes along only what the call's row would hold. The old slot's body may have been erased
+     * since, and would be logged again with each try.
+     */
+    void leaveSpilledSlot(Slots slots) {
+        if (!subject.isListed() && subject.bodyBytes() > 0) {
+            StoredCall stored = binding.format().store(subject, call);
+            subject = slots.of(subject.key());
+            var _ = binding.format().load(subject, stored);
+        }
     }
 
     StoredTask toRow() {

@@ -85,6 +85,10 @@ public final class Slot extends Subject {
         return sum;
     }
 
+    public boolean isListed() {
+        return listed;
+    }
+
     static @Nullable Object[] newStates() {
         return new Object[2 * TableByte.MOST_SERVICES];
     }

@@ -1,0 +1,13 @@
+# A restore, or a file that was put back, undid an erasure
+
+**Found by** its authors, who stated it as a limit. It is K28.
+
+**How it showed.** After a restore, an order showed the address that had been erased since the backup. A file that was put back into the archive kept its addresses for good.
+
+**Cause.** Only the shard knew of an erasure, and forgot it after one sweep.
+
+**Fix.** The providers take a note of each erased order, and the shard remembers each erased customer and sweeps by the clock. [Erasures that last](../erasures-that-last.md) has the options.
+
+**Test.** `UnwitnessedTest.anErasureOutlastsARestore` was expected to fail, and passes. `ErasureTest` has cases for archived orders and two restores, for providers that are down, and for returned files. `erasure_outlasts_a_restore.py` in [the finds](../../experiments/finds/README.md) shows it on real processes.
+
+**What is left.** A recovery without the providers' lists finds no notes. Erasures from before cluster version 5 have none. Unsent events of the feed keep their metadata, and no fix for that was tried.
