@@ -439,3 +439,4 @@ Model testers who wrote none of these changes read them, and ran none.
 | The outside check takes any ending for those two ids, where it demanded the sequence | It still demands distinct ids, and repeats that are equal to the byte. Nobody else has read it | |
 | `verify` [dates no backup by an order that the archive may have given back](bugs/bug-verify-blames-a-sound-restore.md) | Looser by that. Nobody else has read it | |
 | P31 no longer excuses an address that a restore brings back after an erasure's 202 | Stricter. Nobody else has read it | |
+| `HttpProviderTest` expects `Unusable` for a 409 with `not_executed`, where it expected `InDoubt`. `UnclosedKeyTest`'s adapter closes the keys of reservations and cancellations' notes | Both answers leave the key in doubt. The earlier cases have no such key. Nobody else has read it | |

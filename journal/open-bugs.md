@@ -37,7 +37,7 @@ So the build fails if the test passes, or fails in another way. Whoever fixes a 
 | [Two histories' orders are listed by their clocks](what-no-provider-witnesses.md#what-is-left) | `UnwitnessedTest.ordersOfTwoHistoriesAreListedNewestFirstThoughAClockWasAhead` |
 | K22, in part: [lost replays and partitions in the feed](what-no-provider-witnesses.md#what-is-left) | `FeedPartitionsTest.alsoIfARestoreHasLostItAndTheTopicsGrowth`. K20's second test shows a lost replay |
 | [A forgotten loan is used during a recovery](bugs/bug-restore-makes-backlog-allowance.md) | None. It was read in the code, and never seen |
-| [The console's small faults](bugs/bug-console-all-clear-again.md) | None yet. They need a browser |
+| [A frozen node's own all-clear](bugs/bug-console-all-clear-again.md) | None. A test of those seconds would be timed |
 | Founders whose options differ, and an edit of `feed-properties` | None yet, for want of time |
 
 ## Keys and erased data that stay
@@ -54,6 +54,7 @@ So the build fails if the test passes, or fails in another way. Whoever fixes a 
 |---|---|
 | K34, in part: [an action without a key gets 503 in a split](bugs/bug-refusals-fail-other-keys.md) | `LateRequestTest.noReplayWithoutAKeyFailsInASplit` |
 | The price of K16: [a lost refund waits for an operator](bugs/bug-late-refund-is-paid-twice.md) | `StripeAdapterTest.aRefundIsPaidOnceIfStripeExecutesItsFirstRequestADayLate` |
+| K91, in part: [calls of unknown outcome](bugs/refused-refund-is-never-parked.md#what-that-fix-left) | `UnclosedKeyTest.aCaptureOfUnknownOutcomeCanBeDismissed`, `aRefusedAuthorizationDoesNotHideItsOrder` |
 | K35: a collapse behind nginx | None. It needs a real nginx at 3,000 orders a second |
 | K36: a flood of handshakes | `HandshakesTest.aFloodDoesNotShutOutACallerAtTheSameAddress` |
 | K37: a restart beside a dead peer | `LostDiskTest.aRestartOnASoundDiskWhileAPeerIsDownStopsNothing`, `ThirdMemberTest.theOtherTwoCanCrashInTurn` |

@@ -11,3 +11,8 @@
 **Tests.** `StripeAdapterTest.aRemovedCardIsDeclined`, `aCardThatIsRemovedJustBeforeItsConfirmationIsDeclinedUnderTheNextKey` and `aRefusalWithNoCauseDeclinesNoSavedCard`.
 
 **Cost.** One read for each such refusal, for which a restricted key needs the permission.
+
+## A saved method that is no card
+
+A later model tester found the same for Link or a bank account, whose customer is right. The adapter now also declines by the method's `type`, and declines a confirmation that gets `payment_intent_incompatible_payment_method`.
+Public reports show Stripe's refusal, but not at which step it comes, so both are covered and neither is confirmed. The test is `StripeAdapterTest.aMethodThatIsNoCardIsDeclined`.

@@ -8,6 +8,7 @@ def story(rig):
     stripe = with_stripe(rig)
     stripe.fault = lambda step, _: error(403) if step == "refund" or (step == "refunds" and not CONTROL) else None
     order = rig.place("ada", basket("cus_a/pm_a"))
+    until(lambda: rig.read(order)["charge"] == "charged", "the capture")
     until(lambda: refund(rig, order, "r", 500)[0] == 202, "the refund's 202")
     began, count = time.monotonic(), 0
     while time.monotonic() - began < 480 and not letters(rig):

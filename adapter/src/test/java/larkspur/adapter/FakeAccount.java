@@ -99,7 +99,10 @@ public final class FakeAccount {
         }
         if (step.equals("card")) {
             return json(
-                    200, object("payment_method", id, given).put("customer", detached.contains(id) ? null : "cus_1"));
+                    200,
+                    object("payment_method", id, given)
+                            .put("type", id.equals("pm_link") ? "link" : "card")
+                            .put("customer", detached.contains(id) ? null : "cus_1"));
         }
         ObjectNode intent = intents.get(given.getOrDefault("payment_intent", id));
         if (intent == null) {
@@ -149,6 +152,7 @@ public final class FakeAccount {
     private static HttpResponse confirm(ObjectNode intent, Map<String, String> given) {
         return switch (text(intent, "payment_method")) {
             case "pm_empty" -> decline(intent, "code", "card_declined", "decline_code", "insufficient_funds");
+            case "pm_link" -> error(400, "code", "payment_intent_incompatible_payment_method");
             case "pm_processing" -> show(intent.put("status", "processing"), given);
             case "pm_authenticate" ->
                 "true".equals(given.get("error_on_requires_action"))

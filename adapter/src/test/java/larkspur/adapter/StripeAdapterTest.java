@@ -224,6 +224,32 @@ class StripeAdapterTest {
         assertThat(authorizeAt(adapter, "next", GOOD_CARD).summary()).isEqualTo("declined");
     }
 
+    @ParameterizedTest
+    @CsvSource({"true, invalid_payment_method", "false, payment_intent_incompatible_payment_method"})
+    void aMethodThatIsNoCardIsDeclined(boolean refusedAtCreation, String code) {
+        if (refusedAtCreation) {
+            stripe.refuse("create", 400);
+        }
+        assertThat(authorize("cus_1/pm_link", 1000, "USD").field("decline_code"))
+                .isEqualTo(code);
+        assertThat(money()).isEqualTo(NONE);
+    }
+
+    @Test
+    void aRefundThatCannotBeListedIsUndecidedUnlessStripeIsDown() {
+        authorize();
+        capture();
+        String body = "'refund':'r1','amount':500,'currency':'USD'";
+        stripe.refuse("refunds", 403);
+        assertThat(adapter.post("refund", "first", body).summary()).isEqualTo("409 not_executed");
+
+        stripe.refuse("read", 503);
+        assertThat(adapter.post("refund", "second", body).summary()).isEqualTo("503 not_executed");
+
+        stripe.heal();
+        assertThat(adapter.post("refund", "third", body).summary()).isEqualTo("refunded");
+    }
+
     @Test
     void aRefusalWithNoCauseDeclinesNoSavedCard() {
         stripe.refuse("create", 400);

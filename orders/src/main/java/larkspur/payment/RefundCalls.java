@@ -56,9 +56,7 @@ final class RefundCalls implements SideCalls {
         boolean inDoubt = !refund.getParkedKey().isEmpty();
         CallKey key = RefundKeys.ofCall(timeline, refund);
         if (inDoubt) {
-            CallKey parked = CallKey.parse(refund.getParkedKey(), work.order().id(), Operation.REFUND);
-            // A key of an earlier timeline is followed by the first of this one.
-            key = parked.series().equals(key.series()) ? parked : new CallKey(key.series(), 0, parked.given());
+            key = key.precededBy(refund.getParkedKey(), work.order().id(), Operation.REFUND);
         }
         return new Call(
                 Operation.REFUND,

@@ -86,11 +86,15 @@ final class OpenStep {
     }
 
     void callUndo(CallKey key, boolean mayBeBooked) {
+        submit(undoOf(key, mayBeBooked));
+    }
+
+    Call undoOf(CallKey key, boolean mayBeBooked) {
         CallKey next = CallKey.after(tx.timeline(), tries.undo());
-        submit(newCall(
+        return newCall(
                 rules.effect().undo,
                 CallRequest.toUndo(key, mayBeBooked),
-                hold.confirmed() ? Holds.ofConfirmedOrder(next) : next));
+                hold.confirmed() ? Holds.ofConfirmedOrder(next) : next);
     }
 
     Call newCall(Operation operation, CallRequest request) {

@@ -37,7 +37,10 @@ record Replaying(OpenStep step) {
     }
 
     /** A follow-up can't be done, and waits for a replay. If it is in doubt, it may have executed all the same. */
-    void refuse(Call call, String error) {
+    void refuse(Call call, String cause) {
+        String error = call.inDoubt()
+                ? call.operation().word() + " has no known outcome, and the adapter's log may say why: " + cause
+                : cause;
         step.count(call);
         Reversing reversing = awaitedReversal();
         if (reversing != null) {

@@ -151,13 +151,26 @@ final class StepRecovery implements Recoverable {
                 } else if (parked) {
                     step.amend(new FollowingUp(made, capture(step, made, outcome)));
                 } else {
-                    step.submit(capture(step, made, outcome));
+                    submit(step, capture(step, made, outcome), plan);
                     step.amend(new FollowingUp(made, null));
                 }
             }
-            case UNDO -> step.undo(made);
+            case UNDO -> {
+                submit(step, step.undoOf(made, false), plan);
+                step.enter(new FollowingUp(made, null));
+            }
             case UNRECOGNIZED -> throw new UnreadableException("a plan that this version doesn't know");
         }
+    }
+
+    /** The call begins by closing any key that recovery has left open. */
+    private static void submit(OpenStep step, Call call, StepPlan plan) {
+        String order = new OrderRef(step.subject.key()).id();
+        step.submit(
+                plan.getOpenKey().isEmpty()
+                        ? call
+                        : call.withKey(call.key().precededBy(plan.getOpenKey(), order, call.operation()))
+                                .withDoubt(true));
     }
 
     private CallRequest forwardRequest(RecoveryOutcome outcome, String token) {

@@ -251,10 +251,11 @@ public final class HttpProvider implements Provider {
         String error = describe(path, response);
         return switch (response.status()) {
             case 400 -> new Invalid(error, inDoubt);
+            case 409 -> inDoubt ? new InDoubt(error) : new Unusable(error);
             case 412 -> fenced(path, response, inDoubt);
             case 429 -> new Throttled(inDoubt);
             case 503 -> inDoubt ? new InDoubt(error) : new Refused(error);
-            // A 409 or 422 shows that the key has been used, and a 500 may hide an effect.
+            // A 422 shows that the key has been used, and a 500 may hide an effect.
             default -> new InDoubt(error);
         };
     }

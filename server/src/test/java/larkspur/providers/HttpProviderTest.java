@@ -143,8 +143,15 @@ class HttpProviderTest {
                         inDoubt ? new Provider.InDoubt(down) : new Provider.Refused(down));
     }
 
+    @Test
+    void a409CountsTowardParkingOnlyIfItNamesItsKey() {
+        answering(response(409, "{'not_executed':'k1'}")).send(ORDER, AUTHORIZE, ORIGIN, answers::add);
+        answering(response(409, "{'not_executed':'k2'}")).send(ORDER, AUTHORIZE, ORIGIN, answers::add);
+        assertThat(answers).hasExactlyElementsOfTypes(Provider.Unusable.class, Provider.InDoubt.class);
+    }
+
     @ParameterizedTest
-    @ValueSource(ints = {409, 422, 500, 502})
+    @ValueSource(ints = {422, 500, 502})
     void otherStatusesAreInDoubtWhateverTheySay(int status) {
         answering(response(status, "{'not_executed':'k1'}")).send(ORDER, AUTHORIZE, ORIGIN, answers::add);
         assertThat(answers).hasExactlyElementsOfTypes(Provider.InDoubt.class);

@@ -118,6 +118,9 @@ record AuthorizeAction(Intents intents, Account account, Refusals refusals) impl
         } catch (CardException e) {
             return declined(plan.get(Intents.INTENT), e.getStripeError());
         } catch (StripeException e) {
+            if ("payment_intent_incompatible_payment_method".equals(e.getCode())) {
+                return declined(plan.get(Intents.INTENT), e.getStripeError());
+            }
             throw Failures.of(e);
         }
     }

@@ -36,7 +36,8 @@ import larkspur.adapter.Verdict;
  *
  * @param options gives all the settings of a request with that idempotency key
  */
-record RefundAction(RefundService refunds, Plans plans, Function<String, RequestOptions> options) implements Action {
+record RefundAction(RefundService refunds, Intents intents, Plans plans, Function<String, RequestOptions> options)
+        implements Action {
     /** The field of both the plan and the metadata. */
     static final String REFUND = "larkspur_refund";
 
@@ -193,7 +194,12 @@ record RefundAction(RefundService refunds, Plans plans, Function<String, Request
                 query.setStartingAfter(page.getData().getLast().getId());
             }
         } catch (StripeException e) {
-            throw Failures.of(e);
+            if (Failures.statusOf(e) == 0 || Failures.statusOf(e) == 429) {
+                throw Failures.of(e);
+            }
+            // A key without permission for refunds can still read the intent, which shows that this is no outage.
+            intents.read(new Plan(Map.of(Intents.INTENT, intent)));
+            throw Failures.of(e).afterARead();
         }
     }
 

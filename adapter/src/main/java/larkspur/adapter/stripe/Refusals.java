@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.stripe.exception.InvalidRequestException;
 import com.stripe.exception.StripeException;
+import com.stripe.model.PaymentMethod;
 import com.stripe.service.PaymentMethodService;
 import java.util.Set;
 import larkspur.adapter.ProviderFailure;
@@ -20,9 +21,11 @@ record Refusals(PaymentMethodService cards, Account account) {
                     ? missing(refusal)
                     : requireNonNullElse(refusal.getCode(), "invalid_" + parameter);
         }
-        // The refusal of a removed card names no parameter, so the card itself is read.
+        // The refusal of a removed card, or of a method that is no card, may name no parameter, so the method is read.
         try {
-            if (customer.equals(cards.retrieve(card).getCustomer())) {
+            PaymentMethod method = cards.retrieve(card);
+            if (customer.equals(method.getCustomer())
+                    && requireNonNullElse(method.getType(), "card").equals("card")) {
                 throw Failures.of(refusal);
             }
             return "invalid_payment_method";

@@ -52,7 +52,7 @@ public final class StripeBackend implements Backend {
                                 intents, account, new Refusals(stripe.v1().paymentMethods(), account)),
                 Operation.CAPTURE, new CaptureAction(intents),
                 Operation.VOID, new VoidAction(intents),
-                Operation.REFUND, new RefundAction(stripe.v1().refunds(), plans, this::optionsWith));
+                Operation.REFUND, new RefundAction(stripe.v1().refunds(), intents, plans, this::optionsWith));
     }
 
     @Override

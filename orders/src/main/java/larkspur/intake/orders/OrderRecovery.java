@@ -256,9 +256,11 @@ public final class OrderRecovery implements RecoveryRules {
     }
 
     @Override
-    public boolean mayStayInDoubt(List<Verdict> calls) {
-        // No ruling depends on a refund, and each refund remembers one key.
-        return calls.size()
+    public boolean mayStayInDoubt(List<Verdict> calls, boolean lasting) {
+        // No ruling depends on how a refund, a capture or a void ends. Each refund remembers one key, and payment one
+        // more.
+        boolean hasFollowUp = lasting && calls.stream().anyMatch(Ledger::isCaptureOrVoid);
+        return calls.size() - (hasFollowUp ? 1 : 0)
                 == calls.stream()
                         .filter(call -> call.getOperation().equals(Operation.REFUND.word()))
                         .flatMap(call -> RefundKeys.refundIn(call.getKey()).stream())

@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import larkspur.events.Decision;
 import larkspur.events.Effect;
@@ -26,13 +27,16 @@ import larkspur.spi.v1.Verdict;
  * <p>A look-up doesn't say which call an undo was of. It need not: an order never has two holds, reservations or bookings at once, so an
  * undo that found something undid the latest one before it.
  *
- * @param inDoubt the keys of refunds that have no verdict and could not be closed
+ * @param inDoubt the keys that have no verdict and could not be closed: those of refunds, and at most one capture or void
  */
 public record Ledger(String order, List<Verdict> calls, Set<String> inDoubt) {
     /** Release 0.3.0 had no notes. It counted the tries of a decision's undos in a million of their own. */
     private static final int TRIES_OF_A_MARK = 1_000_000;
 
     private static final List<Decision> MARKS = List.of(Decision.CANCELLED, Decision.DISMISSED);
+
+    /** The keys of notes, and of a confirmed order's void, have more words in their series. */
+    private static final Pattern CAPTURE_OR_VOID = Pattern.compile(".*-(capture|void)(-t[0-9]+)?-try[0-9]+");
 
     /** @throws UnreadableException if a verdict names no operation, or has a result that its operation can't have */
     public Ledger {
@@ -50,6 +54,17 @@ public record Ledger(String order, List<Verdict> calls, Set<String> inDoubt) {
 
     public Ledger(String order, List<Verdict> calls) {
         this(order, calls, Set.of());
+    }
+
+    public static boolean isCaptureOrVoid(Verdict call) {
+        return CAPTURE_OR_VOID.matcher(call.getKey()).matches();
+    }
+
+    /** The capture or void that may yet execute. */
+    Optional<Verdict> openFollowUp() {
+        return latest(call -> inDoubt.contains(call.getKey())
+                && isCaptureOrVoid(call)
+                && call.getResult().isEmpty());
     }
 
     /** The latest call that made this effect, whatever has become of it. */
@@ -147,9 +162,10 @@ public record Ledger(String order, List<Verdict> calls, Set<String> inDoubt) {
                             (earlier, later) -> earlier.getStatus() == Refund.Status.PENDING ? later : earlier));
         }
         for (String key : inDoubt) {
-            byId.computeIfPresent(
-                    RefundKeys.refundIn(key).orElseThrow().getId(),
-                    (_, refund) -> refund.toBuilder().setParkedKey(key).build());
+            RefundKeys.refundIn(key)
+                    .ifPresent(named -> byId.computeIfPresent(
+                            named.getId(),
+                            (_, refund) -> refund.toBuilder().setParkedKey(key).build()));
         }
         return List.copyOf(byId.values());
     }

@@ -8,10 +8,12 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import larkspur.events.Effect;
+import larkspur.events.Operation;
 import larkspur.events.v1.RecoveryOutcome;
 import larkspur.events.v1.Step;
 import larkspur.events.v1.StepPlan;
 import larkspur.events.v1.StepPlan.Action;
+import larkspur.platform.Releases;
 import larkspur.spi.Transaction;
 import larkspur.spi.v1.Verdict;
 
@@ -72,7 +74,17 @@ public final class StepPlans {
         for (Effect effect : Effect.values()) {
             outcome.addPlans(plans.getOrDefault(effect, StepPlan.getDefaultInstance()));
         }
+        ledger.openFollowUp().ifPresent(open -> handOver(tx, open, outcome.getPlansBuilder(Step.PAYMENT_VALUE)));
         return outcome;
+    }
+
+    /** Throws, and so leaves the order undecided, unless payment is to make that very call whatever has become of its key. */
+    private static void handOver(Transaction tx, Verdict open, StepPlan.Builder plan) {
+        Action needed = open.getOperation().equals(Operation.CAPTURE.word()) ? Action.CAPTURE : Action.UNDO;
+        if (plan.getAction() != needed || tx.clusterVersion() < Releases.VERSION_5) {
+            throw new IllegalStateException("payment gives no outcome of the key " + open.getKey());
+        }
+        plan.setOpenKey(open.getKey());
     }
 
     private Optional<Verdict> toUndo(Effect effect) {

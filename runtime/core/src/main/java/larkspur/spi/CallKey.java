@@ -82,6 +82,12 @@ public record CallKey(String series, int tries, String given) {
                 : new CallKey(record.format() < 3 ? "" : record.text(), record.count(), record.text());
     }
 
+    /** A key in doubt, as the one before this first key. If it is of an earlier timeline, the tries of this one begin after it. */
+    public CallKey precededBy(String inDoubt, String reference, Call.Operation operation) {
+        CallKey parsed = parse(inDoubt, reference, operation);
+        return parsed.series.equals(series) ? parsed : new CallKey(series, 0, inDoubt);
+    }
+
     public CallKey next() {
         return new CallKey(series, tries + 1, "");
     }

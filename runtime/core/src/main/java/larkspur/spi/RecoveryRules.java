@@ -62,6 +62,10 @@ public interface RecoveryRules extends Recoverable {
      */
     boolean decide(Transaction tx, Subject subject, List<Verdict> calls, Set<String> inDoubt);
 
-    /** Whether a subject can be decided although these calls may yet execute. Its work then goes on by closing their keys. */
-    boolean mayStayInDoubt(List<Verdict> calls);
+    /**
+     * Whether a subject can be decided although these calls may yet execute. Its work then goes on by closing their keys.
+     *
+     * @param lasting the provider has answered about the last one, so no outage's end will close its key
+     */
+    boolean mayStayInDoubt(List<Verdict> calls, boolean lasting);
 }

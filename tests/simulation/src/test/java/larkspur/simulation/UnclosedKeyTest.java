@@ -4,15 +4,19 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.concurrent.atomic.AtomicInteger;
 import larkspur.load.v1.SeenOrder;
 import larkspur.platform.Loop;
 import larkspur.simulators.Provider;
+import larkspur.testkit.KnownFailure;
 import larkspur.transport.Headers;
 import larkspur.transport.HttpClient;
 import larkspur.transport.HttpResponse;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A recovery meets a call whose outcome the adapter can't find out. */
 class UnclosedKeyTest {
@@ -29,7 +33,8 @@ class UnclosedKeyTest {
         @Override
         public HttpClient providerClient(HttpClient client, Loop loop) {
             return (request, timeout, callback) -> {
-                if (!decided && new String(request.body(), UTF_8).contains("\"close\":")) {
+                String body = new String(request.body(), UTF_8);
+                if (!decided && body.contains("\"close\":") && !body.matches(".*-(reserve-|void-cancelled).*")) {
                     loop.execute(() -> callback.accept(new HttpResponse(status, Headers.NONE, new byte[0])));
                 } else {
                     client.send(request, timeout, callback);
@@ -85,5 +90,86 @@ class UnclosedKeyTest {
             shop.idle(15);
             assertThat(shop.read(order).getCharge()).isEqualTo("charged");
         });
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "capture, confirmed, false",
+        "capture, confirmed, true",
+        "void, cancelled, false",
+        "void, cancelled, true"
+    })
+    void aRefusedFollowUpIsShownAndParkedAndThenMadeOnce(String operation, String status, boolean orderIsLost) {
+        Undecided adapter = new Undecided(409);
+        Shop.run(PLAN, adapter, shop -> {
+            Backups.Copy empty = shop.world.backups.take();
+            leaveUnanswered(shop, operation);
+            if (operation.equals("void")) {
+                shop.world.providers.put(Provider.WAREHOUSE, "faults", "[{'fault':'refuse','operation':'reserve'}]");
+            }
+            SeenOrder order = shop.place(1).getFirst().getOrders(0);
+            shop.idle(1);
+            if (operation.equals("void")) {
+                shop.intervene("cancel", order);
+                shop.idle(3);
+            }
+
+            shop.restore(orderIsLost ? empty : shop.world.backups.take());
+            shop.idle(10);
+
+            assertThat(shop.readOnce(order).getOrdersList())
+                    .map(SeenOrder::getStatus)
+                    .containsExactly(status);
+            shop.idle(420);
+            assertThat(shop.get(Operators.DEAD_LETTERS)
+                            .at("/dead_letters/0/error")
+                            .asString())
+                    .startsWith(operation + " has no known outcome");
+            assertThat(shop.executed()).doesNotContain(operation);
+
+            adapter.decided = true;
+            shop.intervene("replay", order);
+            shop.awaitRest();
+
+            assertThat(shop.executed()).containsOnlyOnce(operation);
+        });
+    }
+
+    @Test
+    @ExpectedToFail(value = "The ruling depends on an authorization's outcome", withExceptions = KnownFailure.class)
+    void aRefusedAuthorizationDoesNotHideItsOrder() {
+        Undecided adapter = new Undecided(409);
+        AtomicInteger status = new AtomicInteger();
+        Shop.run(PLAN, adapter, shop -> {
+            leaveUnanswered(shop, "authorize");
+            SeenOrder order = shop.place(1).getFirst().getOrders(0);
+            shop.idle(1);
+            shop.restore(shop.world.backups.take());
+            shop.idle(10);
+            status.set(shop.readOnce(order).getHttpStatus());
+            adapter.decided = true;
+            shop.idle(70);
+        });
+
+        KnownFailure.of(() -> assertThat(status).hasValue(200));
+    }
+
+    @Test
+    @ExpectedToFail(value = "Closing a capture's key may carry it out", withExceptions = KnownFailure.class)
+    void aCaptureOfUnknownOutcomeCanBeDismissed() {
+        Undecided adapter = new Undecided(409);
+        AtomicInteger status = new AtomicInteger();
+        Shop.run(PLAN, adapter, shop -> {
+            leaveUnanswered(shop, "capture");
+            SeenOrder order = shop.place(1).getFirst().getOrders(0);
+            shop.idle(420);
+            status.set(shop.intervene("dismiss", order).getHttpStatus());
+            adapter.decided = true;
+            shop.heal();
+            shop.intervene("replay", order);
+            shop.awaitRest();
+        });
+
+        KnownFailure.of(() -> assertThat(status).hasValue(202));
     }
 }

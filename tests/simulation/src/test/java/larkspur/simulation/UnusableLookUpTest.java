@@ -8,10 +8,13 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import larkspur.load.v1.SeenOrder;
 import larkspur.platform.Loop;
 import larkspur.simulators.v1.Call;
+import larkspur.transport.Headers;
 import larkspur.transport.HttpClient;
 import larkspur.transport.HttpResponse;
 import org.junit.jupiter.api.Test;
@@ -111,6 +114,58 @@ class UnusableLookUpTest {
             shop.idle(70);
             assertThat(shop.read(order).getAmountRefunded()).isEqualTo(order.getTotal());
             assertThat(shop.world.providers.calls()).map(Call::getOperation).containsOnlyOnce("refund");
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {429, 503})
+    void anOccasionalOtherFailureDoesNotPutParkingOff(int status) {
+        AtomicInteger lookUps = new AtomicInteger();
+        FaultyAdapter adapter = new FaultyAdapter(response ->
+                new HttpResponse(lookUps.incrementAndGet() % 4 == 0 ? status : 409, response.headers(), new byte[0]));
+        Shop.run(Shop.small(Duration.ofSeconds(20), Duration.ofSeconds(1), 2), adapter, shop -> {
+            shop.fail("lose_reply capture");
+            SeenOrder order = shop.place(1).getFirst().getOrders(0);
+            shop.idle(900);
+
+            assertThat(shop.get(Operators.DEAD_LETTERS).get("dead_letters")).hasSize(1);
+
+            adapter.fixed = true;
+            shop.intervene("replay", order);
+            shop.awaitRest();
+            assertThat(shop.read(order).getCharge()).isEqualTo("charged");
+        });
+    }
+
+    @Test
+    void aRefundThatItsAdapterCannotBeginIsParked() {
+        AtomicBoolean fixed = new AtomicBoolean();
+        Plant adapter = new Plant() {
+            @Override
+            public HttpClient providerClient(HttpClient client, Loop loop) {
+                return (request, timeout, callback) -> {
+                    String key = request.headers().get("idempotency-key");
+                    if (fixed.get() || key == null || !request.path().equals("/v1/refund")) {
+                        client.send(request, timeout, callback);
+                    } else {
+                        byte[] body = ("{\"not_executed\":\"" + key + "\"}").getBytes(StandardCharsets.UTF_8);
+                        loop.execute(() -> callback.accept(new HttpResponse(409, Headers.NONE, body)));
+                    }
+                };
+            }
+        };
+        Shop.run(Shop.small(Duration.ofSeconds(20), Duration.ofSeconds(1), 2), adapter, shop -> {
+            SeenOrder order = shop.place(1).getFirst().getOrders(0);
+            shop.awaitRest();
+            shop.refund(order, "return", 0);
+            shop.idle(420);
+
+            assertThat(shop.get(Operators.DEAD_LETTERS).get("dead_letters")).hasSize(1);
+
+            fixed.set(true);
+            shop.intervene("replay", order);
+            shop.idle(70);
+            assertThat(shop.read(order).getAmountRefunded()).isEqualTo(order.getTotal());
         });
     }
 

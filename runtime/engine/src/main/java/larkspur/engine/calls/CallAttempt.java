@@ -227,7 +227,6 @@ final class CallAttempt implements Runnable, Consumer<Answer> {
                 return;
             }
             if (answer instanceof Provider.Blocked && store.isCurrent()) {
-                task.trouble = task.trouble.afterUsableLookUp();
                 context.lateCalls().forget(task);
                 task.call = task.call.withNextKey();
                 ifNotExecuted.run();

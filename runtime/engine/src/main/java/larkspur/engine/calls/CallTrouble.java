@@ -1,6 +1,8 @@
 package larkspur.engine.calls;
 
+import larkspur.engine.gate.Gate;
 import larkspur.engine.gate.Gate.Lane;
+import larkspur.spi.Backoff;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param dueMillis when its next attempt is due. First attempts are all due at 0
  * @param failingSince on the store's elapsed time
  * @param throttles how many of its last tries were throttled, in a row. A slot doesn't log it
- * @param unusableSince since when every look-up has got an answer that could not be used, or 0. A slot doesn't log it, so a new leader may wait longer
+ * @param unusableSince since when its answers could not be used, moved on by the waits after other failures, or 0. A slot doesn't log it, so a new leader may wait longer
  */
 record CallTrouble(
         @Nullable Lane retryLane, long dueMillis, long failingSince, String error, int throttles, long unusableSince) {
@@ -29,19 +31,20 @@ record CallTrouble(
         return new CallTrouble(retryLane, dueMillis, since, latestError, throttles, unusableSince);
     }
 
-    /** Throttles and unusable answers count only with no other answer between them. */
+    /** Throttles count only with no other answer between them. */
     CallTrouble after(Provider.Answer answer, long nowMillis) {
-        return new CallTrouble(
-                retryLane,
-                dueMillis,
-                failingSince,
-                error,
-                answer instanceof Provider.Throttled ? throttles + 1 : 0,
-                !(answer instanceof Provider.Unusable) ? 0 : unusableSince == 0 ? nowMillis : unusableSince);
+        int inARow = answer instanceof Provider.Throttled ? throttles + 1 : 0;
+        long since = switch (answer) {
+            case Provider.Unusable _ -> unusableSince == 0 ? nowMillis : unusableSince;
+            case Provider.Throttled _ -> leavingOut(Gate.waitMillisAfter(inARow), nowMillis);
+            default -> leavingOut(Backoff.LONGEST_WAIT_MILLIS, nowMillis);
+        };
+        return new CallTrouble(retryLane, dueMillis, failingSince, error, inARow, since);
     }
 
-    CallTrouble afterUsableLookUp() {
-        return new CallTrouble(retryLane, dueMillis, failingSince, error, throttles, 0);
+    /** The wait after a failure is no time spent unusable. To start anew instead would let a flaky provider put parking off for ever. */
+    private long leavingOut(long waitMillis, long nowMillis) {
+        return unusableSince == 0 || unusableSince + waitMillis >= nowMillis ? 0 : unusableSince + waitMillis;
     }
 
     /** For one that has been read from the store. */

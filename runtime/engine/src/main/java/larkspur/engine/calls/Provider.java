@@ -121,7 +121,7 @@ public interface Provider {
      */
     record Invalid(String error, boolean inDoubt) implements Answer {}
 
-    /** A look-up was turned down, or its answer can't be read. Asking again may never help. */
+    /** A look-up was turned down, an answer can't be read, or a call can't be begun. The key stays in doubt, and asking again may never help. */
     record Unusable(String error) implements Answer {}
 
     /** This request may have executed, or may yet. */

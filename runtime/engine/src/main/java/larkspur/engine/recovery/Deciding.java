@@ -206,7 +206,7 @@ final class Deciding {
             when inquiry.throttles < MOST_THROTTLES ->
                 ready.get(inquiry.provider).add(inquiry);
             case Provider.Unusable _, Provider.InDoubt _
-            when mayStayInDoubt(inquiry) -> {
+            when mayStayInDoubt(inquiry, answer instanceof Provider.Unusable) -> {
                 inquiry.inDoubt.add(requireNonNull(inquiry.toClose));
                 inquiry.toClose = null;
                 ready.get(inquiry.provider).add(inquiry);
@@ -230,10 +230,12 @@ final class Deciding {
         advance();
     }
 
-    private boolean mayStayInDoubt(Inquiry inquiry) {
+    private boolean mayStayInDoubt(Inquiry inquiry, boolean lasting) {
         return inquiry.toClose != null
-                && run.rules.mayStayInDoubt(Stream.concat(inquiry.inDoubt.stream(), Stream.of(inquiry.toClose))
-                        .toList());
+                && run.rules.mayStayInDoubt(
+                        Stream.concat(inquiry.inDoubt.stream(), Stream.of(inquiry.toClose))
+                                .toList(),
+                        lasting);
     }
 
     private void take(Inquiry inquiry, Provider.Listed listed) {
