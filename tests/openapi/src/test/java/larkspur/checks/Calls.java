@@ -101,18 +101,18 @@ final class Calls {
         add(
                 "exportOrders",
                 api -> api.exportOrders(OffsetDateTime.parse("2020-01-01T00:00:00+01:00"), null, 1000, null));
-        add("replayOrder", api -> api.replayOrder(CUSTOMER, toReplay, "replay", null));
-        add("refundOrder", api -> api.refundOrder(CUSTOMER, confirmed, "refund", new NewRefund().amount(1L)));
+        add("replayOrder", api -> api.replayOrder(CUSTOMER, toReplay, "replay", null, null));
+        add("refundOrder", api -> api.refundOrder(CUSTOMER, confirmed, "refund", new NewRefund().amount(1L), null));
         add(
                 "addShipment",
                 api -> api.addShipment(
                         CUSTOMER,
                         confirmed,
                         "parcel",
-                        new Shipment().carrier("DHL").trackingNumber("JD01")));
+                        new Shipment().carrier("DHL").trackingNumber("JD01"), null));
         add("eraseCustomer", api -> api.eraseCustomer("nobody"));
-        add("cancelOrder", api -> api.cancelOrder(CUSTOMER, toCancel, "cancel"));
-        calls.add(new Call("dismissOrder", "not_dismissible", api -> api.dismissOrder(CUSTOMER, confirmed, null)));
+        add("cancelOrder", api -> api.cancelOrder(CUSTOMER, toCancel, "cancel", null));
+        calls.add(new Call("dismissOrder", "not_dismissible", api -> api.dismissOrder(CUSTOMER, confirmed, null, null)));
     }
 
     private void addJobs(DefaultApi operator) throws ApiException {
