@@ -344,8 +344,12 @@ class FeedIT {
             CloudEvent event = record.value();
             int sequence = (Integer) event.getExtension("ordersequence");
             String name = event.getType().replaceAll("^larkspur\\.|\\.v1$", "").replace('.', '_');
-            boolean repeatable = name.matches("order_stuck|order_replayed|payment_capture_failed");
-            assertThat(event.getId()).isEqualTo(record.key() + "." + (repeatable ? sequence : name));
+            String ending = switch (name) {
+                case "order_replayed" -> Integer.toString(sequence);
+                case "order_stuck", "payment_capture_failed" -> name + "(\\.[0-9]+){3}";
+                default -> name;
+            };
+            assertThat(event.getId()).matches(record.key() + "\\." + ending);
             assertThat(event.getSubject()).isEqualTo(record.key());
             assertThat(partitions.computeIfAbsent(record.key(), _ -> record.partition()))
                     .isEqualTo(record.partition());
