@@ -11,3 +11,18 @@ Several fixes add a check to every order's path: changes that wait for a note, d
 So the fixes cost nothing that this can measure. None aimed at speed, and we did not look for the cause of the lower figures. `verify` was not run.
 
 The guard against hung disks came later, and is not in these runs. Nor is the Stripe adapter, which now makes five commits for a call where it made four.
+
+Three shorter runs of each (`--warm 40 --window 15`) gave 225.7, 179.9 and 195.1 µs for e77aa554, which has that guard, against 209.9, 277.0 and 189.0.
+
+## Refusals, the last guard and old folders
+
+These fixes add look-ups for refused keys and early cancellations, a header on each call, and a check of the fence's age. The same command ran e7dad023 and 1966bb87 in turn.
+The virtual machine waited for its host in three of the six runs, so each figure has that wait beside it.
+
+| | e7dad023 | 1966bb87 |
+|---|---|---|
+| CPU an order, in µs | 234.0, 256.3, 205.4 | 180.2, 227.1, 176.0 |
+| Accept p99 in the window, in ms | 102.4, 872.4, 24.7 | 28.5, 37.4, 22.5 |
+| Seconds that its cores waited for the host | 63, 114, 2 | 4, 64, 0 |
+
+Again no cost shows. In its disturbed run 1966bb87 left 4 of 431,246 orders unaccepted, all outside the window. The providers were simulators, so the Stripe adapter's new locks, queries and fourth request for each order are not timed.
