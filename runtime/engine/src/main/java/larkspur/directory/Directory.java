@@ -132,12 +132,19 @@ public final class Directory {
         stores.holdGates(inquiry.isHolding() || wait.isOn());
     }
 
+    /** A cluster that has no version yet is about to get the newest. */
+    private void setAccounts() {
+        int version = ClusterVersion.in(clusterMap.settings());
+        stores.keepAccounts((version == 0 ? self.release().getNewestVersion() : version) >= Releases.VERSION_5);
+    }
+
     /** Opens the node's replicas. The function is called each time that one of them, the directory's aside, becomes the leader. */
     public void start(BiFunction<GroupId, Store, Store.Leader> onLeading) {
         this.onLeading = onLeading;
         stores.leadForksWith(this::lead);
         stores.screenGates(() -> stamp().toByteString(), (from, stamp) -> admitsToGates(from, Stamp.parseFrom(stamp)));
         setGates();
+        setAccounts();
         inquiry.start();
         follow(clusterMap.seats(), clusterMap.groupPlacements());
         wait.start();
@@ -357,6 +364,7 @@ public final class Directory {
                 .filter(groupPlacement -> groupPlacement.getVersion() > before)
                 .toList();
         if (news.hasSettings()) {
+            setAccounts();
             settingsListener.run();
         }
         follow(news.getSeatsList(), changed);

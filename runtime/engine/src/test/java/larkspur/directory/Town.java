@@ -92,6 +92,11 @@ final class Town {
 
     /** @param founded prepares the disks, which it gets by number */
     Town(long seed, int founders, int shards, Consumer<IntFunction<SimulatedDisk>> founded) {
+        this(seed, founders, shards, founded, Releases.CURRENT);
+    }
+
+    Town(long seed, int founders, int shards, Consumer<IntFunction<SimulatedDisk>> founded, Release release) {
+        IntStream.range(0, founders).forEach(node -> releases.put(node, release));
         simulation = new Simulation(seed);
         founding = new Founding(
                 IntStream.range(0, founders).mapToObj(Town::profile).toList(), shards, List.of("count"), Map.of());

@@ -46,6 +46,9 @@ final class Host {
     /** See {@link Stores#noteRestored}. */
     boolean restored;
 
+    /** See {@link Stores#keepAccounts}. */
+    boolean keepsAccounts = true;
+
     private final List<Worker> readers;
     private int lastReader;
     private int replicas;

@@ -24,7 +24,7 @@ final class OldFolders {
 
     private final Map<Integer, Account> accounts = new TreeMap<>();
 
-    /** @param tookPart empty from a release up to 0.4.0, which keeps no such account */
+    /** @param tookPart empty from a node that keeps no such account, as below cluster version 5 */
     void hear(int node, List<NodeEpoch> tookPart, boolean isEmpty) {
         if (tookPart.isEmpty()) {
             accounts.remove(node);

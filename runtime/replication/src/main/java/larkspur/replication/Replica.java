@@ -154,7 +154,8 @@ final class Replica {
                 this::send,
                 this::forgetAcknowledgements,
                 newborn,
-                host.restored);
+                host.restored,
+                () -> host.keepsAccounts);
     }
 
     private void forgetAcknowledgements(int node) {

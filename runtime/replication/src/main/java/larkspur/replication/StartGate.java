@@ -7,6 +7,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
 import java.util.random.RandomGenerator;
@@ -82,6 +83,8 @@ final class StartGate {
     private final long life;
     private final long epoch;
     private final boolean newborn;
+    private final boolean restored;
+    private final BooleanSupplier keepsAccounts;
     private final OldFolders oldFolders = new OldFolders();
     private int highestTerm;
 
@@ -106,6 +109,7 @@ final class StartGate {
      * @param newborn this process was a member of the group's parent before the group was forked from it. No earlier process can then have
      *     taken part in the group, so the gate waits for nobody
      * @param restored an operator has marked this folder as a copy, and so knows that it is old
+     * @param keepsAccounts see {@link Stores#keepAccounts}
      */
     StartGate(
             Group group,
@@ -116,7 +120,10 @@ final class StartGate {
             BiConsumer<Integer, Envelope.Builder> send,
             IntConsumer onPeerRestart,
             boolean newborn,
-            boolean restored) {
+            boolean restored,
+            BooleanSupplier keepsAccounts) {
+        this.restored = restored;
+        this.keepsAccounts = keepsAccounts;
         this.newborn = newborn;
         this.group = group;
         this.log = log;
@@ -127,9 +134,19 @@ final class StartGate {
         this.onPeerRestart = onPeerRestart;
         this.life = random.nextLong();
         this.epoch = newborn ? epochs.takeFirst() : epochs.takeNext(random);
-        if (restored) {
+        noteOwnPart();
+    }
+
+    private void noteOwnPart() {
+        if ((open || restored) && keepsAccounts.getAsBoolean()) {
             epochs.noteTakingPart(group.self());
         }
+    }
+
+    /** Accounts are kept from now on, and this start is the first in them. */
+    void beginAccount() {
+        noteOwnPart();
+        required().forEach(this::ask);
     }
 
     /** Asks the peers whose ticket this replica lacks, and those that it depends on. */
@@ -158,7 +175,10 @@ final class StartGate {
         send.accept(
                 node,
                 Envelope.newBuilder()
-                        .setAsk(Ask.newBuilder().setLife(life).setEpoch(epoch).setTakesPart(open)));
+                        .setAsk(Ask.newBuilder()
+                                .setLife(life)
+                                .setEpoch(epoch)
+                                .setTakesPart(open && keepsAccounts.getAsBoolean())));
     }
 
     void answer(int from, Ask ask) {
@@ -227,6 +247,9 @@ final class StartGate {
     }
 
     private List<NodeEpoch> account() {
+        if (!keepsAccounts.getAsBoolean()) {
+            return List.of();
+        }
         return Stream.concat(Stream.of(group.self()), required().stream())
                 .map(node -> nodeEpoch(node, epochs.tookPartIn(node)))
                 .toList();
@@ -295,7 +318,7 @@ final class StartGate {
             return false;
         }
         open = true;
-        epochs.noteTakingPart(group.self());
+        noteOwnPart();
         witnesses = newborn ? List.of() : List.copyOf(required());
         latestAtOpening = floor().reaches(log.last()) ? floor() : log.last();
         int term = Math.max(highestTerm, Math.max(log.term(), log.last().term()));

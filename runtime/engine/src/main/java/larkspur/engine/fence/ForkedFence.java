@@ -28,8 +28,10 @@ public final class ForkedFence {
      */
     public static void noteColdStart(Store store, RandomGenerator random) {
         if (store.isColdStart()) {
-            StoredFence row = FenceRow.read(store).orElseThrow().toBuilder()
+            StoredFence stored = FenceRow.read(store).orElseThrow();
+            StoredFence row = stored.toBuilder()
                     .clearRequestsReleased()
+                    .setVouched(stored.getVouched() && store.isBirth())
                     .build();
             Fence old = Fence.parse(row.getFence());
             FenceRow.write(store, FenceRow.redrawn(row, old.next(old.timeline(), random), store.lastWrite()));

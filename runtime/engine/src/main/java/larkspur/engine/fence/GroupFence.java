@@ -9,9 +9,11 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntSupplier;
 import java.util.random.RandomGenerator;
 import larkspur.engine.v1.StoredFence;
 import larkspur.platform.Loop;
+import larkspur.platform.Releases;
 import larkspur.platform.ShardRange;
 import larkspur.replication.GroupId;
 import larkspur.replication.Store;
@@ -56,10 +58,14 @@ public final class GroupFence {
     private final List<RegionFence> regions = new ArrayList<>();
     private final List<Runnable> listeners = new ArrayList<>();
     private final long beganNanos;
+    private final IntSupplier clusterVersion;
     private StoredFence row;
     private Fence fence;
     private State state;
     private boolean holdsAll;
+    /** Below cluster version 5 the row does not say so, and each leader asks the witnesses anew. */
+    private boolean vouched;
+
     private boolean regionsChanged;
     private boolean upgrading;
     private SiblingState siblings = SiblingState.NONE;
@@ -79,7 +85,9 @@ public final class GroupFence {
             RandomGenerator random,
             Lineage lineage,
             RegionList list,
+            IntSupplier clusterVersion,
             boolean hasData) {
+        this.clusterVersion = clusterVersion;
         this.store = store;
         this.id = id;
 
@@ -93,7 +101,7 @@ public final class GroupFence {
                 .setLineage(lineage.id())
                 .setFence(new Fence(hasData ? 1 : 0, hasData ? 2 : 1, random.nextLong()).text())
                 .setUpgrading(hasData)
-                .setUnvouched(hasData)
+                .setVouched(!hasData)
                 .build());
         this.inheritedIndex = store.lastWrite().getIndex();
         ForkedFence.undividedHalf(store, id, foundedShards).ifPresent(this::finishSplit);
@@ -110,10 +118,11 @@ public final class GroupFence {
             // Replicas that have run since they forked the group are no old copy, so no request waits to be shown that.
             row = FenceRow.afterColdStart(row).toBuilder()
                     .setRequestsReleased(store.isBirth())
-                    .setUnvouched(row.getUnvouched() || !store.isBirth())
+                    .setVouched(row.getVouched() && store.isBirth())
                     .build();
             draw(fence.timeline());
         }
+        this.vouched = row.getVouched();
         claimRegions();
         closeIfMarked();
         for (RegionFence region : state == State.OPEN ? regions : List.<RegionFence>of()) {
@@ -332,7 +341,11 @@ public final class GroupFence {
      * an old copy, and can't know that a subject does not exist.
      */
     public boolean isVouchedFor() {
-        return !row.getUnvouched() || (holdsAll && isOpen() && !siblings.paused() && backupVouches.getAsBoolean());
+        return vouched || (holdsAll && isOpen() && !siblings.paused() && backupVouches.getAsBoolean());
+    }
+
+    private boolean storesVouching() {
+        return clusterVersion.getAsInt() >= Releases.VERSION_5;
     }
 
     /** Makes the backup's store a witness. Call it before the group serves a request. */
@@ -388,10 +401,11 @@ public final class GroupFence {
                 .clearClosedReason()
                 .clearClaims()
                 .clearRestored()
-                .clearUnvouched()
+                .setVouched(storesVouching())
                 .clearListedRegions()
                 .addAllListedRegions(list.toStore())
                 .setMovedThrough(Math.max(movedThrough, row.getMovedThrough()));
+        vouched = true;
         regionsChanged = false;
         regions.forEach(
                 region -> next.addClaims(FenceRow.installed(region.region().name())));
@@ -411,8 +425,9 @@ public final class GroupFence {
     public void upkeep() {
         closeIfMarked();
         regions.forEach(RegionFence::lookIfIdle);
-        if (row.getUnvouched() && isVouchedFor()) {
-            save(row.toBuilder().clearUnvouched());
+        vouched = isVouchedFor();
+        if (vouched && !row.getVouched() && storesVouching()) {
+            save(row.toBuilder().setVouched(true));
         }
         if ((!holdsAll || siblings.paused()) && !row.getRequestsReleased() && isOpen() && !hasJustBegun()) {
             save(row.toBuilder().setRequestsReleased(true));

@@ -222,7 +222,7 @@ public final class SiblingGroups {
                 .setFenced(!isUnchecked() && fence.regions().stream().allMatch(RegionFence::isHeld))
                 .setFenceFailing(fence.regions().stream()
                         .anyMatch(region -> region.lastFailed().isPresent()))
-                .setKnowsOfClosing(!fence.isOpen())
+                .setKnowsOfClosing(!fence.isOpen() && first.world().isAtVersion5())
                 .setWantsAnswer(wantsAnswer);
         for (ServiceStore store : stores) {
             GroupStatement.Store.Builder part = statement.addStoresBuilder().setNumber(store.number());

@@ -66,7 +66,7 @@ final class Fencing {
     }
 
     private void describe() {
-        run.askAll(RecoveryRequest.newBuilder(), replies -> {
+        run.askAll(RecoveryRequest.newBuilder().setRestartStreams(isAtVersion5()), replies -> {
             groups = replies;
             if (groups.stream()
                     .anyMatch(group -> group.getForgotEvents() && !(group.getReplaceable() && isAtVersion5()))) {
@@ -155,7 +155,7 @@ final class Fencing {
     }
 
     private boolean isAtVersion5() {
-        return run.store.world().clusterVersion().getAsInt() >= Releases.VERSION_5;
+        return run.store.world().isAtVersion5();
     }
 
     private void survey(Region region, Consumer<Survey> next) {

@@ -60,6 +60,8 @@ public final class GroupRecovery {
         store.whenConfirmed(() -> {
             // A fence that was drawn meanwhile has not committed yet. The request will come again.
             if (drawn.equals(fence.fence().text())) {
+                // The asker's cluster version counts, since old folders may have an old map.
+                reply.setReplaceable(request.getRestartStreams() && siblings.isReplaceable());
                 router.send(
                         node,
                         new StoreId(request.getAsker(), store.id().shard()),
@@ -149,7 +151,6 @@ public final class GroupRecovery {
                 .setRestored(fence.isRestored())
                 .setCompared(siblings.hasHeardAll())
                 .setForgotEvents(siblings.hasForgottenEvents())
-                .setReplaceable(siblings.isReplaceable())
                 .setOpen(fence.isOpen())
                 .setRecovering(isRecovering())
                 .setUpgrading(fence.isUpgrading())
