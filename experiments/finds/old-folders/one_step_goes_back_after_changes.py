@@ -79,7 +79,7 @@ def story(c):
     for orders in paid, cancelled, meanwhile:
         kinds = collections.Counter(tuple(sorted(events[order["id"]].values())) for order in orders)
         say(kinds)
-        if not all(any(kind.endswith("cancelled" if orders is cancelled else "confirmed") for kind in own) for own in kinds):
+        if not all(any(kind.endswith("cancelled.v1" if orders is cancelled else "confirmed.v1") for kind in own) for own in kinds):
             return "the feed lacks an order's end"
 
 

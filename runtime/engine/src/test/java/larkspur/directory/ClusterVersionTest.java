@@ -75,6 +75,7 @@ class ClusterVersionTest {
     @ValueSource(booleans = {false, true})
     void nodesRememberEachOthersStartsOnlyFromVersion5(boolean raised) {
         town = new Town(1, 3, 2, disks -> MapFile.found(disks.apply(0), "town"), Releases.of("0.4.0", 4, 4));
+        town.run(5);
         restart(Releases.CURRENT, FOUNDERS);
         if (raised) {
             assertThat(set(Releases.VERSION_5)).isEqualTo(DONE);

@@ -13,7 +13,10 @@ import larkspur.load.v1.Exchange;
 import larkspur.load.v1.SeenOrder;
 import larkspur.platform.Loop;
 import larkspur.replication.Store;
+import larkspur.simulators.Provider;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
 /** Splits of a shard whose cancelled orders are each still owed a note to payment, which no count of the backlog shows. */
@@ -60,8 +63,9 @@ class DivisionTest {
         });
     }
 
-    @Test
-    void aCopyFromWithinADivisionClosesThoughItsFirstLeadersOnlyTookAStep() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aCopyFromWithinADivisionClosesThoughItsFirstLeadersOnlyTookAStep(boolean providersAreDown) {
         run(9000, shop -> {
             Fleet fleet = shop.world.fleet;
             shop.askForShards(2);
@@ -69,11 +73,12 @@ class DivisionTest {
             Backups.Copy undivided = shop.world.backups.take();
             shop.heal();
             shop.awaitShards(2);
-            shop.place(20);
+            List<Exchange> later = shop.place(20);
             shop.awaitRest();
 
             shop.world.recoveries.stayAway();
-            shop.world.backups.rollBack(undivided, () -> {});
+            shop.world.backups.rollBack(
+                    undivided, providersAreDown ? () -> shop.takeDown(Provider.values()) : () -> {});
             awaitStepInBothHalves(shop);
             int leader = fleet.inService().stream()
                     .filter(node -> fleet.leaders().leads(node, shop.world.plan.groupOf("intake", 0)))
@@ -82,6 +87,14 @@ class DivisionTest {
             fleet.cluster().process(leader).pause();
             shop.idle(5);
             fleet.cluster().process(leader).resume();
+            if (providersAreDown) {
+                shop.idle(10);
+                assertThat(later)
+                        .extracting(placed -> shop.readOnce(placed.getOrders(0)).getHttpStatus())
+                        .containsOnly(503);
+                shop.heal();
+                shop.idle(5);
+            }
 
             assertThat(fleet.closures().closedShards()).containsExactly(0, 1);
             shop.world.recoveries.attend();

@@ -2,6 +2,7 @@ package larkspur.simulation;
 
 import static larkspur.simulators.Provider.PAYMENT;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Duration;
 import java.util.List;
@@ -32,6 +33,7 @@ class SilentWitnessTest {
             shop.idle(30);
 
             assertThat(shop.readOnce(lost).getHttpStatus()).isEqualTo(503);
+            assertThatThrownBy(() -> shop.get("/v1/orders")).hasMessageContaining("did not answer");
             SeenOrder meanwhile = shop.place(1).getFirst().getOrders(0);
             assertThat(shop.readOnce(meanwhile).getHttpStatus()).isEqualTo(200);
 
@@ -46,6 +48,7 @@ class SilentWitnessTest {
             shop.awaitRecovery();
             shop.awaitRest();
             assertThat(readAndList(shop, lost)).containsOnly(200);
+            assertThat(shop.get("/v1/orders").toString()).contains(lost.getId());
             assertThat(shop.read(meanwhile).getCharge()).isEqualTo("charged");
         });
     }
