@@ -424,8 +424,8 @@ Model testers who wrote none of these changes read them, and ran none.
 | The outside check allows one replay that nobody asked for, after the ledger shows `no_hold` | Looser by that one replay. Nobody else has read this | |
 | `LostPeersTest.anOrderWhoseStepHasNoNodes…` demands attempt 2, where it demanded 3 or 4, which were never made | Stricter. Nobody else has read this | |
 | `StoredFormatsTest` expects a row for stock's outage clock too, which a failed call now writes | As strict. Nobody else has read this | |
-| `BeyondARestoreTest.theClusterMayBookWhatItsTwinHasCancelledButCannotChargeForIt` now has payment down during the replay | The same assertions. With payment up the cluster no longer books | Nobody else has read this |
-| `BeyondARestoreTest.aRecoveryRaisesASettledOrdersVersionAboveWhatATwinHasShown` no longer places an order to make the cluster notice its twin | Stricter: it must notice by itself, and would now refuse that order | Nobody else has read this |
+| `BeyondARestoreTest.theClusterMayBookWhatItsTwinHasCancelledButCannotChargeForIt` now has payment down during the replay | The same assertions. With payment up the cluster no longer books | [Read since](#old-folders-and-crawling-and-full-disks) |
+| `BeyondARestoreTest.aRecoveryRaisesASettledOrdersVersionAboveWhatATwinHasShown` no longer places an order to make the cluster notice its twin | Stricter: it must notice by itself, and would now refuse that order | [Read since](#old-folders-and-crawling-and-full-disks) |
 | `GrowthTest` lets the table of [the archive's provenance](archive-provenance.md) grow by a row for each customer and batch. A new test demands the exact count | Looser, by design. Nobody else has read it | |
 | The seeds' `ARCHIVE_AWAY` may hang the archive, so a pinned seed may now meet another of its three kinds | Nobody else has read it | |
 | `ArchiveTest.aWaitOnAnArchivedOrderEndsWhenLateNewsChangesIt` ended its fault at the first late news, which by chance was of three settled orders. It now waits for news of an unsettled one | Its assertions are the same. Nobody else has read it | |
@@ -440,3 +440,16 @@ Model testers who wrote none of these changes read them, and ran none.
 | `verify` [dates no backup by an order that the archive may have given back](bugs/bug-verify-blames-a-sound-restore.md) | Looser by that. Nobody else has read it | |
 | P31 no longer excuses an address that a restore brings back after an erasure's 202 | Stricter. Nobody else has read it | |
 | `HttpProviderTest` expects `Unusable` for a 409 with `not_executed`, where it expected `InDoubt`. `UnclosedKeyTest`'s adapter closes the keys of reservations and cancellations' notes | Both answers leave the key in doubt. The earlier cases have no such key. Nobody else has read it | |
+
+## Old folders, and crawling and full disks
+
+A model that wrote none of it read 987ea879, 6f5e9890, fb7ff16b, f897554c, 3d1e7e03, a3a0b9c0, 28f0aaf0 and 1af5b0fc.
+
+| Change | Verdict | Why |
+|---|---|---|
+| Six expected failures lost their marks, in `IdentityTest`, `BackupTest`, `RecoveryTest`, `BeyondARestoreTest`, `NoRoomForTheMapTest` and `LargeSnapshotTest` | As strict | Their assertions are the same |
+| `theClusterMayBookWhatItsTwinHasCancelledButCannotChargeForIt` has payment down | As strict | Payment is back before the ledger is read. The old script still runs, and must now book nothing |
+| `aRecoveryRaisesASettledOrdersVersionAboveWhatATwinHasShown` places no order | Stricter | The cluster must notice by itself |
+| `OldStepTest`'s storms leave out plans with repairs | **Weaker** | The workload was narrowed after seeds had failed. The bug that they met has an expected failure and a known issue, but no storm now mixes an old step with a repair |
+| `SilentWitnessTest` no longer demands 503 for a list | **Weaker**, as the system is | An expected failure keeps the case of payment, and none that of the backup's store. No test of the simulation was left that an export waits, so I added that |
+| `HungDiskGuardTest` lets a deletion that no request waits for take 60 s, where it had 10 | Looser, by design | The other three cases keep 10 s, and all now demand that the loop runs until then |

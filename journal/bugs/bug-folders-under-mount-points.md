@@ -8,7 +8,7 @@
 
 ## Fix 1: a shard answers no 404 until every witness has answered
 
-A cold start marks the group's fence row `unvouched`, so the mark outlasts its leader. It goes once every region has taken the fence, the shard's other groups have too, and the backup's store, if there is one, has shown no later history.
+A cold start clears `vouched` in the group's fence row, so the doubt outlasts its leader. It goes once every region has taken the fence, the shard's other groups have too, and the backup's store, if there is one, has shown no later history.
 Until then a 404 and an export become 503. Orders are accepted and are read by their ids as before, and `recover` keeps them if the shard then closes.
 
 | Option | Why not |
@@ -26,7 +26,7 @@ Each replica stores the last epoch in which it passed its gate, and then tells i
 My first design compared the epochs that the gate already keeps. Those rise at every start, also at one that is kept out, so the true disks would have looked old once they were mounted. `old-folders.pml` fails in just that way with `EVERY_START_COUNTS`,
 and has no violation in 4,078,532 states without it. I wrote it after the code. The rule only keeps gates shut, so the other models' safety stands. The second design took any Raft message for the sign that a peer takes part, but two followers send each other none.
 
-The accounts are votes of logs without entries, as epochs are, and the messages only gain fields. Release 0.4.0 passes over both and counts as a sound disk, so neither waits for cluster version 5.
+The accounts are votes of logs without entries, as epochs are, and the messages only gain fields. Release 0.4.0 passes over both and counts as a sound disk, so at first neither waited for cluster version 5. [That was a bug](bug-second-upgrade-is-held.md), and both now do. Fix 1 had [missed a split's division](bug-copy-within-a-division-denies-orders.md).
 
 **Tests.** `SilentWitnessTest`, and in `IdentityTest` `aTrioDoesNotServeFromFoldersThatLieUnderItsMountPoints` and `twoOldFolders…`. On real processes, `silent_witness.py` and `folders_of_different_starts.py` in `experiments/finds/old-folders/`.
 
@@ -44,3 +44,11 @@ At the store it is `--backup-wait`. A mark at the *warehouse* for each batch of 
 So B shows that too, until a provider answers. `anOrderOfTheCopyDoesNotGoBackWhileTheProvidersAreDown` is expected to fail. A must also serve lists, so B's lack the later orders (`noListLeavesOutAnOrderThatOnlyPaymentKnowsWhilePaymentIsDown`). For the same reason a lost order's key gets a second 202, and recovery cancels that order.
 
 Two more cases were only read in the code. A cluster's very first start waits for no witness, or a new cluster with payment down would list nothing. And a 404 that the archive gives is not withheld, which matters only if the store stays silent until orders from after the start are archived.
+
+## Second reading
+
+A model that wrote none of it tried to break these proofs. They hold for exports, lists, an order's old status and a repeated key.
+
+**The first does not hold for a read by id,** which is what `anOrderThatNoWitnessKnowsIsNotDenied` asks. The runs differ in the request: in B a client shows an id that nobody was given in A.
+An id has a stamp, so a shard could store the span from its last stamp to each cold start, and answer 503 for an unknown id within it. In A that would refuse only ids that were made up or never confirmed, though for good, and it rests on clocks that don't go back.
+The order would still be lost, but not denied. Nobody has tried this.

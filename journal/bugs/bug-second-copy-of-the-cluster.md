@@ -26,3 +26,6 @@ I built a way back for the cluster: when a call is refused for a fence of the ve
 in `aRecoveryRaisesASettledOrdersVersionAboveWhatATwinHasShown` an order fell from version 10 to 4 for good. An idle twin and one that has served leave the same tables at the providers, so the cluster must close for both. The change was undone.
 
 The other way is for a live cluster to write to the providers more often than a twin can start, which is every 3 s. That was not built. One key's free and priced orders were not looked at again.
+
+**Second reading,** by a model that wrote none of it. I could not tell either pair of runs apart with today's messages. But neither argument shows that no fix exists: each names one, and declines its price.
+The first covers only an outage of payment. For the 3 s after a call, and for shipping on its own nodes, payment could be asked. One key's free and priced orders have no proof at all.

@@ -51,3 +51,6 @@ In the first and last row the later nodes are shut out. While they had no call t
 **What is left.** Run A is a power cut just after the copy. In run B the cluster moves house, makes no call, has no backup, and is then out of reach. The founders' disks and the providers' tables are equal in both, so the founders serve in both.
 Telling the providers of each change of the map would separate these two runs, and was not built. It would not separate them while the providers are down, and A must accept orders then. The expected failure has no providers at all, which is that case:
 it asks that no replica takes part, and `IdentityTest.cutPower` asks the opposite of the same disks and messages.
+
+**Second reading,** by a model that wrote none of it. The proof holds: with the providers down, the unmarked founders see the same in both runs, and must accept orders in one. It does not show that they must answer 404 for the other cluster's ids
+([K5's second reading](bug-folders-under-mount-points.md#second-reading)). With the providers up it shows only that the fix which it names is unbuilt.

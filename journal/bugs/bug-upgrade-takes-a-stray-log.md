@@ -35,3 +35,6 @@ The one witness left is the operator. Demanding a word before every upgrade from
 A read of a lost id could ask the providers, but 0.2.0 told them no key, so the order could not come back with it.
 
 What has changed is that an upgrade's first start [answers no 404](bug-folders-under-mount-points.md) until both providers have taken its fence. That covers old folders that are started after the true ones were upgraded.
+
+**Second reading,** by a model that wrote none of it. The proof holds for what the two tests ask: no start can refuse every such folder and take every sound one. I did not check the table against 0.2.0's source.
+It covers only the worst case. An archive, a feed, or an order that was open at t can tell other runs apart, and the table leaves the first two out. Nor does it show that a lost order must read 404: see [K5's second reading](bug-folders-under-mount-points.md#second-reading).
