@@ -111,7 +111,7 @@ func (client *Client) send(call *Call, method, path string, header http.Header, 
 	call.start = now()
 	target, deadline := "/v1/customers/"+call.customer+"/orders"+path, time.Now().Add(timeout)
 	reply := link.send(method, target, header, body, timeout)
-	for reply.status == http.StatusConflict && reply.header.Get(fencingToken) != header.Get(fencingToken) {
+	for reply.status == http.StatusConflict && reply.header.Get(fencingToken) != "" && reply.header.Get(fencingToken) != header.Get(fencingToken) {
 		header = header.Clone()
 		header.Set(fencingToken, reply.header.Get(fencingToken))
 		reply = link.send(method, target, header, body, time.Until(deadline))

@@ -12,6 +12,8 @@ import larkspur.intake.v1.Request;
 import larkspur.platform.Releases;
 import larkspur.testkit.KnownFailure;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A refusal stands against the tries that were sent before it. */
@@ -81,6 +83,29 @@ class RefusalsTest {
 
         assertThat(restored.ask(own("key", lost)).getRefusal()).isEqualTo(Refusal.STALE_TOKEN);
         assertThat(restored.ask(plain("new")).hasOrder()).isTrue();
+    }
+
+    /** A caller that has missed a split takes two shards for one. */
+    @ParameterizedTest
+    @CsvSource({"1, 0", "3, 0", "1, 1"})
+    void noTokenOfAnotherShardOverridesARefusal(int other, int timeline) {
+        RulesBench sibling = new RulesBench(1, 1000);
+        sibling.shards = bench.shards = 4;
+        sibling.timeline = bench.timeline = timeline;
+        sibling.shard = other;
+        bench.shard = 2;
+        long foreign = tokenAfterARefusal(sibling);
+        long current = tokenAfterARefusal(bench);
+
+        assertThat(bench.ask(own("key", foreign)).getRefusal()).isEqualTo(Refusal.STALE_TOKEN);
+        assertThat(bench.ask(own("key", current)).hasOrder()).isTrue();
+    }
+
+    private static long tokenAfterARefusal(RulesBench shard) {
+        shard.shortOfDisk = true;
+        assertThat(shard.ask(plain("key")).getRefusal()).isEqualTo(Refusal.STORAGE_FULL);
+        shard.shortOfDisk = false;
+        return shard.ask(plain("key")).getFencingToken();
     }
 
     @Test

@@ -48,6 +48,7 @@ final class Borrower {
     /** One shard's. It has one question at most with each lender, so one that is down holds up no other. */
     private final class Rounds {
         private final BitSet asked = new BitSet();
+        private final BitSet askedInVain = new BitSet();
         private int turn;
         private int lastDistance;
 
@@ -106,6 +107,11 @@ final class Borrower {
                     .setBorrowed(borrowed);
             ask(lender, lender, Request.newBuilder().setBorrow(borrow), lent -> {
                 long total = lent.getLoan().getTotal();
+                if (lent.hasLoan() && total == borrowed && shortage.getOwed() > 0) {
+                    noteVainQuestion(shard, lent.getLoan());
+                } else {
+                    askedInVain.clear();
+                }
                 if (total > borrowed
                         || (total == borrowed && shortage.getUncheckedList().contains(lender))) {
                     take(shard, lent.getLoan());
@@ -113,6 +119,19 @@ final class Borrower {
                     askNext(shortage, asksLeft);
                 }
             });
+        }
+
+        /** Only a whole round tells a shard with few orders that the others have filled the limit. */
+        private void noteVainQuestion(int shard, Loan answer) {
+            askedInVain.set(answer.getLender());
+            if (askedInVain.cardinality() >= shardCount.getAsInt() - 1) {
+                askedInVain.clear();
+                ask(
+                        shard,
+                        shard,
+                        Request.newBuilder().setTakeLoan(answer.toBuilder().setNoShardHasAny(true)),
+                        _ -> {});
+            }
         }
 
         private void take(int shard, Loan loan) {

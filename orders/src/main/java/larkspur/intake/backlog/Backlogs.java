@@ -52,9 +52,10 @@ public final class Backlogs {
         this.clusterLimit = clusterLimit;
     }
 
+    /** The room that it is about to hand back is not for new orders. */
     public boolean isFull(Transaction tx) {
-        Totals totals = totals(tx);
-        return used(tx) >= shareInForce(tx, totals) + totals.getNetBorrowed();
+        long used = used(tx);
+        return used >= allowance(tx) && used >= stillKept(tx);
     }
 
     /**
@@ -62,8 +63,12 @@ public final class Backlogs {
      * may have lent more than the whole of its new share.
      */
     public void handBack(Transaction tx) {
+        handBack(tx, kept(tx));
+    }
+
+    void handBack(Transaction tx, long kept) {
         Totals totals = totals(tx);
-        long needed = Math.max(used(tx), kept(tx)) - totals.getNetBorrowed();
+        long needed = Math.max(used(tx), kept) - totals.getNetBorrowed();
         long share = Math.max(share(tx), totals.hasShare() ? Math.min(totals.getShare(), needed) : needed);
         if (share != totals.getShare()) {
             Tables.TOTALS.set(tx, totals.toBuilder().setShare(share).build());
@@ -82,6 +87,12 @@ public final class Backlogs {
 
     private long kept(Transaction tx) {
         return Math.ceilDiv(share(tx), KEPT_PART);
+    }
+
+    /** As much of its kept part as is in force. */
+    long stillKept(Transaction tx) {
+        Totals totals = totals(tx);
+        return Math.min(kept(tx), shareInForce(tx, totals) + totals.getNetBorrowed());
     }
 
     /** The allowance that it could lend. */

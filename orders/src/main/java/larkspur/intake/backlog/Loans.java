@@ -97,7 +97,12 @@ public final class Loans {
         return half < spare / SMALLEST_PART ? 0 : half;
     }
 
+    /** A shard that owes a part of a lowered limit hands the loan back, and gains no room by it. */
     public void take(Transaction tx, Loan loan) {
+        if (loan.getNoShardHasAny()) {
+            backlogs.handBack(tx, 0);
+            return;
+        }
         LoanBook before = Tables.LOAN_BOOK.get(tx);
         LoanBook.Builder book = before.toBuilder();
         int lender = loan.getLender();
@@ -116,8 +121,9 @@ public final class Loans {
                         .toList());
         if (!book.build().equals(before)) {
             Tables.LOAN_BOOK.set(tx, book.build());
+            long kept = backlogs.stillKept(tx);
             Backlogs.changeAllowance(tx, more);
-            backlogs.handBack(tx);
+            backlogs.handBack(tx, kept);
         }
     }
 }

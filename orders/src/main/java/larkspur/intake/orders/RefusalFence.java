@@ -11,6 +11,7 @@ import larkspur.intake.v1.FenceBounds;
 import larkspur.intake.v1.Refusal;
 import larkspur.intake.v1.Reply;
 import larkspur.intake.v1.Request;
+import larkspur.platform.Buckets;
 import larkspur.platform.Releases;
 import larkspur.spi.Bytes;
 import larkspur.spi.Transaction;
@@ -29,6 +30,9 @@ public final class RefusalFence {
 
     /** More than the leaps of all the splits that can lead to one shard. */
     private static final long TOKENS_PER_TIMELINE = 32 * LEAP;
+
+    /** Each shard counts in a block of its own within a leap, since a caller that has missed a split brings it other shards' tokens. */
+    private static final long BLOCK = LEAP / Buckets.COUNT;
 
     /** The refusals whose cause can pass. Any other would meet a late try too. */
     private static final Set<Refusal> PASSING = EnumSet.of(
@@ -93,9 +97,11 @@ public final class RefusalFence {
         }
         long token = attempt.token().orElseThrow();
         FenceBounds bounds = Tables.FENCE_BOUNDS.get(tx);
+        // Like 0, a token from another block overrides no refusal.
+        long worth = token / BLOCK == bounds.getIssued() / BLOCK ? token : 0;
         return token > bounds.getIssued()
                 || (attempt.hasOwnToken() && token < firstOfTimeline(tx))
-                || (token != bounds.getNeeded() && token < neededBy(tx, Bytes.of(attempt.sharedRow())));
+                || (token != bounds.getNeeded() && worth < neededBy(tx, Bytes.of(attempt.sharedRow())));
     }
 
     private static void raise(Transaction tx, int row) {
@@ -118,7 +124,8 @@ public final class RefusalFence {
     }
 
     private static long nextToken(Transaction tx) {
-        return Math.max(Tables.FENCE_BOUNDS.get(tx).getNeeded(), firstOfTimeline(tx));
+        long least = Math.max(Tables.FENCE_BOUNDS.get(tx).getNeeded(), firstOfTimeline(tx));
+        return Math.max(least, least / LEAP * LEAP + tx.shard() * BLOCK);
     }
 
     /** A restore may have forgotten any key's refusal, and any token that was issued. So no token of an earlier timeline will do. */

@@ -243,6 +243,51 @@ class BacklogLimitTest {
         assertThat(backlog).isLessThanOrEqualTo(LIMIT);
     }
 
+    /** Each of the other shards has lent more than its new share. */
+    @Test
+    void aLimitFarUnderOneCustomersBacklogIsConfirmedAndHolds() {
+        assertThat(acceptedAfterLowering(1, false)).isZero();
+    }
+
+    @Test
+    void noOrderIsAcceptedWhileAnEvenBacklogDrainsTowardsALowerLimit() {
+        assertThat(acceptedAfterLowering(0, true)).isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(doubles = {0.6, 1})
+    @ExpectedToFail(
+            value = "A shard within its share fills its room before another asks for it",
+            withExceptions = KnownFailure.class)
+    void noOrderIsAcceptedWhileAnUnevenBacklogDrainsTowardsALowerLimit(double busiestShare) {
+        long accepted = acceptedAfterLowering(busiestShare, true);
+
+        KnownFailure.of(() -> assertThat(accepted).isZero());
+    }
+
+    private static long acceptedAfterLowering(double busiestShare, boolean draining) {
+        return BeyondARestoreTest.outcome(plan(3, 4 * LIMIT), Plant.NONE, shop -> {
+            World world = shop.world;
+            shop.takeDown(PAYMENT);
+            sell(world, 3 * SECONDS_TO_FILL, busiestShare);
+            assertThat(FeedTest.change(shop, Map.of("backlog_limit", Integer.toString(LIMIT))))
+                    .isEqualTo(new Topology.Done());
+            if (draining) {
+                long before = moving(world);
+                world.providers.put(PAYMENT, "settings", "{'capacity':100}");
+                shop.heal();
+                shop.idle(10);
+                assertThat(moving(world)).isLessThan(before);
+            }
+
+            List<Exchange> placings = sell(world, 5, 0);
+            assertThat(moving(world)).isGreaterThan(LIMIT);
+            return placings.stream()
+                    .filter(placing -> placing.getHttpStatus() == 202)
+                    .count();
+        });
+    }
+
     @Test
     void aLimitThatIsLoweredUnderTheBacklogTakesNoOrderAndShowsWhatIsStillInForce() {
         run(3, 100 * LIMIT, world -> {
