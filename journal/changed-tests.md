@@ -414,8 +414,8 @@ Model testers who wrote none of these changes read them, and ran none.
 | `ErasedContents`, `ErasureTest`, `CancelAndRefundTest`, `LifecycleIT`, `ArchiveRestoreTest` | Stricter | |
 | `StripeAdapterTest` no longer demanded that a look-up can end without a confirmation | Weaker | A new test demands it again |
 | `Verdict.checkLookUps` allows look-ups of orders from before a change of regions | Looser, for those orders only | |
-| Two cases each of `LateRequestTest` and `IntakeTest`, and one of `RefundsTest`, demanded that a refused key be accepted without a token, which is [K8](refusals-that-stand.md) | Nobody else has read these | Four demand `stale_token` and then acceptance, and one that other keys are accepted at once. Two more late tries get `stale_token` in place of `unavailable` |
-| The clients without tokens, in the simulation and the outside check, come back with the token of a `stale_token` | Nobody else has read these | Both sends are recorded as one request. No judge changed |
+| Two cases each of `LateRequestTest` and `IntakeTest`, and one of `RefundsTest`, demanded that a refused key be accepted without a token, which is [K8](refusals-that-stand.md) | As strict, says a model that wrote none of it, and so are the tests that lost their `@ExpectedToFail`. But `LateRequestTest` no longer reaches the lending of cluster version 4, which is left to `FencingTokensTest` and `RefusalsTest` | Four demand `stale_token` and then acceptance, and one that other keys are accepted at once. Two more late tries get `stale_token` in place of `unavailable` |
+| The clients without tokens, in the simulation and the outside check, come back with the token of a `stale_token` | Weaker, says a model that wrote none of it. Both sends are recorded as one request, so no judge sees a `stale_token` for a key that was never refused. The Go recorder also sent a third time after any other 409, and hid that answer | The recorder now comes back only when it is told a token. The rest is not settled, though `LateRequestTest` demands 202 for new keys |
 | `RegionChangeTest` waits 10 s for its refunds, where it waited for the cluster to rest | Slightly weaker | Not settled |
 | `ArchiveMoveTest` lost the three tests of the index rebuild. `fence.pml` lets payment take a note with one fence | Nobody else has read these | |
 | `StripeAdapterTest.aRefundIsPaidOnceIfStripeExecutesItsFirstRequestADayLate` keeps both assertions. The one on money passes, and the one on the look-up is now the known failure. `aRefundInDoubtIsPaidOnce` lost its case of a late request | [Both can't hold](bugs/bug-late-refund-is-paid-twice.md). Nobody else has read this | A new test has the late request with four amounts |

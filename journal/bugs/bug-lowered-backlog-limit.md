@@ -45,3 +45,23 @@ After 5 s it answers 503, and the request can be repeated. Having each shard hol
 **Test.** `BacklogLimitTest.aLimitThatIsLoweredToTheBacklogHoldsAtOnce`. On real processes, in `experiments/finds/refusals/lowered_limit.py`, release 0.4.0 accepted 83 of 300 orders after the answer, and this accepts none.
 
 **Cost.** While a shard is down, a lower or unchanged limit is stored but not confirmed. The same can happen while a backlog that is past the new limit drains.
+
+## That fix never confirmed some limits, and claimed too much for others
+
+A model tester lowered the limit from 12,000 to 2,400 on real processes, with 12 shards and 6,000 orders waiting, and then sent 600 more.
+
+| The backlog | Release 0.4.0 | That fix | Now |
+|---|---|---|---|
+| Is one customer's, and payment is down | Confirmed, and 90 accepted | `settings` fails after 20 s with every node up, and 110 are accepted | Confirmed, and none accepted |
+| Is even, and drains | Confirmed, and 57 accepted | Confirmed, and 56 accepted | Confirmed, and 22 accepted |
+
+**Causes.** A shard that had lent more than its new share kept its twentieth for the whole outage, so it always had room. And a shard that drained gave its room to new orders before its next upkeep could hand it back.
+
+**Fix.** A shard that owes, and has asked every other in vain, gives up its twentieth too. One that is down gives no answer, so it still can't close the shop. Room that is about to be handed back takes no orders.
+
+**Tests.** `BacklogLimitTest.aLimitFarUnderOneCustomersBacklogIsConfirmedAndHolds` and `noOrderIsAcceptedWhileAnEvenBacklogDrainsTowardsALowerLimit`, and `experiments/finds/late-tries/limit_in_an_outage.py`.
+
+### Still open
+
+We expected that to end all acceptances during a drain, and it did not. A shard that owes nothing gains room as its orders settle, and new orders can take that before a shard that owes asks for it. The backlog stays within the limit in force, which only falls, but it gets there later.
+To stop that, a shard must know of the others' debts, and forget them in time if a debtor goes down. That was not tried. `noOrderIsAcceptedWhileAnUnevenBacklogDrainsTowardsALowerLimit` is expected to fail.
