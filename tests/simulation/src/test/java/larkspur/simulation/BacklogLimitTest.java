@@ -254,13 +254,12 @@ class BacklogLimitTest {
         assertThat(acceptedAfterLowering(0, true)).isZero();
     }
 
-    @ParameterizedTest
-    @ValueSource(doubles = {0.6, 1})
+    @Test
     @ExpectedToFail(
             value = "A shard within its share fills its room before another asks for it",
             withExceptions = KnownFailure.class)
-    void noOrderIsAcceptedWhileAnUnevenBacklogDrainsTowardsALowerLimit(double busiestShare) {
-        long accepted = acceptedAfterLowering(busiestShare, true);
+    void noOrderIsAcceptedWhileAnUnevenBacklogDrainsTowardsALowerLimit() {
+        long accepted = acceptedAfterLowering(0.6, true) + acceptedAfterLowering(1, true);
 
         KnownFailure.of(() -> assertThat(accepted).isZero());
     }
