@@ -109,10 +109,12 @@ final class Calls {
                         CUSTOMER,
                         confirmed,
                         "parcel",
-                        new Shipment().carrier("DHL").trackingNumber("JD01"), null));
+                        new Shipment().carrier("DHL").trackingNumber("JD01"),
+                        null));
         add("eraseCustomer", api -> api.eraseCustomer("nobody"));
         add("cancelOrder", api -> api.cancelOrder(CUSTOMER, toCancel, "cancel", null));
-        calls.add(new Call("dismissOrder", "not_dismissible", api -> api.dismissOrder(CUSTOMER, confirmed, null, null)));
+        calls.add(
+                new Call("dismissOrder", "not_dismissible", api -> api.dismissOrder(CUSTOMER, confirmed, null, null)));
     }
 
     private void addJobs(DefaultApi operator) throws ApiException {
