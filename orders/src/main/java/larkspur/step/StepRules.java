@@ -27,6 +27,11 @@ public interface StepRules {
 
     void subscribe(Subscriptions subscriptions);
 
+    /** Those of its events that the release which began this cluster version did not subscribe to. */
+    default List<Class<? extends OrderEvent>> unheardAt(int clusterVersion) {
+        return List.of();
+    }
+
     default Optional<SideCalls> sideCalls() {
         return Optional.empty();
     }

@@ -115,6 +115,13 @@ public final class StepService implements Caller {
     }
 
     @Override
+    public Set<Integer> reactsTo(int clusterVersion) {
+        Set<Integer> types = new HashSet<>(reactsTo());
+        types.removeAll(Events.typesOf(rules.unheardAt(clusterVersion)));
+        return types;
+    }
+
+    @Override
     public Optional<Recoverable> recovery() {
         return recovery;
     }

@@ -25,6 +25,7 @@ import larkspur.engine.routing.Requests;
 import larkspur.engine.transactions.NodeContext;
 import larkspur.engine.transactions.StoreId;
 import larkspur.engine.v1.SagaMessage;
+import larkspur.platform.Releases;
 import larkspur.replication.Assignment;
 import larkspur.replication.GroupId;
 import larkspur.spi.UnreadableException;
@@ -82,6 +83,7 @@ class SagaTest {
     private final List<Long> acknowledged = new ArrayList<>();
     private Placement placement = APART;
     private Requests<StringValue, UInt64Value> atFirstSource;
+    private int clusterVersion = Releases.CURRENT.getNewestVersion();
     private Simulation simulation;
     private SimulatedCluster cluster;
     private Function<SimulatedProcess, Tap.Filter> uplink = _ -> (_, _, message) -> message;
@@ -118,6 +120,23 @@ class SagaTest {
         SOURCE_NODES.forEach(cluster::start);
         simulation.runFor(Duration.ofSeconds(10));
         assertThat(ask(sink, "taken")).isEqualTo(ask(source, "emitted"));
+        assertThat(ask(source, "outbox rows")).isZero();
+    }
+
+    @Test
+    void aSubscriberIsSentNothingThatItsEarlierReleaseDidNotReactTo() {
+        sink.subscribedIn = clusterVersion--;
+        start(1);
+        emitFor(3);
+        simulation.runFor(Duration.ofSeconds(2));
+        long unheard = ask(source, "emitted");
+        assertThat(unheard).isPositive();
+        assertThat(ask(sink, "taken")).isZero();
+
+        clusterVersion++;
+        emitFor(3);
+        simulation.runFor(Duration.ofSeconds(2));
+        assertThat(ask(sink, "taken")).isPositive().isEqualTo(ask(source, "emitted") - unheard);
         assertThat(ask(source, "outbox rows")).isZero();
     }
 
@@ -590,14 +609,16 @@ class SagaTest {
         simulation = new Simulation(seed);
         cluster = new SimulatedCluster(simulation, (process, stores) -> {
             NodeContext world = new NodeContext(
-                    process.node(),
-                    process.loop(),
-                    process.ticker(),
-                    new Tap(
-                            process.network(),
-                            (to, topic, message) -> uplink.apply(process).pass(to, topic, message)),
-                    InstantSource.fixed(Instant.EPOCH),
-                    simulation.newRandom());
+                            process.node(),
+                            process.loop(),
+                            process.ticker(),
+                            new Tap(
+                                    process.network(),
+                                    (to, topic, message) ->
+                                            uplink.apply(process).pass(to, topic, message)),
+                            InstantSource.fixed(Instant.EPOCH),
+                            simulation.newRandom())
+                    .withClusterVersion(() -> clusterVersion);
             Saga saga = new Saga(world, stores, placement, List.of(Participant.of(source), Participant.of(sink)));
             for (Counters service : List.of(source, sink)) {
                 GroupId group = new GroupId(service.name(), 0);
