@@ -428,10 +428,15 @@ Model testers who wrote none of these changes read them, and ran none.
 | `BeyondARestoreTest.aRecoveryRaisesASettledOrdersVersionAboveWhatATwinHasShown` no longer places an order to make the cluster notice its twin | Stricter: it must notice by itself, and would now refuse that order | [Read since](#old-folders-and-crawling-and-full-disks) |
 | `GrowthTest` lets the table of [the archive's provenance](archive-provenance.md) grow by a row for each customer and batch. A new test demands the exact count | Looser, by design. Nobody else has read it | |
 | The seeds' `ARCHIVE_AWAY` may hang the archive, so a pinned seed may now meet another of its three kinds | Nobody else has read it | |
+| `BeyondARestoreTest.theClusterMayBookWhatItsTwinHasCancelledButCannotChargeForIt` now has payment down during the replay | The same assertions. With payment up the cluster no longer books | Nobody else has read this |
+| `BeyondARestoreTest.aRecoveryRaisesASettledOrdersVersionAboveWhatATwinHasShown` no longer places an order to make the cluster notice its twin | Stricter: it must notice by itself, and would now refuse that order | Nobody else has read this |
+| `GrowthTest` lets the table of [the archive's provenance](archive-provenance.md) grow by a row for each customer and batch. A new test demands the exact count | Looser, by design. A model that wrote none of it found that its bound allows a row for every order | The new test would catch that, since it demands one row for 101 orders of one customer |
+| The seeds' `ARCHIVE_AWAY` may hang the archive, so a pinned seed may now meet another of its three kinds | A model that wrote none of it finds it as strict over many seeds. It did not check that each pinned seed still meets its fault | |
 | `ArchiveTest.aWaitOnAnArchivedOrderEndsWhenLateNewsChangesIt` ended its fault at the first late news, which by chance was of three settled orders. It now waits for news of an unsettled one | Its assertions are the same. Nobody else has read it | |
 | `ChoreographyTest` ends with the upkeep of every step, as a node does, and not only payment's. It still demands that no row is left. `RulesBench` marks a retried event as the inbox does | As strict. Nobody else has read this | |
 | `shop.test.js` answers the new question before a cancellation, and `pressAgain` first waits until its button takes clicks | Its assertions are the same. Nobody else has read it | |
-| Two tests of `BacklogLimitTest` delete segments to play a backup that never got them, which a restore now refuses. They delete the notes of those segments too | Their assertions are the same. Nobody else has read it | |
+| Two tests of `BacklogLimitTest` delete segments to play a backup that never got them, which a restore now refuses. They delete the notes of those segments too | As strict, says a model that wrote none of it. The same segments are restored, and the workload and assertions are the same | |
+| Five tests of `BackupTest` and `ArchiveMoveTest` are no longer expected to fail | A model that wrote none of it found their assertions unchanged | `aBackupThatHasLostItsNewestFilesIsRefused` took any exception, and now demands the cause |
 | Seven tests of the simulators, which give one order many holds or reservations, and all of `PlantedBugsTest` turn [the last guard](last-guard.md) off. So does the planted restore of an adapter, whose guard would have lost its rows too | Their assertions are the same, and they meet the simulators that they met before. Nobody else has read this | `verify` now flags an order that only the guard kept from a second effect, so the guard hides nothing from other runs |
 | `aKeyOfAnotherAccountDeclinesNothingAndFailsTheHealthCheck` voids its first hold. `ApiRules` allows the reason `duplicate` on a cancelled order. `SettingsTest` expects the field `guard` | As strict. Nobody else has read this | |
 | The simulation's judge no longer blanks a recovered order's `accepted_at` in runs with clock steps | Stricter. Nobody else has read it | |

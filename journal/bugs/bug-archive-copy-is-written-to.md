@@ -34,5 +34,8 @@ so it announces neither a copy of that place nor a later return to it. A clone o
 **A clone that all nodes see, and a lost file (K13),** are still open. Take a run in which all nodes see a clone and then the original again, and one in which they see the original, which then loses its newest files. Every call to the store returns the same in both.
 In the second run the nodes must release the orders, or nothing would ever be archived. So they do in the first, and no check can help. Only a second copy in another store can, and none was built: the backup would need its own sweeps for erased data, and a way to put files back.
 
+A model that wrote none of this tried to break that proof. It holds for a lost file, and for a clone at the same address. It does not cover a bucket of the same name that `archive-endpoint` is changed to, since the cluster knows of that change.
+`other_endpoint_passes_for_the_archive.py` in [the finds](../../experiments/finds/gaps-and-restores/REPORT.md) shows that case. Recording the endpoint with the home would end it, at the price of an announcement whenever a store gets a new address. That was not tried, for want of time.
+
 The loss is now seen sooner. Each shard [knows its batches](../archive-provenance.md), and `RollCall` compares them with a listing, after a rest of a hundred times what that took, between a minute and an hour.
 `ArchiveGapTest.aFileThatIsLostOrWentToACloneIsNamedWithinMinutesThoughNobodyReadsIt` shows it. That costs up to 513 listings a shard each time, and more where they have several pages. Damage, and files from before cluster version 5, still wait for the weekly check.

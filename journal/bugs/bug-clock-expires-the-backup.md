@@ -11,4 +11,8 @@ Asking a majority for the time was turned down, since nodes share their source o
 
 **Test.** `BackupTest.clocksThatJumpAheadExpireNothing`.
 
-**Cost.** Files, and erased data in them, stay longer by a shard's downtime, and by up to ten minutes for each change of an idle shard's leader. An idle shard writes a segment every ten minutes. The count begins at cluster version 5, so nothing expires for one `backup-keep` after that.
+**Cost.** Files, and erased data in them, stay longer by a shard's downtime, and by up to ten minutes for each change of an idle shard's leader. An idle shard writes a segment every ten minutes.
+
+**The fix held up erasures after an upgrade,** as a second model tester showed on real processes. The count began at zero, and so did the age of every older base, so nothing expired for one `backup-keep`. By default an erased address could stay for 15 days, where 8 are promised.
+The count now begins at the time of day, which 0.4.0 trusted anyway, and an older base's age is its own time of day. So a clock that is wrong at the very upgrade still counts, as it did before.
+`ChainUpkeepTest` failed without this.

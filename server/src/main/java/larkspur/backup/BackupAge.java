@@ -1,6 +1,7 @@
 package larkspur.backup;
 
 import java.time.Duration;
+import java.util.Optional;
 import larkspur.backup.v1.BaseRef;
 import larkspur.backup.v1.ChainState;
 
@@ -17,9 +18,13 @@ final class BackupAge {
         this.zeroNanos = to.loop().nanoTime();
     }
 
-    void goOnFrom(ChainState found) {
-        zeroNanos -=
-                Duration.ofMillis(Math.max(0, found.getAgeMillis() - millis())).toNanos();
+    /** The count begins at the time of day, so that a base from before cluster version 5 has its own time of day as its age. */
+    void goOnFrom(Optional<Survey> latest) {
+        long reached = latest.filter(
+                        found -> found.damage().isPresent() || found.state().getAgeMillis() > 0)
+                .map(found -> found.state().getAgeMillis())
+                .orElseGet(to.clock()::millis);
+        zeroNanos -= Duration.ofMillis(Math.max(0, reached - millis())).toNanos();
     }
 
     void stamp(ChainState.Builder state) {

@@ -103,7 +103,7 @@ final class ChainUpkeep {
         if (to.loop().nanoTime() - deletedNanos >= Math.min(keep.toNanos(), LONGEST_BETWEEN_DELETIONS.toNanos())) {
             deletedNanos = to.loop().nanoTime();
             long keptMillis = to.clock().millis() - keep.toMillis();
-            long keptAge = to.hasVersion5() ? age.millis() - keep.toMillis() : 0;
+            long keptAge = to.hasVersion5() ? age.millis() - keep.toMillis() : keptMillis;
             to.bulk().attempt(() -> deleteBefore(keptMillis, keptAge, BaseFolder.of(folder, current)), _ -> {});
         }
     }
@@ -152,7 +152,7 @@ final class ChainUpkeep {
     /** A base that no chain has named never comes of age, since restores go on needing the one before it. */
     private long ageOf(BaseRef base) throws IOException {
         try {
-            return base.hasAgeMillis() ? BaseFolder.of(folder, base).readEnd().getAgeMillis() : 0;
+            return base.hasAgeMillis() ? BaseFolder.of(folder, base).readEnd().getAgeMillis() : base.getAtMillis();
         } catch (DamagedBackup _) {
             return Long.MAX_VALUE;
         }

@@ -9,6 +9,7 @@ import java.util.concurrent.Executor;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import larkspur.backup.v1.BaseManifest;
+import larkspur.backup.v1.EntryId;
 import larkspur.backup.v1.LogSegment;
 import larkspur.engine.fence.RestoredFence;
 import larkspur.engine.transactions.EventMarks;
@@ -109,6 +110,26 @@ final class GroupReplay implements AutoCloseable {
     /** All that had committed by this time of day has been applied. */
     long reachedMillis() {
         return reachedMillis;
+    }
+
+    boolean hasMetDamage() {
+        return metDamage;
+    }
+
+    /** Whether its rows are those of that point, from whichever base. */
+    boolean isAt(RestorePoint other) {
+        EntryId last = other.state().getLast();
+        return point.chain().fence().equals(other.chain().fence())
+                && store.end().equals(new Position(last.getTerm(), last.getIndex()));
+    }
+
+    /** Names the state that it has reached. */
+    String place() {
+        return String.join(
+                " ",
+                point.chain().folder().path(),
+                point.chain().fence().text(),
+                store.end().term() + ":" + store.end().index());
     }
 
     /** Makes the rows durable, with their shard closed, here and in the other folders. Returns their last entry. */

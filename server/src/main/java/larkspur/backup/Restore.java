@@ -59,6 +59,10 @@ public final class Restore {
      */
     public record Choice(Optional<String> lineage, long beforeMillis, DamageHandler onDamage) {
         public static final Choice LATEST = new Choice(Optional.empty(), Long.MAX_VALUE, DamageHandler.REFUSE);
+
+        boolean skipsDamage() {
+            return !onDamage.equals(DamageHandler.REFUSE);
+        }
     }
 
     /** A founder's empty data folder. */
@@ -243,8 +247,12 @@ public final class Restore {
             for (String name : shape.getGroupsList()) {
                 groups.computeIfAbsent(new GroupId(name, shard), points::get);
             }
-            Optional<Folder> any =
-                    groups.keySet().stream().map(holders).flatMap(List::stream).findFirst();
+            // What damage costs any shard goes into the cluster's id, so every founder must find that out.
+            Optional<Folder> any = groups.keySet().stream()
+                    .map(holders)
+                    .flatMap(List::stream)
+                    .findFirst()
+                    .or(() -> folders.stream().findFirst().filter(_ -> choice.skipsDamage()));
             if (any.isPresent()) {
                 shards.put(
                         shard,
@@ -256,25 +264,36 @@ public final class Restore {
         }
         Map<GroupId, Position> ends = new LinkedHashMap<>();
         SortedMap<Integer, Instant> reached = new TreeMap<>();
+        StringBuilder shortfalls = new StringBuilder();
         for (var shard : shards.entrySet()) {
             ShardRestore.Outcome outcome = ReadAhead.await(shard.getValue());
             ends.putAll(outcome.ends());
-            reached.put(shard.getKey(), Instant.ofEpochMilli(outcome.reachedMillis()));
+            shortfalls.append(outcome.shortfall());
+            if (outcome.ends().keySet().stream()
+                    .anyMatch(group -> !holders.apply(group).isEmpty())) {
+                reached.put(shard.getKey(), Instant.ofEpochMilli(outcome.reachedMillis()));
+            }
         }
         for (Folder folder : folders) {
             Map<GroupId, Position> held = new LinkedHashMap<>(ends);
             held.keySet().removeIf(group -> !holders.apply(group).contains(folder));
             RestoredStore.beginLog(folder.disk, limits, held);
-            MapFile.foundWithData(folder.disk, clusterId(founding), founding, points.keySet(), clusterVersion(), kept);
+            MapFile.foundWithData(
+                    folder.disk,
+                    clusterId(founding, shortfalls.toString()),
+                    founding,
+                    points.keySet(),
+                    clusterVersion(),
+                    kept);
         }
         return reached;
     }
 
     /** Founders that have restored different states get different ids, and so refuse each other. So do those of two restores with a recovery between them. */
-    private String clusterId(Founding founding) {
+    private String clusterId(Founding founding, String shortfalls) {
         String source = points.values().stream()
                 .map(point -> point.chain().segmentPath(point.segment()))
-                .collect(Collectors.joining("\n", founding.fingerprint(), "\n" + recoveries));
+                .collect(Collectors.joining("\n", founding.fingerprint(), "\n" + recoveries + shortfalls));
         return HexFormat.of().formatHex(Seal.sha256(source.getBytes(UTF_8)), 0, Long.BYTES);
     }
 

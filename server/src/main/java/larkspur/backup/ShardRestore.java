@@ -24,8 +24,11 @@ import larkspur.storage.StoreFolder;
  * others have the events that it took from them, and have taken those that it has deleted.
  */
 final class ShardRestore {
-    /** @param reachedMillis all that the shard had committed by this time of day is back */
-    record Outcome(Map<GroupId, Position> ends, long reachedMillis) {}
+    /**
+     * @param reachedMillis all that the shard had committed by this time of day is back
+     * @param shortfall tells apart the states that damage can leave the shard in. Empty if none was met, or it cost nothing
+     */
+    record Outcome(Map<GroupId, Position> ends, long reachedMillis, String shortfall) {}
 
     private static final class NoBaseLeft extends IOException {
         private static final long serialVersionUID = 1;
@@ -35,6 +38,7 @@ final class ShardRestore {
         }
     }
 
+    private final Map<GroupId, RestorePoint> latest;
     private final Map<GroupId, RestorePoint> points;
     private final Restore.Choice choice;
     private final ShardMap shards;
@@ -43,6 +47,7 @@ final class ShardRestore {
     private final Restore.Folder scratch;
     private final Executor readers;
     private boolean metDamage;
+    private boolean metDamagedLog;
 
     /** @param scratch for the groups that no folder holds, which are replayed only to find where the others must stop */
     ShardRestore(
@@ -53,6 +58,7 @@ final class ShardRestore {
             Function<GroupId, List<Restore.Folder>> holders,
             Restore.Folder scratch,
             Executor readers) {
+        this.latest = points;
         this.points = new LinkedHashMap<>(points);
         this.choice = choice;
         this.shards = shards;
@@ -63,7 +69,6 @@ final class ShardRestore {
     }
 
     Outcome run() throws IOException {
-        Map<GroupId, RestorePoint> latest = new LinkedHashMap<>(points);
         try {
             return fromBases();
         } catch (NoBaseLeft e) {
@@ -78,7 +83,7 @@ final class ShardRestore {
                                     .formatted(e.getMessage(), shard)));
             Map<GroupId, Position> ends = new LinkedHashMap<>();
             latest.forEach((group, point) -> ends.put(group, makeEmpty(group, point)));
-            return new Outcome(ends, 0);
+            return new Outcome(ends, 0, "\nempty " + shard);
         }
     }
 
@@ -170,6 +175,7 @@ final class ShardRestore {
                 advanced |= replay.advanceWith(others.apply(replay));
             }
         }
+        metDamagedLog |= replays.values().stream().anyMatch(GroupReplay::hasMetDamage);
         for (var replay : replays.entrySet()) {
             if (!replay.getValue().fits(others.apply(replay.getValue()))) {
                 RestorePoint point = requireNonNull(points.get(replay.getKey()));
@@ -187,7 +193,11 @@ final class ShardRestore {
 
     private Outcome finish(Map<GroupId, GroupReplay> replays) throws DamagedBackup {
         Map<GroupId, Position> ends = new LinkedHashMap<>();
+        StringBuilder shortfall = new StringBuilder();
         for (var replay : replays.entrySet()) {
+            if ((metDamage || metDamagedLog) && !replay.getValue().isAt(requireNonNull(latest.get(replay.getKey())))) {
+                shortfall.append('\n').append(replay.getValue().place());
+            }
             List<Restore.Folder> folders = holders.apply(replay.getKey());
             if (!folders.isEmpty()) {
                 ends.put(replay.getKey(), replay.getValue().finish(folders.subList(1, folders.size())));
@@ -198,6 +208,7 @@ final class ShardRestore {
                 replays.values().stream()
                         .mapToLong(GroupReplay::reachedMillis)
                         .min()
-                        .orElseThrow());
+                        .orElseThrow(),
+                shortfall.toString());
     }
 }

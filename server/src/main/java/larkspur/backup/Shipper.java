@@ -310,7 +310,7 @@ final class Shipper {
         foundNoLaterHistory = true;
         latest.flatMap(Survey::damage).ifPresent(to.segments()::complain);
         overtaken = latest.filter(Survey::overtaken).isPresent();
-        latest.map(Survey::state).ifPresent(age::goOnFrom);
+        age.goOnFrom(latest);
         own.map(Survey::state).ifPresent(ends::see);
         busy = true;
         ancestry.add(fence);

@@ -54,8 +54,12 @@ final class Backups {
 
     /** The founders' disks as {@code larkspur restore --from} makes them from the continuous backup. They need no mark. */
     Copy fromStore(Restore.Choice choice) throws IOException {
+        return fromStore(choice, world.plan.founders());
+    }
+
+    Copy fromStore(Restore.Choice choice, List<Integer> founders) throws IOException {
         SortedMap<Integer, SimulatedDisk> disks = new TreeMap<>();
-        world.plan.founders().forEach(node -> disks.put(node, new SimulatedDisk(world.simulation.newRandom())));
+        founders.forEach(node -> disks.put(node, new SimulatedDisk(world.simulation.newRandom())));
         Restore restore = new Restore(new BackupFiles(world.backupStore, Fleet.CLUSTER_SECRET), choice, Runnable::run);
         SortedMap<Integer, Instant> reached = restore.into(
                 fleet.founding(),

@@ -274,7 +274,8 @@ class BackupTest {
         shop.awaitNodes();
         loseTheNewestFiles(shop);
 
-        assertThatThrownBy(() -> shop.world.backups.fromStore(Restore.Choice.LATEST));
+        assertThatThrownBy(() -> shop.world.backups.fromStore(Restore.Choice.LATEST))
+                .hasMessageContaining("lacks its newest files");
     }
 
     @Test
@@ -873,6 +874,40 @@ class BackupTest {
             restore(shop, Restore.Choice.LATEST);
             assertWhole(shop, later);
         });
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"/part-", "/log/"})
+    void foundersJoinEachOtherOnlyIfDamageHasCostThemTheSame(String kind) throws IOException {
+        Plan five = Plan.scripted(
+                Collections.nCopies(5, ""), 5, 1000, Duration.ofSeconds(5), Duration.ofSeconds(1), Plan.SMALL_LOG, 100);
+        Shop shop = new Shop(new World(1, five, Plant.NONE));
+        shop.awaitNodes();
+        turnOn(shop, WEEK, true);
+        shop.place(30);
+        String name = named(shop, kind).getLast();
+        shop.place(30);
+        shop.idle(2);
+        Set<String> whole = idsOfEachFoundersRestore(shop);
+
+        shop.world.backupStore.files().get(name)[20] ^= 1;
+
+        assertThat(whole).hasSize(1);
+        assertThat(idsOfEachFoundersRestore(shop)).hasSize(1).isNotEqualTo(whole);
+    }
+
+    private static Set<String> idsOfEachFoundersRestore(Shop shop) throws IOException {
+        Restore.Choice skipping = new Restore.Choice(Optional.empty(), Long.MAX_VALUE, _ -> {});
+        List<String> ids = new ArrayList<>();
+        for (int node : shop.world.plan.founders()) {
+            shop.world
+                    .backups
+                    .fromStore(skipping, List.of(node))
+                    .disks()
+                    .values()
+                    .forEach(disk -> ids.add(ClusterId.load(disk)));
+        }
+        return Set.copyOf(ids);
     }
 
     @Test

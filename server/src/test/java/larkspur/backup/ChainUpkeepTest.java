@@ -1,0 +1,90 @@
+package larkspur.backup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.HashSet;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicInteger;
+import larkspur.archive.FolderObjectStore;
+import larkspur.archive.StoreWorker;
+import larkspur.backup.v1.BaseManifest;
+import larkspur.backup.v1.BaseRef;
+import larkspur.backup.v1.ChainState;
+import larkspur.backup.v1.ClusterShape;
+import larkspur.backup.v1.LogSegment;
+import larkspur.directory.v1.Settings;
+import larkspur.platform.ShardRange;
+import larkspur.replication.GroupId;
+import larkspur.testkit.Simulation;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class ChainUpkeepTest {
+    private static final int DAYS = 10;
+
+    private final Simulation simulation = new Simulation(1);
+    private Instant now = Instant.parse("2027-01-01T00:00:00Z");
+
+    @ParameterizedTest
+    @CsvSource({"4, 0", "5, 0", "5, 30"})
+    void basesFromBeforeVersion5ExpireOnTimeAndNoSoonerIfTheClockThenJumps(
+            int version, int jumpDays, @TempDir Path place) throws IOException {
+        Destination to = keepingAWeek(place, version);
+        GroupFolder folder = new GroupFolder(to.files(), "lineage", new GroupId("orders", 0));
+        Chain chain = folder.chain("00000000-00000001-0000000000000001_0000000001_000000");
+        for (int day = 0; day < DAYS; day++) {
+            writeBase(chain, day);
+            now = now.plus(Duration.ofDays(1));
+        }
+        Optional<Survey> found = Survey.of(folder, chain.fence(), Optional.empty());
+        BackupAge age = new BackupAge(to);
+        age.goOnFrom(found);
+        ChainUpkeep upkeep = new ChainUpkeep(to, folder, ShardRange.ofNew(1, 0), age);
+
+        now = now.plus(Duration.ofDays(jumpDays));
+        simulation.runFor(Duration.ofSeconds(61));
+        upkeep.advance(chain, DAYS, found.orElseThrow().state());
+        simulation.runFor(Duration.ofSeconds(1));
+
+        assertThat(chain.bases()).hasSize(7);
+        assertThat(chain.firstSegment()).isEqualTo(DAYS - 7);
+    }
+
+    private void writeBase(Chain chain, int segment) throws IOException {
+        BaseRef base = BaseRef.newBuilder()
+                .setChain(chain.name())
+                .setFirstSegment(segment)
+                .setAtMillis(now.toEpochMilli())
+                .build();
+        BaseFolder.of(chain.folder(), base)
+                .writeManifest(BaseManifest.newBuilder().setBase(base).build());
+        LogSegment naming = LogSegment.newBuilder()
+                .setState(ChainState.newBuilder().setBase(base))
+                .build();
+        assertThat(chain.append(segment, naming, Optional.empty())).isTrue();
+    }
+
+    private Destination keepingAWeek(Path place, int version) {
+        StoreWorker worker = new StoreWorker(simulation.loop(), Runnable::run, "The backup fails");
+        return new Destination(
+                simulation.loop(),
+                () -> now,
+                simulation.newRandom(),
+                new BackupFiles(new FolderObjectStore(place), "s".repeat(48)),
+                place.toString(),
+                1,
+                () -> ClusterShape.newBuilder().setClusterVersion(version).build(),
+                Settings::getDefaultInstance,
+                () -> Duration.ofDays(7),
+                worker,
+                worker,
+                new AtomicInteger(),
+                new HashSet<>(),
+                new HashSet<>());
+    }
+}
