@@ -458,3 +458,5 @@ A model that wrote none of it read 987ea879, 6f5e9890, fb7ff16b, f897554c, 3d1e7
 | `OldStepTest`'s storms leave out plans with repairs | **Weaker** | The workload was narrowed after seeds had failed. The bug that they met has an expected failure and a known issue, but no storm now mixes an old step with a repair |
 | `SilentWitnessTest` no longer demands 503 for a list | **Weaker**, as the system is | An expected failure keeps the case of payment, and none that of the backup's store. No test of the simulation was left that an export waits, so I added that |
 | `HungDiskGuardTest` lets a deletion that no request waits for take 60 s, where it had 10 | Looser, by design | The other three cases keep 10 s, and all now demand that the loop runs until then |
+| A second reading of the two rows on [the last guard](last-guard.md), by a model that wrote none of it | As strict. The tests that turn the guard off meet the old simulators with the old assertions, and three expected failures pass with theirs unchanged. `ApiRules` is looser: it takes `duplicate` on any cancelled order, and asks for no earlier order of that key | With the guard on, six seeds of six still caught `NEW_KEY_ON_RETRY`, five because a shard closed. No test shows that `verify` flags a blocked call, and 20 such seeds did not reach that rule. With the fixes removed, every earlier case of `DuplicatesTest` and `LastGuardTest` fails that is not expected to anyway |
+| The fake of Stripe lists intents newest first, as Stripe does | It listed the oldest first, which hid the limit of one page. Nobody else has read it | |

@@ -9,6 +9,8 @@ So the build fails if the test passes, or fails in another way. Whoever fixes a 
 |---|---|
 | K1, in part: [resumed nodes lack their later orders](bugs/bug-forgotten-charge-is-repeated.md) | `DuplicatesTest.aResumedShardDeniesNoOrderThoughNoKeyIsRepeated`. `WANT_FRESH_VERDICTS` in `rollback.pml` shows the booking |
 | K2, in part: [a restored adapter that does not ask its provider](bugs/bug-restored-adapter-charges-twice.md) | `BeyondARestoreTest.noCallIsRepeatedAtAnAdapterThatWasRestoredWithItsFences`. A planted bug stands for the lost rows |
+| K2, in part: [Stripe's adapter reads 100 intents](bugs/bug-restored-adapter-charges-twice.md) | `LastGuardTest.aLostHoldIsFoundBehindAHundredLaterOnesOfItsCustomer` |
+| K7, in part: [a dropped key ships twice](last-guard.md#what-was-built-differently) | `DuplicatesTest.aDroppedKeyShipsOnceThoughItsFirstOrderWasNeverPaidFor` |
 | K3: a cluster of two nodes | `TwinsTest.twoVotersLoseNothingIfAReplacedProcessAnswersAPeerThatLostItsDisk` |
 | K4: an upgrade on an old log | `UpgradedLogTest.anOldLogThatIsLaterThanEveryCheckpointIsRefused`, `anOldLogBesideStoresThatAreAsOldIsRefused` |
 | K5, in part: [old folders that no witness can expose](bugs/bug-folders-under-mount-points.md) | `SilentWitnessTest.anOrderThatNoWitnessKnowsIsNotDenied`, `anOrderOfTheCopyDoesNotGoBackWhileTheProvidersAreDown`, `noListLeavesOutAnOrderThatOnlyPaymentKnowsWhilePaymentIsDown` |
@@ -32,6 +34,7 @@ So the build fails if the test passes, or fails in another way. Whoever fixes a 
 |---|---|
 | K19, in part: [a returned refund just after a restore](bugs/bug-returned-refund-reads-refunded.md) | `ReturnedRefundTest.itReadsFailedRightAfterARestore` |
 | K7, in part: [a dropped key gets a second order](bugs/bug-forgotten-charge-is-repeated.md) | `ClientKeysTest.aKeyLastsForAsLongAsItsOrderCanBeRead` |
+| [A restore loses the reason `duplicate`](last-guard.md#what-was-built-differently) | `DuplicatesTest.aDuplicateKeepsItsReasonThroughARestore` |
 | K23, in part: [a hash that looks dated](bugs/bug-hash-looks-dated.md) | `ClientKeysTest.aShardWithOrdersOfAnEarlierVersionTakesAHashThatLooksLikeAnOldDatedKey` |
 | K20: [a status goes back in a restore](what-no-provider-witnesses.md) | `UnwitnessedTest.aStuckOrderIsNotPendingAgainAfterARestore`, `anOrdersReplaysDoNotFallInARestore` |
 | [Two histories' orders are listed by their clocks](what-no-provider-witnesses.md#what-is-left) | `UnwitnessedTest.ordersOfTwoHistoriesAreListedNewestFirstThoughAClockWasAhead` |

@@ -8,7 +8,7 @@
 
 **Fix.** There are two parts.
 
-- Each request names the position of the latest call that got a verdict, in the header `Answered`. An adapter without that row drops all its fences, as the manual had asked of the operator.
+- Each request names the highest position of a call that got a verdict, in the header `Answered`. An adapter without that row drops all its fences, as the manual had asked of the operator.
 - Before each hold, Stripe's adapter lists that customer's PaymentIntents. It stores any that it had lost, and [the last guard](../last-guard.md) then blocks the call.
   The shard closes, and `recover` adopts the hold. [Stripe's page on search](https://docs.stripe.com/search) says that lists show a write at once, and that search does not.
 
@@ -26,3 +26,15 @@
 
 **What is left.** [No exchange](../unseen-rollbacks.md) shows a restore that lost only unanswered calls, or after a change of leader only those of the last second. An adapter that doesn't implement `standingAtProvider` repeats those.
 Stripe's reads the newest 100 intents of the token's customer, so it misses a first charge to another Stripe customer. Other lost rows must still be rebuilt by hand, or their orders can't be refunded and their keys aren't guarded.
+Further pages could outlast the call's time-out for a customer with many orders, and would then fail healthy ones. No fix of that was tried.
+
+## The model
+
+[`answered.pml`](../../tests/models/answered.pml) came after the code. With two callers, three calls, one restore and a recovery of each caller it has 1,595,646 states, and no violation.
+Only a restore drops fences, and no request passes once its leader has a verdict that was sent after the dump and then lost.
+
+The code first named the call that was answered last. A slow answer then put a row from before the dump in the place of a lost one (`LATEST_ANSWER`). It now names the highest position,
+which `DuplicatesTest.aSlowAnswerDoesNotLowerThePositionThatAnAdapterIsAskedFor` checks.
+
+The model shows two more losses that the header misses. A call that was on its way during the dump can hide behind a later one (`WANT_CALLS_UNDER_WAY`).
+A request that was on its way all through the restore can pass, and its verdict hides the loss (`WANT_QUICK_RESTORE`).

@@ -1,6 +1,6 @@
 #!/bin/sh
 # Checks the models with Spin and a C compiler: each rule must hold, and must fail without any one of its parts.
-# Usage: tests/models/check.sh [quick | start-gate | cold-start | old-folders | membership | twins | fence | split | rollback] [OPTION...]. The options go to every run, such as -DTERMS=3.
+# Usage: tests/models/check.sh [quick | start-gate | cold-start | old-folders | membership | twins | fence | split | rollback | answered] [OPTION...]. The options go to every run, such as -DTERMS=3.
 set -eu
 models="$(cd "$(dirname "$0")" && pwd)"
 work="$(mktemp -d)"
@@ -118,8 +118,8 @@ rollback() {
   check 1 "$@" -DNO_GUARD -DONLY_CHARGES -DNO_SNAPSHOTS -DNO_RESTORES
   check 1 "$@" -DNO_GUARD -DONLY_CHARGES -DKEEP_KEYS -DNO_RESTORES
   check 1 "$@" -DNO_GUARD -DONLY_CHARGES -DKEEP_KEYS -DNO_SNAPSHOTS
-  for rule in NO_MATCH_BY_KEY NO_KEY_AT_WAREHOUSE NO_CALLS_IN_DOUBT NO_CAPTURED_HOLDS NO_RELEASE CHECK_APART \
-    NO_CLOSING_THE_KEY NO_KEEPING NO_CLOSING_THE_SHARD NO_DROPPED_STAMP NO_TIMELINE NO_WAITING; do
+  for rule in NO_MATCH_BY_KEY OWN_DIGEST NO_CALLS_IN_DOUBT NO_CAPTURED_HOLDS NO_RELEASE CHECK_APART \
+    NO_CLOSING_THE_KEY NO_KEEPING NO_CLOSING_THE_SHARD NO_DROPPED_STAMP NO_TIMELINE NO_WAITING LIST_FROM_LAST_WRITE; do
     check 1 "$@" "-D$rule"
   done
   check 1 "$@" -DKEEP_KEYS -DFIRST_ORDER_FOR_GOOD
@@ -130,11 +130,28 @@ rollback() {
   for promise in FRESH_VERDICTS OLD_KEYS EVERY_RENEWAL; do
     check 1 "$@" -DOLD_ROWS "-DWANT_$promise"
   done
+  check 1 "$@" -DWANT_ONE_SHIPMENT
+  check 0 "$@" -DWANT_ONE_SHIPMENT -DKEY_AT_WAREHOUSE
   check 0 "$@"
   check 0 "$@" -DOLD_ROWS
 }
 
+answered() {
+  model=answered
+  for rule in NO_HEADER NO_STORING NO_TIMELINE BY_HIGHEST ONLY_OWN_FENCE LATEST_ANSWER; do
+    check 1 "$@" "-D$rule"
+  done
+  # These fail too. Only an adapter that asks its provider notices such a loss.
+  for promise in UNANSWERED_CALLS CALLS_UNDER_WAY LAST_SECOND QUICK_RESTORE; do
+    check 1 "$@" "-DWANT_$promise"
+  done
+  check 0 "$@"
+}
+
 quick() {
+  model=answered
+  check 1 -DCALLERS=1 -DLATEST_ANSWER
+  check 0 -DCALLERS=1
   model=rollback
   check 1 -DMISHAPS=1 -DNO_MATCH_BY_KEY
   check 0 -DMISHAPS=1 -DOLD_ROWS
@@ -169,5 +186,6 @@ case "${1:-}" in
   fence) shift; fence "$@" ;;
   split) shift; split "$@" ;;
   rollback) shift; rollback "$@" ;;
-  *) start_gate "$@"; cold_start "$@"; old_folders "$@"; membership "$@"; twins "$@"; fence "$@"; split "$@"; rollback "$@" ;;
+  answered) shift; answered "$@" ;;
+  *) start_gate "$@"; cold_start "$@"; old_folders "$@"; membership "$@"; twins "$@"; fence "$@"; split "$@"; rollback "$@"; answered "$@" ;;
 esac

@@ -2,7 +2,7 @@
  * The last guard: an adapter refuses a hold or a reservation while another of the same order, or of the
  * same client key, stands. journal/last-guard.md has the design.
  *
- * One shard takes orders under one client key. It drops the key of an archived order, is resumed from a snapshot of its memory, or is
+ * One shard takes orders under one client key. It archives orders and drops the key, is resumed from a snapshot of its memory, or is
  * restored and recovered, with or without --forget-lost-orders. A request can arrive late, twice or never, and any answer can be lost.
  * Holds lapse and are renewed, and orders get stuck and are cancelled. With OLD_ROWS the adapters begin without the guard.
  *
@@ -61,13 +61,16 @@
 #define CURRENT(o, kind) CALL(o, kind, TRIES(o, kind))
 
 /* Orders are numbered by their stamps, and those below `dropped` may have lost their key. */
-typedef Shard { byte phase[ORDERS]; bool confirmed[ORDERS]; byte tries[ORDERS * 2]; bool hasKey; byte dropped; byte timeline }
+typedef Shard { byte phase[ORDERS]; bool confirmed[ORDERS]; byte tries[ORDERS * 2]; bool hasKey; byte holder; byte dropped; byte timeline }
 Shard shard, copy;
 bool copied, closed, restored;
 byte placed, faults, mishaps;
 
 byte state[CALLS], timelineOf[CALLS];
-bool onItsWay[CALLS], noDigest[CALLS], unseen[CALLS];
+bool onItsWay[CALLS], hasDigest[CALLS], unseen[CALLS];
+
+/* One of the order's holds has been asked for with the key's digest. */
+bool keyed[ORDERS];
 
 /* The call that a refusal names. */
 byte named[CALLS] = NOBODY;
@@ -89,7 +92,7 @@ inline assign(to, from) {
     to.phase[i] = from.phase[i]; to.confirmed[i] = from.confirmed[i];
     to.tries[2 * i] = from.tries[2 * i]; to.tries[2 * i + 1] = from.tries[2 * i + 1]
   }
-  to.hasKey = from.hasKey; to.dropped = from.dropped; to.timeline = from.timeline
+  to.hasKey = from.hasKey; to.holder = from.holder; to.dropped = from.dropped; to.timeline = from.timeline
 }
 
 #if defined(NO_CALLS_IN_DOUBT)
@@ -104,19 +107,30 @@ inline assign(to, from) {
 #define COUNTS(c) MAY_STAND(c)
 #endif
 
+/* No reservation has a digest, so a key can ship twice. KEY_AT_WAREHOUSE is the cure, which has not been built. */
+#if defined(KEY_AT_WAREHOUSE)
+#define SAME_KEY(c) (keyed[ORDER_OF(c)] && keyed[ORDER_OF(me)])
+#else
+#define SAME_KEY(c) (KIND_OF(c) == HOLD && keyed[ORDER_OF(c)] && keyed[ORDER_OF(me)])
+#endif
+
 #if defined(NO_GUARD)
 #define MATCHES(c) false
 #elif defined(NO_MATCH_BY_ORDER)
-#define MATCHES(c) (!noDigest[c])
+#define MATCHES(c) (keyed[ORDER_OF(c)] && keyed[ORDER_OF(me)])
 #elif defined(NO_MATCH_BY_KEY)
 #define MATCHES(c) (ORDER_OF(c) == ORDER_OF(me))
-#elif defined(NO_KEY_AT_WAREHOUSE)
-#define MATCHES(c) (ORDER_OF(c) == ORDER_OF(me) || (KIND_OF(c) == HOLD && !noDigest[c]))
+#elif defined(OWN_DIGEST)
+#define MATCHES(c) (ORDER_OF(c) == ORDER_OF(me) || (hasDigest[c] && hasDigest[me]))
 #else
-#define MATCHES(c) (ORDER_OF(c) == ORDER_OF(me) || !noDigest[c])
+#define MATCHES(c) (ORDER_OF(c) == ORDER_OF(me) || SAME_KEY(c))
 #endif
 
-inline admit() {
+inline admit(withDigest) {
+  /* A hold that renews another has no digest. */
+  hasDigest[me] = withDigest && KIND_OF(me) == HOLD;
+  for (i : CALL(ORDER_OF(me), HOLD, 0) .. me) { hasDigest[me] = hasDigest[me] && !SUCCEEDED(i) }
+  keyed[ORDER_OF(me)] = keyed[ORDER_OF(me)] || hasDigest[me];
   rival = NOBODY;
   for (i : 0 .. CALLS - 1) {
     if
@@ -125,7 +139,7 @@ inline admit() {
        rival = (rival == NOBODY || ORDER_OF(i) == ORDER_OF(me) -> i : rival)
     :: else
     fi;
-    excused = excused || (KIND_OF(i) == KIND_OF(me) && MAY_STAND(i) && (!guarding || (noDigest[i] && ORDER_OF(i) != ORDER_OF(me))))
+    excused = excused || (KIND_OF(i) == KIND_OF(me) && MAY_STAND(i) && (!guarding || (!(keyed[ORDER_OF(i)] && keyed[ORDER_OF(me)]) && ORDER_OF(i) != ORDER_OF(me))))
   }
   timelineOf[me] = shard.timeline;
   if
@@ -148,16 +162,18 @@ inline admit() {
 /* One key at its adapter. */
 proctype Key(byte me) {
   do
-  :: d_step { onItsWay[me] && state[me] == FREE -> admit() }
+  :: d_step { onItsWay[me] && state[me] == FREE -> admit(true) }
      /* Releases before 0.4.0 sent no digest. */
-  :: d_step { onItsWay[me] && state[me] == FREE && !guarding && shard.timeline == 0 -> admit(); noDigest[me] = true }
+  :: d_step { onItsWay[me] && state[me] == FREE && !guarding && shard.timeline == 0 -> admit(false) }
   :: d_step { state[me] == CHECKED -> state[me] = SENT }
   :: d_step { state[me] == SENT && mishaps < MISHAPS -> mishaps++; state[me] = DECLINED }
   :: d_step {
        state[me] == SENT ->
        for (i : 0 .. CALLS - 1) {
-#ifndef ONLY_CHARGES
+#if defined(WANT_ONE_SHIPMENT)
          assert(excused || KIND_OF(i) != KIND_OF(me) || !STANDS(i));
+#elif !defined(ONLY_CHARGES)
+         assert(excused || KIND_OF(i) != KIND_OF(me) || !STANDS(i) || (KIND_OF(me) == GOODS && ORDER_OF(i) != ORDER_OF(me)));
 #endif
          skip
        }
@@ -187,7 +203,7 @@ inline undo(kind) {
 #elif defined(NO_TIMELINE)
 #define SHOWS_ROLLBACK(c) (ORDER_OF(c) >= shard.dropped)
 #else
-#define SHOWS_ROLLBACK(c) (timelineOf[c] == shard.timeline && ORDER_OF(c) >= shard.dropped)
+#define SHOWS_ROLLBACK(c) (timelineOf[c] == shard.timeline && ORDER_OF(c) >= shard.dropped && ORDER_OF(c) != shard.holder)
 #endif
 
 #ifdef NO_WAITING
@@ -225,7 +241,7 @@ inline judge(kind) {
 
 proctype Order(byte me) {
   do
-  :: d_step { !closed && !shard.hasKey && placed == me -> placed++; shard.hasKey = true; shard.phase[me] = HOLDING }
+  :: d_step { !closed && !shard.hasKey && placed == me -> placed++; shard.hasKey = true; shard.holder = me; shard.phase[me] = HOLDING }
   :: d_step { CALLING && state[MINE] == FREE && !onItsWay[MINE] -> onItsWay[MINE] = true }
   :: d_step {
        CALLING && SUCCEEDED(MINE) ->
@@ -264,6 +280,8 @@ proctype Order(byte me) {
   :: d_step { IN(STUCK) -> shard.phase[me] = (shard.confirmed[me] -> FINISHED : UNDOING) }
   :: d_step { (IN(HOLDING) || IN(RESERVING)) && !shard.confirmed[me] && mishaps < MISHAPS -> mishaps++; shard.phase[me] = UNDOING }
   :: d_step { IN(UNDOING) -> undo(HOLD); undo(GOODS); shard.phase[me] = FINISHED }
+     /* No answer stays on its way for as long as an order waits for the archive. */
+  :: d_step { IN(FINISHED) -> for (i : 0 .. CALLS - 1) { named[i] = NOBODY } shard.phase[me] = ARCHIVED }
   od
 }
 
@@ -281,6 +299,13 @@ inline takeKey(o, kind, lookedUp) {
 
 #define HAS(o, kind) (TRIES(o, kind) < KEYS && STANDS(CURRENT(o, kind)))
 
+/* A resumed shard has written past the positions of the calls that it has lost. */
+#ifdef LIST_FROM_LAST_WRITE
+#define IN_LIST(o) (state[CALL(o, HOLD, 0)] != FREE && !resumed)
+#else
+#define IN_LIST(o) (state[CALL(o, HOLD, 0)] != FREE)
+#endif
+
 /* Without the providers' lists, only the orders with work outstanding are looked up. */
 inline recover(listed) {
   for (i : 0 .. CALLS - 1) {
@@ -288,7 +313,8 @@ inline recover(listed) {
     state[i] = (state[i] == SENT || state[i] == CHECKED -> CLOSED : state[i])
   }
   for (i : 0 .. ORDERS - 1) {
-    k = AT_WORK(i) || (listed && shard.phase[i] != ARCHIVED && (KNOWN(i) || state[CALL(i, HOLD, 0)] != FREE));
+    shard.phase[i] = (listed && shard.phase[i] == ARCHIVED && i >= shard.dropped && IN_LIST(i) -> FINISHED : shard.phase[i]);
+    k = AT_WORK(i) || (listed && shard.phase[i] != ARCHIVED && (KNOWN(i) || IN_LIST(i)));
     takeKey(i, HOLD, k);
     takeKey(i, GOODS, k);
     if
@@ -300,6 +326,8 @@ inline recover(listed) {
        :: else
        fi
     fi;
+    /* A contested key goes to the order that has a hold. */
+    shard.holder = (k && (!shard.hasKey || HAS(i, HOLD)) -> i : shard.holder);
     shard.hasKey = shard.hasKey || k
   }
   timelines++; shard.timeline = timelines;
@@ -331,7 +359,7 @@ init {
        !closed && shard.hasKey && AT_REST(0) && AT_REST(1) && AT_REST(2) ->
        for (i : 0 .. ORDERS - 1) {
          if
-         :: KNOWN(i) -> shard.phase[i] = ARCHIVED; shard.dropped = (i < shard.dropped -> shard.dropped : i + 1)
+         :: shard.phase[i] != ABSENT -> shard.phase[i] = ARCHIVED; shard.dropped = (i < shard.dropped -> shard.dropped : i + 1)
          :: else
          fi
        }
@@ -353,7 +381,7 @@ init {
        for (i : 0 .. CALLS - 1) { unseen[i] = state[i] != FREE }
 #endif
 #ifdef UNIQUE_INDEX
-       assert(!(STANDS(CALL(0, HOLD, 0)) && STANDS(CALL(1, HOLD, 0)) && !noDigest[CALL(0, HOLD, 0)] && !noDigest[CALL(1, HOLD, 0)]));
+       assert(!(STANDS(CALL(0, HOLD, 0)) && STANDS(CALL(1, HOLD, 0)) && hasDigest[CALL(0, HOLD, 0)] && hasDigest[CALL(1, HOLD, 0)]));
 #endif
        guarding = true
      }

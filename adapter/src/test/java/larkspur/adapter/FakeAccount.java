@@ -5,6 +5,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -23,7 +24,7 @@ public final class FakeAccount {
     /** What has become of an order's card, in Stripe's units. */
     public record Money(long held, long charged, long refunded) {}
 
-    private final Map<String, ObjectNode> intents = new HashMap<>();
+    private final Map<String, ObjectNode> intents = new LinkedHashMap<>();
     private final List<ObjectNode> refunds = new ArrayList<>();
     private final List<ObjectNode> events = new ArrayList<>();
     private final Set<String> detached = new HashSet<>();
@@ -88,7 +89,7 @@ public final class FakeAccount {
             return create(given);
         }
         if (step.equals("list")) {
-            return page(List.copyOf(intents.values()), given);
+            return page(List.copyOf(intents.values()).reversed(), given);
         }
         if (step.equals("events")) {
             return page(

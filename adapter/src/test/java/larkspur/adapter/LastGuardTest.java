@@ -10,16 +10,19 @@ import java.util.stream.IntStream;
 import larkspur.adapter.FakeAccount.Money;
 import larkspur.adapter.TestAdapter.Reply;
 import larkspur.adapter.stripe.StripeBackend;
+import larkspur.testkit.KnownFailure;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A second hold that is asked for because the first has been forgotten. */
 class LastGuardTest {
     private static final String TOTAL = "'amount':1000,'currency':'USD'";
     private static final String CARD = TOTAL + ",'payment_token':'" + FakeAccount.GOOD_CARD + "'";
     private static final String KEYED = CARD + ",'client_key_digest':'d1'";
+    private static final String REFUND = "'refund':'ref_1','amount':300,'currency':'USD'";
     private static final Money NONE = new Money(0, 0, 0);
     private static final Money HELD = new Money(1000, 0, 0);
 
@@ -117,6 +120,51 @@ class LastGuardTest {
         assertThat(adapter.post("capture", "capture2", "'of':'hold'," + TOTAL).summary())
                 .isEqualTo("captured");
         assertThat(stripe.account.of(ORDER)).isEqualTo(new Money(0, 1000, 0));
+    }
+
+    @Test
+    @ExpectedToFail(value = "Only one page of intents is read", withExceptions = KnownFailure.class)
+    void aLostHoldIsFoundBehindAHundredLaterOnesOfItsCustomer() {
+        adapter.post("authorize", "hold", CARD);
+        IntStream.range(0, 100).forEach(n -> adapter.post("ord_later" + n, "authorize", "later" + n, CARD));
+        loseRows();
+        adapter.post("authorize", "second", CARD);
+
+        KnownFailure.of(() -> assertThat(stripe.account.of(ORDER)).isEqualTo(HELD));
+    }
+
+    @Test
+    void aPaidRefundIsNotDeniedThoughTheDatabaseHasLostItAndItsCapture() {
+        chargeAndRefund();
+        adapter.database.query("DELETE FROM keys WHERE key <> 'hold'", _ -> true);
+
+        assertThat(adapter.post("refund", "again", REFUND).summary()).isEqualTo("refunded");
+        assertThat(stripe.account.of(ORDER)).isEqualTo(new Money(0, 1000, 300));
+    }
+
+    @Test
+    void aRefundWaitsForAnOperatorIfTheDatabaseHasLostItsWholeOrder() {
+        chargeAndRefund();
+        loseRows();
+
+        assertThat(adapter.post("refund", "again", REFUND).summary()).isEqualTo("409 not_executed");
+        assertThat(stripe.account.of(ORDER)).isEqualTo(new Money(0, 1000, 300));
+    }
+
+    @Test
+    void aChargeThatOnlyAVoidHasSeenCanBeRefunded() {
+        adapter.post("authorize", "hold", CARD);
+        adapter.post("capture", "capture", "'of':'hold'," + TOTAL);
+        adapter.database.query("DELETE FROM keys WHERE key = 'capture'", _ -> true);
+        assertThat(adapter.post("void", "void", "'of':'hold'").summary()).isEqualTo("already_captured");
+
+        assertThat(adapter.post("refund", "refund", REFUND).summary()).isEqualTo("refunded");
+    }
+
+    private void chargeAndRefund() {
+        adapter.post("authorize", "hold", CARD);
+        adapter.post("capture", "capture", "'of':'hold'," + TOTAL);
+        adapter.post("refund", "refund", REFUND);
     }
 
     private void loseRows() {

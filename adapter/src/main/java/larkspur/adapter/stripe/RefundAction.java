@@ -3,6 +3,7 @@ package larkspur.adapter.stripe;
 import com.stripe.exception.CardException;
 import com.stripe.exception.InvalidRequestException;
 import com.stripe.exception.StripeException;
+import com.stripe.model.PaymentIntent;
 import com.stripe.model.Refund;
 import com.stripe.model.StripeCollection;
 import com.stripe.net.LiveStripeResponseGetter;
@@ -66,10 +67,7 @@ record RefundAction(RefundService refunds, Intents intents, Plans plans, Functio
 
     @Override
     public Prepared prepare(Call call, List<Attempt> earlier) throws ProviderFailure {
-        Optional<Plan> capture = earlier.stream()
-                .filter(attempt -> attempt.ended("captured") || attempt.ended("already_captured"))
-                .flatMap(attempt -> attempt.plan().stream())
-                .findFirst();
+        Optional<Plan> capture = captureAmong(earlier);
         OptionalLong amount = Amounts.of(call);
         if (capture.isEmpty() || amount.isEmpty()) {
             return NOT_REFUNDED;
@@ -98,6 +96,35 @@ record RefundAction(RefundService refunds, Intents intents, Plans plans, Functio
             throw undecided(plan, "an earlier call for it is in doubt");
         }
         return plan;
+    }
+
+    /**
+     * Empty only if Stripe shows that the order is uncharged. A database that was restored can lack a capture and its refunds, and
+     * "not_refunded" would then deny a refund that has been paid.
+     */
+    private Optional<Plan> captureAmong(List<Attempt> earlier) throws ProviderFailure {
+        for (Attempt attempt : earlier) {
+            if (attempt.ended("captured")) {
+                return attempt.plan();
+            }
+        }
+        for (Plan plan :
+                earlier.stream().flatMap(attempt -> attempt.plan().stream()).toList()) {
+            PaymentIntent intent = intents.read(plan);
+            if (intent.getStatus().equals("succeeded")) {
+                return Optional.of(new Plan(Map.of(
+                        Intents.INTENT,
+                        intent.getId(),
+                        Intents.AMOUNT,
+                        intent.getAmountReceived().toString())));
+            }
+            if (intent.getStatus().equals("requires_capture")) {
+                return Optional.empty();
+            }
+        }
+        throw new ProviderFailure(
+                ProviderFailure.Kind.UNDECIDED,
+                "the adapter's database has no charge of this order. If it was restored, rebuild its rows");
     }
 
     @Override

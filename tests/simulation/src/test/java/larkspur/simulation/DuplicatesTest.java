@@ -3,7 +3,10 @@ package larkspur.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
 import larkspur.load.v1.Exchange;
 import larkspur.load.v1.SeenOrder;
@@ -33,6 +36,85 @@ class DuplicatesTest {
 
         assertEndsAsADuplicate(shop, placed);
         assertThat(shop.world.story.counts()).doesNotContainKey("shards recovered");
+    }
+
+    @Test
+    @ExpectedToFail(value = "A reservation has no digest of the key", withExceptions = KnownFailure.class)
+    void aDroppedKeyShipsOnceThoughItsFirstOrderWasNeverPaidFor() {
+        Shop shop = open(PLAN, Plant.NONE);
+        shop.world.fleet.setKeyWindow(Duration.ofMinutes(1));
+        shop.world.providers.put(Provider.PAYMENT, "settings", "{'hold_lifetime_s':30}");
+        shop.world.providers.overstateHolds();
+        shop.fail("refuse capture");
+        Exchange placed = shop.place(1).getFirst();
+        shop.idle(35);
+        shop.world.providers.declineEveryCard(true);
+        shop.heal();
+        shop.idle(60);
+        shop.intervene("replay", placed.getOrders(0));
+        shop.idle(10);
+        assertThat(shop.intervene("dismiss", placed.getOrders(0)).getHttpStatus())
+                .isEqualTo(202);
+        shop.world.providers.declineEveryCard(false);
+        ArchiveTest.archiveAnOrder(shop);
+        shop.idle(240);
+        assertThat(shop.executed()).filteredOn("book"::equals).hasSize(2);
+
+        shop.decide(ArchiveTest.again(placed));
+        shop.awaitRest();
+
+        KnownFailure.of(
+                () -> assertThat(shop.executed()).filteredOn("book"::equals).hasSize(2));
+    }
+
+    @Test
+    @ExpectedToFail(value = "Its note is that of any cancellation", withExceptions = KnownFailure.class)
+    void aDuplicateKeepsItsReasonThroughARestore() {
+        Shop shop = open(PLAN, Plant.NONE);
+        shop.world.fleet.setKeyWindow(Duration.ofMinutes(1));
+        Exchange placed = ArchiveTest.archiveAnOrder(shop);
+        shop.idle(240);
+        shop.fail("refuse authorize");
+        SeenOrder second = shop.decide(ArchiveTest.again(placed)).getOrders(0);
+        Backups.Copy copy = shop.world.backups.take();
+        shop.heal();
+        shop.awaitRest();
+        assertThat(shop.read(second).getReason()).isEqualTo("duplicate");
+
+        shop.restore(copy);
+        shop.awaitRest();
+
+        SeenOrder restored = shop.read(second);
+        assertThat(restored.getStatus()).isEqualTo("cancelled");
+        KnownFailure.of(() -> assertThat(restored.getReason()).isEqualTo("duplicate"));
+    }
+
+    @Test
+    void aSlowAnswerDoesNotLowerThePositionThatAnAdapterIsAskedFor() {
+        Map<String, List<String>> named = new HashMap<>();
+        Plant listening = new Plant() {
+            @Override
+            public HttpClient providerClient(HttpClient client, Loop loop) {
+                return (request, timeout, then) -> {
+                    String position = request.headers().get("answered");
+                    if (position != null) {
+                        named.computeIfAbsent(request.path(), _ -> new ArrayList<>())
+                                .add(position);
+                    }
+                    client.send(request, timeout, then);
+                };
+            }
+        };
+        Shop.run(Shop.small(Duration.ofMinutes(15), Duration.ofSeconds(10), 500), listening, shop -> {
+            shop.world.providers.put(
+                    Provider.PAYMENT, "settings", "{'latency_ms':{'authorize':{'p50':400,'p99':2000}}}");
+            shop.sell(2);
+            shop.awaitRest();
+
+            assertThat(named.values())
+                    .isNotEmpty()
+                    .allSatisfy(positions -> assertThat(positions).isSorted());
+        });
     }
 
     @Test

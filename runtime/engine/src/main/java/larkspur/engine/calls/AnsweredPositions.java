@@ -10,7 +10,7 @@ import larkspur.platform.Releases;
 import larkspur.spi.Table;
 
 /**
- * For each region, the position of the service's latest call to get a verdict. Later requests name it, and an adapter that has no row of it
+ * For each region, the highest position of the service's calls that got a verdict. Later requests name it, and an adapter that has no row of it
  * then knows that it has been restored.
  */
 final class AnsweredPositions {
@@ -40,7 +40,10 @@ final class AnsweredPositions {
 
     void note(Origin answered) {
         Latest latest = of(answered.caller());
-        latest.position = answered.position();
+        // A slow call's row is older than those of the calls that overtook it.
+        if (answered.position().compareTo(latest.position) > 0 || !answered.sharesTimelineWith(latest.position)) {
+            latest.position = answered.position();
+        }
         if (store.elapsedMillis() >= latest.storeAtMillis
                 && store.isCurrent()
                 && store.fence().isWorking()
