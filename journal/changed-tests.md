@@ -460,3 +460,19 @@ A model that wrote none of it read 987ea879, 6f5e9890, fb7ff16b, f897554c, 3d1e7
 | `HungDiskGuardTest` lets a deletion that no request waits for take 60 s, where it had 10 | Looser, by design | The other three cases keep 10 s, and all now demand that the loop runs until then |
 | A second reading of the two rows on [the last guard](last-guard.md), by a model that wrote none of it | As strict. The tests that turn the guard off meet the old simulators with the old assertions, and three expected failures pass with theirs unchanged. `ApiRules` is looser: it takes `duplicate` on any cancelled order, and asks for no earlier order of that key | With the guard on, six seeds of six still caught `NEW_KEY_ON_RETRY`, five because a shard closed. No test shows that `verify` flags a blocked call, and 20 such seeds did not reach that rule. With the fixes removed, every earlier case of `DuplicatesTest` and `LastGuardTest` fails that is not expected to anyway |
 | The fake of Stripe lists intents newest first, as Stripe does | It listed the oldest first, which hid the limit of one page. Nobody else has read it | |
+
+## The feed's ids, `verify`, dismissals and refused calls
+
+A model that wrote none of it read 74427d12, 557d0263, 0d5a7f02, efbab779 and bf08b53b.
+
+| Change | Verdict | Why |
+|---|---|---|
+| `verify` dates no backup by an order that the archive may have given back | **Weaker** | The old rule blamed sound restores. The new one excuses every finished order that recovery looked up and took no further, even one too young to have been archived. So a basket that is wrongly lost just before the backup can pass. Without an archive it is as strict |
+| The outside check takes any ending for the ids of `order.stuck` and `payment.capture_failed`, or the old form | **Weaker**, by more than it had to be | It checks neither the three numbers nor that the first counts the replays. Ids must still be distinct, and repeats equal |
+| `FeedIT` takes any three numbers there | A little weaker | It pins the form, and no longer the value |
+| The simulated consumer skips those events by their new id | As strict | The manual tells consumers to |
+| The simulation's judge keeps `accepted_at` under clock steps, and five expected failures lost their marks | Stricter | No assertion was dropped |
+| `HttpProviderTest` expects `Unusable`, and `UnclosedKeyTest`'s adapter closes some keys | As strict | The keys of refunds and captures still stay open |
+| `unlistable_refund_is_never_parked.py` waits for the capture before it asks for the refund. This had not been recorded | As strict | Its verdict and its 480 s are the same. It no longer meets a refund that is asked for before the capture |
+| `logic.test.js` expects an alarm for `feed_trouble` only while the feed is on | Narrower, as the console is | Both cases are asserted |
+| `shop.test.js` hovers before it presses again | As strict | Its assertions are the same |

@@ -38,6 +38,7 @@ So the build fails if the test passes, or fails in another way. Whoever fixes a 
 | K23, in part: [a hash that looks dated](bugs/bug-hash-looks-dated.md) | `ClientKeysTest.aShardWithOrdersOfAnEarlierVersionTakesAHashThatLooksLikeAnOldDatedKey` |
 | K20: [a status goes back in a restore](what-no-provider-witnesses.md) | `UnwitnessedTest.aStuckOrderIsNotPendingAgainAfterARestore`, `anOrdersReplaysDoNotFallInARestore` |
 | [Two histories' orders are listed by their clocks](what-no-provider-witnesses.md#what-is-left) | `UnwitnessedTest.ordersOfTwoHistoriesAreListedNewestFirstThoughAClockWasAhead` |
+| [A job counts too many letters after a split](bugs/late-job-counts-twice-after-a-split.md) | `OperatorActionsTest.aShardThatIsSplitBeforeItStartsAJobCountsNoLaterLetter` |
 | K22, in part: [lost replays and partitions in the feed](what-no-provider-witnesses.md#what-is-left) | `FeedPartitionsTest.alsoIfARestoreHasLostItAndTheTopicsGrowth`. K20's second test shows a lost replay |
 | [Orders get in while a backlog drains towards a lowered limit](bugs/bug-lowered-backlog-limit.md#still-open) | `BacklogLimitTest.noOrderIsAcceptedWhileAnUnevenBacklogDrainsTowardsALowerLimit` |
 | [A forgotten loan is used during a recovery](bugs/bug-restore-makes-backlog-allowance.md) | None. It was read in the code, and never seen |
@@ -59,6 +60,7 @@ So the build fails if the test passes, or fails in another way. Whoever fixes a 
 | K34, in part: [an action without a key gets 503 in a split](bugs/bug-refusals-fail-other-keys.md) | `LateRequestTest.noReplayWithoutAKeyFailsInASplit` |
 | The price of K16: [a lost refund waits for an operator](bugs/bug-late-refund-is-paid-twice.md) | `StripeAdapterTest.aRefundIsPaidOnceIfStripeExecutesItsFirstRequestADayLate` |
 | K91, in part: [calls of unknown outcome](bugs/refused-refund-is-never-parked.md#what-that-fix-left) | `UnclosedKeyTest.aCaptureOfUnknownOutcomeCanBeDismissed`, `aRefusedAuthorizationDoesNotHideItsOrder` |
+| [A refused capture hides its order in a second restore](bugs/timed-capture-key-hides-its-order.md) | `UnclosedKeyTest.aRefusedCaptureDoesNotHideItsOrderInASecondRestoreThoughTheClocksWereSetBack` |
 | K35: a collapse behind nginx | None. It needs a real nginx at 3,000 orders a second |
 | K36: a flood of handshakes | `HandshakesTest.aFloodDoesNotShutOutACallerAtTheSameAddress` |
 | K37: a restart beside a dead peer | `LostDiskTest.aRestartOnASoundDiskWhileAPeerIsDownStopsNothing`, `ThirdMemberTest.theOtherTwoCanCrashInTurn` |

@@ -9,15 +9,18 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import larkspur.client.ApiRequests;
 import larkspur.load.Requests;
 import larkspur.platform.Buckets;
+import larkspur.testkit.KnownFailure;
 import larkspur.testkit.SimulatedCluster;
 import larkspur.testkit.SimulatedProcess;
 import larkspur.transport.HttpRequest;
 import larkspur.transport.HttpResponse;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -88,6 +91,23 @@ class OperatorActionsTest {
         List<String> statuses = later.stream().map(this::statusOf).toList();
         assertThat(statuses).contains("stuck").isSubsetOf("stuck", "cancelled");
         assertThat(statuses).containsOnly("stuck");
+    }
+
+    @Test
+    @ExpectedToFail(value = "Each half counts up to what their parent kept", withExceptions = KnownFailure.class)
+    void aShardThatIsSplitBeforeItStartsAJobCountsNoLaterLetter() {
+        List<String> before = stickOneInEachShard();
+        String job = startWithoutShardZero();
+        new Shop(world).splitTo(2 * SHARDS);
+        List<String> later = stick(IntStream.range(0, 40).mapToObj(number -> "late" + number));
+
+        post("/v1/cancellations", "{}", "k");
+        idle(5);
+
+        assertThat(before).map(this::statusOf).containsOnly("cancelled");
+        assertThat(later).map(this::statusOf).containsOnly("stuck");
+        int matched = get(job).get("matched").asInt();
+        KnownFailure.of(() -> assertThat(matched).isEqualTo(SHARDS));
     }
 
     @Test
@@ -284,9 +304,12 @@ class OperatorActionsTest {
 
     /** Returns the orders' paths, by shard. */
     private List<String> stickOneInEachShard() {
+        return stick(IntStream.range(0, SHARDS).mapToObj(OperatorActionsTest::customerIn));
+    }
+
+    private List<String> stick(Stream<String> customers) {
         ApiRequests api = new ApiRequests(Fleet.STOREFRONT_KEY);
-        List<String> paths = IntStream.range(0, SHARDS)
-                .mapToObj(OperatorActionsTest::customerIn)
+        List<String> paths = customers
                 .map(customer -> send(Requests.toHttp(world.shoppers.newOrder(customer), api)))
                 .map(placed -> String.valueOf(placed.headers().get("location")))
                 .toList();

@@ -172,4 +172,36 @@ class UnclosedKeyTest {
 
         KnownFailure.of(() -> assertThat(status).hasValue(202));
     }
+
+    @Test
+    @ExpectedToFail(
+            value = "A key that spells a time is not taken for a capture's",
+            withExceptions = KnownFailure.class)
+    void aRefusedCaptureDoesNotHideItsOrderInASecondRestoreThoughTheClocksWereSetBack() {
+        Undecided adapter = new Undecided(409);
+        AtomicInteger status = new AtomicInteger();
+        Shop.run(PLAN, adapter, shop -> {
+            PLAN.founders().forEach(node -> shop.world.fleet.stepClock(node, 1));
+            shop.place(1);
+            PLAN.founders().forEach(node -> shop.world.fleet.stepClock(node, -1));
+            shop.awaitRest();
+            shop.world.providers.put(Provider.WAREHOUSE, "faults", "[{'fault':'refuse','operation':'reserve'}]");
+            leaveUnanswered(shop, "capture");
+            SeenOrder order = shop.place(1).getFirst().getOrders(0);
+            shop.idle(1);
+            shop.world.backups.restore(
+                    shop.world.backups.take(), () -> shop.world.providers.put(Provider.WAREHOUSE, "faults", "[]"));
+            shop.awaitRecovery();
+            shop.idle(30);
+            assertThat(shop.read(order).getStatus()).isEqualTo("confirmed");
+
+            shop.restore(shop.world.backups.take());
+            shop.idle(10);
+            status.set(shop.readOnce(order).getHttpStatus());
+            adapter.decided = true;
+            shop.idle(70);
+        });
+
+        KnownFailure.of(() -> assertThat(status).hasValue(200));
+    }
 }
