@@ -476,3 +476,14 @@ A model that wrote none of it read 74427d12, 557d0263, 0d5a7f02, efbab779 and bf
 | `unlistable_refund_is_never_parked.py` waits for the capture before it asks for the refund. This had not been recorded | As strict | Its verdict and its 480 s are the same. It no longer meets a refund that is asked for before the capture |
 | `logic.test.js` expects an alarm for `feed_trouble` only while the feed is on | Narrower, as the console is | Both cases are asserted |
 | `shop.test.js` hovers before it presses again | As strict | Its assertions are the same |
+
+## The tests of holds and refunds, read by a model that wrote none of them
+
+- **The outside checker is looser than needed.** It allows an unasked replay after any `no_hold`, also if the hold was cancelled early, and excuses a second reservation. `own_replays` should require the hold's expiry. That is not mended.
+- `aRefundInDoubtIsPaidOnce` is weaker by its late case, which is an expected failure.
+- The tests that use `overstateHolds` keep their assertions, but now cover a hold's early loss and not its expiry.
+- The rest are as strict, and `LostPeersTest` is stricter.
+
+## A race in `ErasureIT`
+
+Its search for the other customer's data failed once in CI, when a node deleted a file between the listing and the read. That search now starts again, as the test's other searches do. Nobody else has read this change.

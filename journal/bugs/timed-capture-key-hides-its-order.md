@@ -1,4 +1,4 @@
-# A refused capture hides its order in a second restore (open)
+# A refused capture hides its order in a second restore
 
 **Found by** a model tester, on real processes with a fake Stripe.
 
@@ -9,6 +9,6 @@ The other [lets a capture's key stay open](refused-refund-is-never-parked.md), a
 
 **A wrong guess.** We expected one restore to be enough. But a capture from before any recovery has no time in its key.
 
-**Fix.** None yet. It was found as the release was frozen, it loses nothing, and 0.4.0 hides the order too. The pattern lacks `(-at[0-9]+)?` before `-try`. With that added in a scratch copy, the test below passed.
+**Fix.** The pattern now allows the time.
 
-**Test.** `UnclosedKeyTest.aRefusedCaptureDoesNotHideItsOrderInASecondRestoreThoughTheClocksWereSetBack` is expected to fail. `open_capture_through_restores.py` is in [the finds](../../experiments/finds/clocks-and-open-keys/REPORT.md).
+**Test.** `UnclosedKeyTest.aRefusedCaptureDoesNotHideItsOrderInASecondRestoreThoughTheClocksWereSetBack` fails without it. `open_capture_through_restores.py` is in [the finds](../../experiments/finds/clocks-and-open-keys/REPORT.md).

@@ -73,7 +73,7 @@ class ErasureIT {
                         .isEqualTo(before.path("version").asLong() + 1);
             }
             eventually(() -> assertThat(filesWith(ADAS)).isEmpty());
-            assertThat(filesWith(BOBS)).anyMatch(name -> name.endsWith(".zst"));
+            eventually(() -> assertThat(filesWith(BOBS)).anyMatch(name -> name.endsWith(".zst")));
             assertThat(storefront.read(bobs)).isEqualTo(bobs);
             String parcel = "{\"carrier\":\"DHL\",\"tracking_number\":\"JD01\"}";
             JsonNode shipped =

@@ -45,7 +45,7 @@ final class NodeMetrics {
             .setCountDeadLetters(DeadLetterFilter.getDefaultInstance())
             .build();
     private static final List<Reason> LETTER_REASONS = Stream.of(Reason.values())
-            .filter(reason -> reason != Reason.NO_REASON && reason != Reason.UNRECOGNIZED)
+            .filter(reason -> reason != Reason.NO_REASON && reason != Reason.DUPLICATE && reason != Reason.UNRECOGNIZED)
             .toList();
 
     private record Series(String name, Tags tags) {}

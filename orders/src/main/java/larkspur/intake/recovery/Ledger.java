@@ -36,7 +36,8 @@ public record Ledger(String order, List<Verdict> calls, Set<String> inDoubt) {
     private static final List<Decision> MARKS = List.of(Decision.CANCELLED, Decision.DISMISSED);
 
     /** The keys of notes, and of a confirmed order's void, have more words in their series. */
-    private static final Pattern CAPTURE_OR_VOID = Pattern.compile(".*-(capture|void)(-t[0-9]+)?-try[0-9]+");
+    private static final Pattern CAPTURE_OR_VOID =
+            Pattern.compile(".*-(capture|void)(-t[0-9]+)?(-at[0-9]+)?-try[0-9]+");
 
     /** @throws UnreadableException if a verdict names no operation, or has a result that its operation can't have */
     public Ledger {

@@ -174,9 +174,6 @@ class UnclosedKeyTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "A key that spells a time is not taken for a capture's",
-            withExceptions = KnownFailure.class)
     void aRefusedCaptureDoesNotHideItsOrderInASecondRestoreThoughTheClocksWereSetBack() {
         Undecided adapter = new Undecided(409);
         AtomicInteger status = new AtomicInteger();
@@ -202,6 +199,6 @@ class UnclosedKeyTest {
             shop.idle(70);
         });
 
-        KnownFailure.of(() -> assertThat(status).hasValue(200));
+        assertThat(status).hasValue(200);
     }
 }
