@@ -443,7 +443,7 @@ Model testers who wrote none of these changes read them, and ran none.
 | The simulated consumer skips a repeated `order.stuck` or `payment.capture_failed` by its new id | It follows the manual, and a wrong skip now fails a story. Nobody else has read it | |
 | The outside check takes any ending for those two ids, and `FeedIT` any three numbers, where they demanded the sequence | Both still demand distinct ids, and repeats that are equal. Nobody else has read it | |
 | `verify` [dates no backup by an order that the archive may have given back](bugs/bug-verify-blames-a-sound-restore.md) | Looser by that. Nobody else has read it | |
-| P31 no longer excuses an address that a restore brings back after an erasure's 202 | Stricter. Nobody else has read it | |
+| P31 no longer excuses an address that a restore brings back after an erasure's 202 | Stricter, says a model that wrote none of it | One excuse is gone, and every other condition is the same. It also flags the erasures that the manual says a restore undoes |
 | `HttpProviderTest` expects `Unusable` for a 409 with `not_executed`, where it expected `InDoubt`. `UnclosedKeyTest`'s adapter closes the keys of reservations and cancellations' notes | Both answers leave the key in doubt. The earlier cases have no such key. Nobody else has read it | |
 
 ## Old folders, and crawling and full disks
