@@ -46,6 +46,7 @@ So the build fails if the test passes, or fails in another way. Whoever fixes a 
 | [A frozen node's own all-clear](bugs/bug-console-all-clear-again.md) | None. A test of those seconds would be timed |
 | Founders whose options differ, and an edit of `feed-properties` | None yet, for want of time |
 | A void of a hold whose row the adapter has lost | None yet. It was read in the code |
+| `verify` blames a returned refund | None yet. It was read in the code |
 | A dismissal of an outdated letter leaves an undo under way | None yet |
 
 ## Keys and erased data that stay
