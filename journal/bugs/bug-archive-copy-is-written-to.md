@@ -35,7 +35,9 @@ so it announces neither a copy of that place nor a later return to it. A clone o
 In the second run the nodes must release the orders, or nothing would ever be archived. So they do in the first, and no check can help. Only a second copy in another store can, and none was built: the backup would need its own sweeps for erased data, and a way to put files back.
 
 A model that wrote none of this tried to break that proof. It holds for a lost file, and for a clone at the same address. It does not cover a bucket of the same name that `archive-endpoint` is changed to, since the cluster knows of that change.
-`other_endpoint_passes_for_the_archive.py` in [the finds](../../experiments/finds/gaps-and-restores/REPORT.md) shows that case. Recording the endpoint with the home would end it, at the price of an announcement whenever a store gets a new address. That was not tried, for want of time.
+`other_endpoint_passes_for_the_archive.py` in [the finds](../../experiments/finds/gaps-and-restores/REPORT.md) showed that case. From cluster version 5 the home includes the endpoint, so a new one takes an announcement, and the old store is marked as left.
+The endpoint had been left out when each node had its own, and it has been one setting for all since 0.4.0. Putting it into the bucket's identity would have been shorter, but would have made every upgraded cluster ask for an announcement. So it is a field of its own, which a cluster fills at its first look.
+The price is an announcement when the same store gets a new address. `ArchiveMoveTest.aBucketOfTheSameNameAtAnotherEndpointGetsNoOrderUnannounced` had 8 of 10 orders at 503 without the fix.
 
 The loss is now seen sooner. Each shard [knows its batches](../archive-provenance.md), and `RollCall` compares them with a listing, after a rest of a hundred times what that took, between a minute and an hour.
 `ArchiveGapTest.aFileThatIsLostOrWentToACloneIsNamedWithinMinutesThoughNobodyReadsIt` shows it. That costs up to 513 listings a shard each time, and more where they have several pages. Damage, and files from before cluster version 5, still wait for the weekly check.

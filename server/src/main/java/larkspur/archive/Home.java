@@ -16,19 +16,27 @@ record Home(StoreAddress address, ObjectStore store, Label label) {
     private static final int LONGEST_NOTE = 4096;
     private static final Pattern LOST_INDEX = Pattern.compile("/index/\\S+ is (missing|damaged)");
 
-    /** Blocks, and returns the label with this store as its home. Throws if that takes an announcement, and the store has none. */
-    static Label labelAt(ObjectStore store, Label known) throws IOException {
+    /**
+     * Blocks, and returns the label with this store as its home. Throws if that takes an announcement, and the store has none.
+     *
+     * @param endpoint empty for a folder, and while the cluster records none
+     */
+    static Label labelAt(ObjectStore store, String endpoint, Label known) throws IOException {
         String identity = Labels.identityIn(store, known.getId());
         if (known.getHomes() == 0
                 || note(store, announcementOf(known, identity)).isPresent()) {
             store.sync(Labels.pathOf(known.getId()));
             return known.toBuilder()
                     .setHome(identity)
+                    .setEndpoint(endpoint)
                     .setHomes(known.getHomes() + 1)
                     .build();
         }
         if (!identity.equals(known.getHome())) {
             throw notHome(store, known, identity, "Mount the archive there");
+        }
+        if (!endpoint.isEmpty() && !known.getEndpoint().isEmpty() && !endpoint.equals(known.getEndpoint())) {
+            throw notHome(store, known, identity, "The archive is at the archive-endpoint " + known.getEndpoint());
         }
         Optional<String> successor = note(store, departureOf(known));
         if (successor.isPresent()) {
@@ -38,7 +46,9 @@ record Home(StoreAddress address, ObjectStore store, Label label) {
                     identity,
                     "The archive has moved to %s, so name that in the settings".formatted(successor.get()));
         }
-        return known;
+        return endpoint.isEmpty()
+                ? known
+                : known.toBuilder().setEndpoint(endpoint).build();
     }
 
     String id() {
@@ -87,11 +97,19 @@ record Home(StoreAddress address, ObjectStore store, Label label) {
                 : trouble;
     }
 
+    /** Whether this place can still be reached, and is no longer the archive. */
+    boolean isLeftFor(Home next) {
+        return next.label.getHomes() > label.getHomes()
+                && !(address.place().equals(next.address.place())
+                        && address.plainEndpoint().equals(next.address.plainEndpoint()));
+    }
+
     /** Blocks. A restore brings back the settings and the label of before the move, so only the old place itself can tell of it. */
     void markLeftFor(Home next) throws IOException {
         if (note(store, departureOf(label)).isEmpty()) {
             require();
-            store.put(departureOf(label), next.address.place().getBytes(UTF_8));
+            String at = next.label.getEndpoint().isEmpty() ? "" : " at " + next.label.getEndpoint();
+            store.put(departureOf(label), (next.address.place() + at).getBytes(UTF_8));
         }
     }
 

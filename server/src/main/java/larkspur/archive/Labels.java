@@ -14,6 +14,7 @@ import java.util.random.RandomGenerator;
 import larkspur.intake.v1.ArchiveRequest;
 import larkspur.intake.v1.Label;
 import larkspur.platform.Loop;
+import larkspur.platform.Releases;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * until a second node has found it. From then on an object store without that label, such as an empty mount point, is not written to.
  *
  * <p>A copy of the archive has the label too, so the cluster also records the archive's <i>home</i>, which is the identity of the
- * label's file. Another place becomes the home only when an operator puts a file there whose name announces the move.
+ * label's file, and a bucket's endpoint. Another place becomes the home only when an operator puts a file there whose name announces the move.
  */
 final class Labels {
     private static final Duration PERIOD = Duration.ofSeconds(2);
@@ -140,11 +141,12 @@ final class Labels {
         boolean mayWrite = intakes.leads(KEEPER);
         Label.Builder sighting = Label.newBuilder().setSeenBy(intakes.self()).setSettled(intakes.isAlone());
         StoreAddress address = objectStore.address();
+        String endpoint = intakes.clusterVersion() < Releases.VERSION_5 ? "" : address.plainEndpoint();
         archiveWorker.run(
                 () -> {
                     ObjectStore store = objectStore.at(address);
                     if (known.getSettled()) {
-                        return new Home(address, store, Home.labelAt(store, known));
+                        return new Home(address, store, Home.labelAt(store, endpoint, known));
                     }
                     String id = mayWrite && !has(store, known.getId())
                             ? write(store, fresh)
@@ -166,9 +168,7 @@ final class Labels {
     }
 
     private void settleIn(Home next) {
-        if (home != null
-                && !home.address().place().equals(next.address().place())
-                && !home.label().getHome().equals(next.label().getHome())) {
+        if (home != null && home.isLeftFor(next)) {
             Home old = home;
             departures.attempt(() -> old.markLeftFor(next), _ -> {});
         }

@@ -2,6 +2,7 @@ package larkspur.archive;
 
 import java.net.URI;
 import java.nio.file.Path;
+import java.util.Locale;
 
 /**
  * All that it takes to reach an {@link ObjectStore}.
@@ -13,6 +14,11 @@ public record StoreAddress(String place, String endpoint, String region, String 
 
     public static StoreAddress ofFolder(String path) {
         return new StoreAddress(path, "", "", "", "");
+    }
+
+    /** The same however the endpoint was typed. */
+    String plainEndpoint() {
+        return endpoint.toLowerCase(Locale.ROOT).replaceFirst("/+$", "");
     }
 
     public ObjectStore open() {

@@ -107,7 +107,15 @@ final class ArchiveCatalog {
             boolean second = sameArchive && known.getSeenBy() != seen.getSeenBy();
             setLabel(tx, seen.toBuilder().setSettled(seen.getSettled() || second));
         } else if (sameArchive && seen.getHomes() == known.getHomes() + 1) {
-            setLabel(tx, known.toBuilder().setHome(seen.getHome()).setHomes(seen.getHomes()));
+            setLabel(
+                    tx,
+                    known.toBuilder()
+                            .setHome(seen.getHome())
+                            .setHomes(seen.getHomes())
+                            .setEndpoint(seen.getEndpoint()));
+        } else if (known.equals(seen.toBuilder().clearEndpoint().build()) && !known.equals(seen)) {
+            // The home is from before cluster version 5.
+            setLabel(tx, seen.toBuilder());
         }
         return label(tx);
     }

@@ -34,6 +34,9 @@ final class ObjectStores {
     /** A second place that the settings can name. */
     static final String ELSEWHERE = "/elsewhere";
 
+    /** Any bucket there has the files of {@link #ELSEWHERE}. */
+    static final String OTHER_ENDPOINT = "https://elsewhere.example";
+
     enum Trouble {
         DOWN,
         /** A read takes so long that a list is hurried. */
@@ -174,7 +177,7 @@ final class ObjectStores {
                 () -> mounts);
         // At these sizes a few orders reach merges, splits and trees of several levels.
         return new Archive.Setup(
-                address -> plant.objectStore(new View(node, address.place().equals(ELSEWHERE))),
+                address -> plant.objectStore(new View(node, address)),
                 new Sizes(1500, 300, 3, 12, betweenChecks),
                 slowly,
                 soon);
@@ -207,10 +210,10 @@ final class ObjectStores {
 
     private final class View implements ObjectStore {
         private final int node;
-        private final boolean isElsewhere;
+        private final StoreAddress address;
 
-        View(int node, boolean isElsewhere) {
-            this.isElsewhere = isElsewhere;
+        View(int node, StoreAddress address) {
+            this.address = address;
             this.node = node;
         }
 
@@ -265,7 +268,7 @@ final class ObjectStores {
             if (folder() == copiedFiles) {
                 return "copy";
             }
-            return isElsewhere ? "elsewhere" : "original";
+            return address.place().equals(ELSEWHERE) ? "elsewhere" : "original";
         }
 
         @Override
@@ -314,7 +317,7 @@ final class ObjectStores {
             if (troubles.get(node) == Trouble.UNMOUNTED) {
                 return mountPoints.computeIfAbsent(node, _ -> new HashMap<>());
             }
-            return isElsewhere ? elsewhere : shared;
+            return address.place().equals(ELSEWHERE) || address.endpoint().equals(OTHER_ENDPOINT) ? elsewhere : shared;
         }
     }
 }

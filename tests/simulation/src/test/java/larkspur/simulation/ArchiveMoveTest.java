@@ -47,6 +47,54 @@ class ArchiveMoveTest {
     }
 
     @Test
+    void aBucketOfTheSameNameAtAnotherEndpointGetsNoOrderUnannounced() {
+        Shop.run(shop -> {
+            List<Exchange> placed = placeAtBothEndpoints(shop);
+            List<String> troubles = troubles(shop);
+            nameBucketAt(shop, "https://Original.example/");
+            awaitOrdersOnNodes(shop, 0);
+
+            assertThat(statuses(shop, placed)).containsOnly(200);
+            assertThat(troubles).isNotEmpty().allMatch(text -> text.contains("move-1-to-original"));
+        });
+    }
+
+    @Test
+    void theArchiveMovesToAnotherEndpointOnceThatIsAnnounced() {
+        Shop.run(shop -> {
+            ObjectStores stores = shop.world.objectStores;
+            List<Exchange> placed = placeAtBothEndpoints(shop);
+            announce(stores.filesElsewhere(), "original");
+            awaitOrdersOnNodes(shop, 0);
+            shop.idle(120);
+
+            assertThat(statuses(shop, placed)).containsOnly(200);
+            assertThat(troubles(shop)).isEmpty();
+            assertThat(stores.files().keySet()).anyMatch(name -> name.endsWith("/move-1-from-original"));
+        });
+    }
+
+    private static List<Exchange> placeAtBothEndpoints(Shop shop) {
+        ObjectStores stores = shop.world.objectStores;
+        archiveAfter(shop, Optional.of(Duration.ofSeconds(1)));
+        nameBucketAt(shop, "https://original.example");
+        List<Exchange> placed = new ArrayList<>(shop.place(5));
+        awaitOrdersOnNodes(shop, 0);
+        shop.idle(30);
+        stores.filesElsewhere().putAll(stores.files());
+        nameBucketAt(shop, ObjectStores.OTHER_ENDPOINT);
+        placed.addAll(shop.place(5));
+        shop.idle(90);
+        return placed;
+    }
+
+    private static void nameBucketAt(Shop shop, String endpoint) {
+        change(shop, """
+                {"archive": "s3://orders", "archive_endpoint": "%s", "archive_access_key": "key", "archive_secret_key": "secret"}
+                """.formatted(endpoint));
+    }
+
+    @Test
     void archivingGoesOnInACopyThatIsBehindAndAllIsServedOnceItsFilesTurnUp() {
         withArchivedOrder((shop, _) -> {
             List<Exchange> early = placeOrders(shop, 30);
@@ -200,7 +248,10 @@ class ArchiveMoveTest {
     }
 
     private static void nameElsewhere(Shop shop) {
-        String change = "{\"archive\": \"%s\"}".formatted(ObjectStores.ELSEWHERE);
+        change(shop, "{\"archive\": \"%s\"}".formatted(ObjectStores.ELSEWHERE));
+    }
+
+    private static void change(Shop shop, String change) {
         shop.world.<JsonNode>insist(
                 "a setting", then -> shop.world.clients.operate("PATCH", "/v1/settings", change, then));
     }
