@@ -19,8 +19,8 @@ public interface Action {
     Prepared prepare(Call call, List<Attempt> earlier) throws ProviderFailure;
 
     /**
-     * The calls of this operation and order whose effects the provider has now, each with its plan and verdict. It is asked before each
-     * hold, reservation or booking, since a database that was restored denies calls that executed.
+     * The order's holds, reservations or bookings that the provider has now, each with its plan and verdict. A database that was restored
+     * denies calls that executed, so this is asked before each of those three, and before a capture or undo of a key that has sent nothing.
      */
     default List<Attempt> standingAtProvider(Call call) throws ProviderFailure {
         return List.of();

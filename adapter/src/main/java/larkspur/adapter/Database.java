@@ -49,7 +49,14 @@ public final class Database implements AutoCloseable {
                 plan jsonb,
                 verdict jsonb,
                 UNIQUE (order_id, key));
-            CREATE TABLE IF NOT EXISTS claims (request text PRIMARY KEY);
+            CREATE TABLE IF NOT EXISTS claims (request text PRIMARY KEY, owner text NOT NULL);
+            CREATE TABLE IF NOT EXISTS listed (
+                id text PRIMARY KEY,
+                order_id text,
+                list text NOT NULL,
+                before_gap boolean NOT NULL,
+                UNIQUE (order_id, id),
+                UNIQUE (list, before_gap, id));
             CREATE TABLE IF NOT EXISTS returned_refunds (
                 id bigint GENERATED ALWAYS AS IDENTITY PRIMARY KEY,
                 order_id text NOT NULL,

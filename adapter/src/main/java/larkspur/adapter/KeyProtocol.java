@@ -3,6 +3,7 @@ package larkspur.adapter;
 import static java.util.Objects.requireNonNull;
 
 import java.time.InstantSource;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import larkspur.adapter.KeyTable.Row;
@@ -45,10 +46,7 @@ record KeyProtocol(KeyTable keys, Map<Operation, Action> actions, InstantSource 
             if (call.operation().isUndo()) {
                 close(call.text("of"), call.order(), Action::settleBeforeUndo);
             }
-            prepared = actionOf(call.operation()).prepare(call, keys.attemptsOf(call.order()));
-            if (call.operation().effect().isPresent()) {
-                actionOf(call.operation()).standingAtProvider(call).forEach(found -> keys.putBack(found, call));
-            }
+            prepared = actionOf(call.operation()).prepare(call, earlierCalls(call));
         } catch (ProviderFailure failure) {
             return free(open.get(), failure);
         }
@@ -69,6 +67,19 @@ record KeyProtocol(KeyTable keys, Map<Operation, Action> actions, InstantSource 
         }
         // A call that has lost a step to a look-up must give that look-up's answer, whatever the provider told it.
         return outcomeOf(row.isPresent() ? row.get() : close(call.key(), call.order()));
+    }
+
+    /** Includes any that the database has lost, where the call depends on them. */
+    private List<Attempt> earlierCalls(Call call) throws ProviderFailure {
+        List<Attempt> stored = keys.attemptsOf(call.order());
+        boolean endsUnknownKey = call.operation().requiredFields().contains("of")
+                && !call.body().hasNonNull("reason")
+                && stored.stream().noneMatch(attempt -> attempt.key().equals(call.text("of")));
+        List<Attempt> found = endsUnknownKey || call.operation().effect().isPresent()
+                ? actionOf(call.operation()).standingAtProvider(call)
+                : List.of();
+        found.forEach(attempt -> keys.putBack(attempt, call));
+        return found.isEmpty() ? stored : keys.attemptsOf(call.order());
     }
 
     /** Returns once the key is decided or closed for good. Whoever loses a step goes on from the winner's state. */

@@ -49,6 +49,13 @@ public final class FakeAccount {
                 .count();
     }
 
+    /** As if another of the shop's systems had made them. */
+    synchronized void addOtherIntents(int count) {
+        for (int n = 0; n < count; n++) {
+            create(Map.of("amount", "100", "customer", "cus_1"));
+        }
+    }
+
     synchronized void detach(String card) {
         detached.add(card);
     }
@@ -90,6 +97,14 @@ public final class FakeAccount {
         }
         if (step.equals("list")) {
             return page(List.copyOf(intents.values()).reversed(), given);
+        }
+        if (step.equals("search")) {
+            List<ObjectNode> found = intents.values().stream()
+                    .filter(intent -> given.get("query")
+                            .equals("metadata['larkspur_order']:'"
+                                    + intent.at("/metadata/larkspur_order").asString("") + "'"))
+                    .toList();
+            return json(200, Map.of("object", "search_result", "data", found, "has_more", false));
         }
         if (step.equals("events")) {
             return page(

@@ -54,7 +54,7 @@ public final class FakeStripe implements AutoCloseable {
         return URI.create("http://127.0.0.1:" + gateway.port());
     }
 
-    /** A step is create, confirm, capture, cancel, read, list, card, events, refund or refunds. */
+    /** A step is create, confirm, capture, cancel, read, list, search, card, events, refund or refunds. */
     public void failNext(String step, Fault fault) {
         faults.put(step, fault);
     }
@@ -174,6 +174,7 @@ public final class FakeStripe implements AutoCloseable {
         boolean post = request.method().equals("POST");
         return switch (request.path()) {
             case "/v1/payment_intents" -> post ? "create" : "list";
+            case "/v1/payment_intents/search" -> "search";
             case "/v1/events" -> "events";
             case "/v1/refunds" -> post ? "refund" : "refunds";
             case String path when path.startsWith("/v1/payment_methods/") -> "card";

@@ -15,6 +15,8 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A second hold that is asked for because the first has been forgotten. */
@@ -123,14 +125,64 @@ class LastGuardTest {
     }
 
     @Test
-    @ExpectedToFail(value = "Only one page of intents is read", withExceptions = KnownFailure.class)
     void aLostHoldIsFoundBehindAHundredLaterOnesOfItsCustomer() {
         adapter.post("authorize", "hold", CARD);
         IntStream.range(0, 100).forEach(n -> adapter.post("ord_later" + n, "authorize", "later" + n, CARD));
         loseRows();
         adapter.post("authorize", "second", CARD);
 
-        KnownFailure.of(() -> assertThat(stripe.account.of(ORDER)).isEqualTo(HELD));
+        assertThat(stripe.account.of(ORDER)).isEqualTo(HELD);
+    }
+
+    @Test
+    void aLongListIsReadOnceThoughItsReadingBreaksOff() {
+        adapter.post("authorize", "hold", CARD);
+        loseRows();
+        stripe.account.addOtherIntents(350);
+        stripe.beforeNextAnswer("list", () -> stripe.beforeNextAnswer("list", () -> stripe.refuse("list", 429)));
+        assertThat(adapter.post("authorize", "second", CARD).summary()).isEqualTo("429 not_executed");
+        stripe.heal();
+        long before = stripe.count("list");
+
+        assertDuplicate(adapter.post("authorize", "second", CARD));
+        assertThat(stripe.count("list")).isEqualTo(before + 3);
+        assertThat(adapter.post("ord_2", "authorize", "other", CARD).summary()).isEqualTo("authorized");
+        assertThat(stripe.count("list")).isEqualTo(before + 4);
+    }
+
+    @Test
+    void aLostHoldIsFoundBetweenTwoReadingsOfALongList() {
+        stripe.account.addOtherIntents(150);
+        adapter.post("ord_2", "authorize", "other", CARD);
+        adapter.database.query("CREATE TABLE dump AS TABLE listed", _ -> true);
+        adapter.post("authorize", "hold", CARD);
+        stripe.account.addOtherIntents(250);
+        loseRows();
+        adapter.database.query("INSERT INTO listed TABLE dump", _ -> true);
+
+        assertDuplicate(adapter.post("authorize", "second", CARD));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"void, voided, 0", "capture, captured, 1000"})
+    void aHoldThatTheDatabaseHasLostCanBeEnded(String operation, String result, long charged) {
+        adapter.post("authorize", "hold", CARD);
+        loseRows();
+
+        assertThat(adapter.post(operation, "end", "'of':'hold'," + TOTAL).summary())
+                .isEqualTo(result);
+        assertThat(stripe.account.of(ORDER)).isEqualTo(new Money(0, charged, 0));
+    }
+
+    @Test
+    @ExpectedToFail(value = "A void names no customer whose list could be read", withExceptions = KnownFailure.class)
+    void aLostHoldIsVoidedInAnAccountWithoutSearch() {
+        adapter.post("authorize", "hold", CARD);
+        loseRows();
+        stripe.refuse("search", 400);
+
+        assertThat(adapter.post("void", "void", "'of':'hold'").status()).isEqualTo(200);
+        KnownFailure.of(() -> assertThat(stripe.account.of(ORDER)).isEqualTo(NONE));
     }
 
     @Test
@@ -168,7 +220,7 @@ class LastGuardTest {
     }
 
     private void loseRows() {
-        adapter.database.query("TRUNCATE calls, keys", _ -> true);
+        adapter.database.query("TRUNCATE calls, keys, listed", _ -> true);
     }
 
     private TestAdapter newAdapter() {

@@ -475,7 +475,7 @@ class StripeAdapterTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {401, 403, 404, 429})
+    @ValueSource(ints = {401, 403, 404, 429, 503})
     void aSmallRefundThatStripeTurnedAwayIsSentAgain(int status) {
         refundInDoubt(Fault.CONFLICT);
         stripe.refuse("refund", status);
@@ -483,6 +483,40 @@ class StripeAdapterTest {
         stripe.heal();
 
         assertThat(adapter.closeKey("try1")).isEqualTo("refunded");
+        assertThat(money()).isEqualTo(PARTLY_REFUNDED);
+    }
+
+    /** A gateway gives these for a request that it has passed on, and Stripe may finish the work behind a 500. */
+    @ParameterizedTest
+    @ValueSource(ints = {500, 502, 504})
+    void aSmallRefundThatMayStillExecuteIsNotSentAgain(int status) {
+        refundInDoubt(Fault.CONFLICT);
+        stripe.refuse("refund", status);
+        adapter.closeKey("try1");
+        stripe.heal();
+
+        assertThat(adapter.closeKey("try1")).isEqualTo("409");
+        assertThat(stripe.count("refund")).isEqualTo(2);
+    }
+
+    /** A commit that warns has taken effect, and is taken for a failure. */
+    @Test
+    void aSmallRefundIsPaidThoughTheCommitOfItsClaimSeemedToFail() {
+        authorize();
+        capture();
+        var _ = adapter.database.query("""
+                CREATE FUNCTION warn() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN RAISE WARNING 'unsure'; RETURN NULL; END $$;
+                CREATE CONSTRAINT TRIGGER warn AFTER INSERT ON claims INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION warn()""", _ -> true);
+
+        assertThat(refund("try1", "r1", 300).summary()).isEqualTo("503");
+        try (var second = adapterWith(FakeStripe.KEY)) {
+            assertThat(second.closeKey("try1")).isEqualTo("409");
+        }
+        stripe.failNext("refund", Fault.LATE_REQUEST);
+        assertThat(adapter.closeKey("try1")).isEqualTo("409");
+        assertThat(adapter.closeKey("try1")).isEqualTo("409");
+
+        assertThat(stripe.count("refund")).isOne();
         assertThat(money()).isEqualTo(PARTLY_REFUNDED);
     }
 

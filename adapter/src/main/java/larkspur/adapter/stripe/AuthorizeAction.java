@@ -8,10 +8,8 @@ import com.stripe.model.PaymentIntent;
 import com.stripe.model.StripeError;
 import com.stripe.param.PaymentIntentConfirmParams;
 import com.stripe.param.PaymentIntentCreateParams;
-import com.stripe.param.PaymentIntentListParams;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -28,14 +26,8 @@ import larkspur.adapter.Verdict;
 import org.jspecify.annotations.Nullable;
 
 /** Creates an unconfirmed intent, which holds nothing, and confirms it once its id has been committed. */
-record AuthorizeAction(Intents intents, Account account, Refusals refusals) implements Action {
+record AuthorizeAction(Intents intents, Account account, Refusals refusals, LostHolds lost) implements Action {
     private static final Pattern TOKEN = Pattern.compile("(cus_\\w+)/((?:pm|card)_\\w+)");
-
-    /** A field of an intent's metadata. */
-    private static final String KEY = "larkspur_key";
-
-    /** One page of a customer's newest intents. More could outlast the call's time-out. */
-    private static final long MOST_LISTED = 100;
 
     /** Only releases before 0.4.0 authorize a total of zero. */
     private static final Duration LIFE_OF_AN_EMPTY_HOLD = Duration.ofDays(365);
@@ -64,7 +56,7 @@ record AuthorizeAction(Intents intents, Account account, Refusals refusals) impl
                             .addPaymentMethodType("card")
                             .setCaptureMethod(PaymentIntentCreateParams.CaptureMethod.MANUAL)
                             .putMetadata(Intents.ORDER, call.order())
-                            .putMetadata(KEY, call.key())
+                            .putMetadata(Intents.KEY, call.key())
                             .build());
             return new Plan(Map.of(Intents.INTENT, intent.getId()));
         } catch (InvalidRequestException e) {
@@ -74,40 +66,10 @@ record AuthorizeAction(Intents intents, Account account, Refusals refusals) impl
         }
     }
 
-    /** Stripe's lists show the latest writes, which its search does not. */
     @Override
     public List<Attempt> standingAtProvider(Call call) throws ProviderFailure {
         Matcher token = TOKEN.matcher(call.text("payment_token"));
-        List<Attempt> found = new ArrayList<>();
-        for (PaymentIntent intent : token.matches() ? intentsOf(token.group(1)) : List.<PaymentIntent>of()) {
-            String key = intent.getMetadata().get(KEY);
-            if (key != null
-                    && call.order().equals(intent.getMetadata().get(Intents.ORDER))
-                    && List.of("requires_capture", "succeeded").contains(intent.getStatus())) {
-                Plan plan = new Plan(Map.of(Intents.INTENT, intent.getId()));
-                verdictOf(intents.read(plan))
-                        .ifPresent(verdict ->
-                                found.add(new Attempt(key, call.operation(), Optional.of(plan), Optional.of(verdict))));
-            }
-        }
-        return found;
-    }
-
-    private List<PaymentIntent> intentsOf(String customer) throws ProviderFailure {
-        try {
-            return intents.service()
-                    .list(PaymentIntentListParams.builder()
-                            .setCustomer(customer)
-                            .setLimit(MOST_LISTED)
-                            .build())
-                    .getData();
-        } catch (StripeException e) {
-            // A customer that Stripe doesn't know must still be declined.
-            if (!"resource_missing".equals(e.getCode())) {
-                throw Failures.of(e);
-            }
-            return List.of();
-        }
+        return token.matches() ? lost.listed(call.order(), token.group(1)) : List.of();
     }
 
     @Override
@@ -176,7 +138,7 @@ record AuthorizeAction(Intents intents, Account account, Refusals refusals) impl
                                 .build());
     }
 
-    private static Optional<Verdict> verdictOf(PaymentIntent intent) throws ProviderFailure {
+    static Optional<Verdict> verdictOf(PaymentIntent intent) throws ProviderFailure {
         return switch (intent.getStatus()) {
             case "requires_capture", "succeeded" ->
                 Optional.of(authorized(endOfHold(intent)).with("payment_reference", intent.getId()));

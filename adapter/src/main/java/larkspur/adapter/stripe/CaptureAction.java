@@ -14,7 +14,7 @@ import larkspur.adapter.ProviderFailure;
 import larkspur.adapter.Verdict;
 
 /** Captures an intent. Stripe does that only once, so a capture in doubt is settled by sending it again. */
-record CaptureAction(Intents intents) implements Action {
+record CaptureAction(Intents intents, LostHolds lost) implements Action {
     private static final Verdict CAPTURED = Verdict.of("captured");
     private static final Verdict NO_HOLD = Verdict.of("no_hold");
 
@@ -31,6 +31,11 @@ record CaptureAction(Intents intents) implements Action {
         }
         String intent = hold.get().plan().orElseThrow().get(Intents.INTENT);
         return new Plan(Map.of(Intents.INTENT, intent, Intents.AMOUNT, Long.toString(amount.getAsLong())));
+    }
+
+    @Override
+    public List<Attempt> standingAtProvider(Call call) throws ProviderFailure {
+        return lost.searched(call.order());
     }
 
     @Override

@@ -22,8 +22,10 @@ record Intents(PaymentIntentService service) {
 
     static final String AMOUNT = "amount";
 
-    /** The field of an intent's metadata that names its order. */
+    /** The fields of an intent's metadata. */
     static final String ORDER = "larkspur_order";
+
+    static final String KEY = "larkspur_key";
 
     interface Change {
         PaymentIntent apply(String id) throws StripeException;

@@ -23,8 +23,8 @@ import java.util.function.Function;
 import larkspur.adapter.Action;
 import larkspur.adapter.Attempt;
 import larkspur.adapter.Call;
+import larkspur.adapter.Claims;
 import larkspur.adapter.Plan;
-import larkspur.adapter.Plans;
 import larkspur.adapter.ProviderFailure;
 import larkspur.adapter.Verdict;
 
@@ -37,7 +37,7 @@ import larkspur.adapter.Verdict;
  *
  * @param options gives all the settings of a request with that idempotency key
  */
-record RefundAction(RefundService refunds, Intents intents, Plans plans, Function<String, RequestOptions> options)
+record RefundAction(RefundService refunds, Intents intents, Claims claims, Function<String, RequestOptions> options)
         implements Action {
     /** The field of both the plan and the metadata. */
     static final String REFUND = "larkspur_refund";
@@ -56,8 +56,8 @@ record RefundAction(RefundService refunds, Intents intents, Plans plans, Functio
 
     private static final String BY_CLAIM = "claim";
 
-    /** With these, Stripe turns a request away before it does anything. */
-    private static final Set<Integer> TURNED_AWAY = Set.of(401, 403, 404, 409, 429);
+    /** With these, Stripe turns a request away before it does anything. After a 500, 502 or 504, the work may go on. */
+    private static final Set<Integer> TURNED_AWAY = Set.of(401, 403, 404, 409, 429, 503);
 
     private static final Verdict REFUNDED = Verdict.of("refunded");
     private static final Verdict NOT_REFUNDED = Verdict.of("not_refunded");
@@ -135,8 +135,9 @@ record RefundAction(RefundService refunds, Intents intents, Plans plans, Functio
                 .putMetadata(REFUND, plan.get(REFUND))
                 .build();
         String key = plan.get(Intents.INTENT) + "/" + plan.get(REFUND);
+        Claims.Claim claim = new Claims.Claim(key);
         RefundService checked =
-                new RefundService(new LiveStripeResponseGetter(new ConnectFirstClient(() -> takeTurn(plan, key))));
+                new RefundService(new LiveStripeResponseGetter(new ConnectFirstClient(() -> takeTurn(plan, claim))));
         try {
             return verdictOf(plan, checked.create(refund, options.apply(key)));
         } catch (StripeException e) {
@@ -144,7 +145,7 @@ record RefundAction(RefundService refunds, Intents intents, Plans plans, Functio
                 throw failedCheck;
             }
             if (TURNED_AWAY.contains(Failures.statusOf(e))) {
-                plans.release(key);
+                claims.release(claim);
             }
             // A 404 shows a key of another account, which knows nothing of this refund.
             if (Failures.statusOf(e) == 404) {
@@ -185,10 +186,10 @@ record RefundAction(RefundService refunds, Intents intents, Plans plans, Functio
     }
 
     /** The claim comes last, once Stripe has been reached, so that an outage uses none up. */
-    private void takeTurn(Plan plan, String key) throws ProviderFailure {
+    private void takeTurn(Plan plan, Claims.Claim claim) throws ProviderFailure {
         requireSafeToSend(plan, list(plan));
         String guard = plan.fields().getOrDefault(GUARD, "");
-        if (!guard.equals(BY_TOTAL) && !(guard.equals(BY_CLAIM) && plans.claim(key))) {
+        if (!guard.equals(BY_TOTAL) && !(guard.equals(BY_CLAIM) && claims.take(claim))) {
             throw undecided(plan, "its request may still execute, so no second one is sent");
         }
     }

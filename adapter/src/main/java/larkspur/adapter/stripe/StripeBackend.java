@@ -9,6 +9,9 @@ import java.util.Map;
 import java.util.function.BiConsumer;
 import larkspur.adapter.Action;
 import larkspur.adapter.Backend;
+import larkspur.adapter.Claims;
+import larkspur.adapter.Database;
+import larkspur.adapter.ListCopy;
 import larkspur.adapter.Operation;
 import larkspur.adapter.Plans;
 import larkspur.adapter.ProviderFailure;
@@ -24,7 +27,7 @@ public final class StripeBackend implements Backend {
     private final String secretKey;
     private final StripeClient stripe;
     private final Account account;
-    private final Plans plans;
+    private final Database database;
     private final FailedRefunds failedRefunds;
 
     /** Needs a JVM with -Dsun.net.http.retryPost=false. The JDK would otherwise resend a POST in silence, and a 429 could hide an earlier try. */
@@ -39,20 +42,22 @@ public final class StripeBackend implements Backend {
                 .setReadTimeout(READ_TIMEOUT_MILLIS)
                 .build();
         account = new Account(stripe.v1().paymentIntents(), plans);
-        this.plans = plans;
+        database = plans.database();
         failedRefunds = new FailedRefunds(stripe.v1().events(), stripe.v1().paymentIntents());
     }
 
     @Override
     public Map<Operation, Action> actions() {
         Intents intents = new Intents(stripe.v1().paymentIntents());
+        LostHolds lost = new LostHolds(intents, new ListCopy(database));
         return Map.of(
                 Operation.AUTHORIZE,
                         new AuthorizeAction(
-                                intents, account, new Refusals(stripe.v1().paymentMethods(), account)),
-                Operation.CAPTURE, new CaptureAction(intents),
-                Operation.VOID, new VoidAction(intents),
-                Operation.REFUND, new RefundAction(stripe.v1().refunds(), intents, plans, this::optionsWith));
+                                intents, account, new Refusals(stripe.v1().paymentMethods(), account), lost),
+                Operation.CAPTURE, new CaptureAction(intents, lost),
+                Operation.VOID, new VoidAction(intents, lost),
+                Operation.REFUND,
+                        new RefundAction(stripe.v1().refunds(), intents, new Claims(database), this::optionsWith));
     }
 
     @Override

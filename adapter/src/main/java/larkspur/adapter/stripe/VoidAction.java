@@ -11,11 +11,16 @@ import larkspur.adapter.ProviderFailure;
 import larkspur.adapter.Verdict;
 
 /** Cancels an intent. That is final, so a void in doubt is settled by sending it again. */
-record VoidAction(Intents intents) implements Action {
+record VoidAction(Intents intents, LostHolds lost) implements Action {
     @Override
     public Prepared prepare(Call call, List<Attempt> earlier) {
         Optional<Plan> hold = Intents.holdOf(call, earlier).flatMap(Attempt::plan);
         return hold.isPresent() ? hold.get() : Verdict.of("nothing");
+    }
+
+    @Override
+    public List<Attempt> standingAtProvider(Call call) throws ProviderFailure {
+        return lost.searched(call.order());
     }
 
     @Override
