@@ -45,9 +45,9 @@ public record CallRequest(
         return new CallRequest(amount, currency, paymentToken, null, keyDigest, null, 0, false, false);
     }
 
-    /** A free order's first call is its reservation, which therefore names what a lost order comes back from. */
-    public static CallRequest toReserveFree(String currency, ByteString keyDigest) {
-        return toPay(0, currency, "", keyDigest);
+    /** The digest keeps a key from shipping twice. A free order has no earlier call, and comes back from this one if it is lost. */
+    public static CallRequest toReserve(long total, String currency, ByteString keyDigest, long holdExpiresAt) {
+        return new CallRequest(total, currency, "", null, keyDigest, null, holdExpiresAt, false, false);
     }
 
     public static CallRequest onHoldUntil(long holdExpiresAt) {
@@ -99,6 +99,11 @@ public record CallRequest(
     public CallRequest withTotal(long total, String totalsCurrency) {
         return new CallRequest(
                 total, totalsCurrency, paymentToken, of, keyDigest, reason, holdExpiresAt, renews, mayBeBooked);
+    }
+
+    public CallRequest withoutKeyDigest() {
+        return new CallRequest(
+                amount, currency, paymentToken, of, ByteString.EMPTY, reason, holdExpiresAt, renews, mayBeBooked);
     }
 
     public CallRequest withHoldUntil(long expiresAt) {

@@ -5,6 +5,7 @@ import java.util.Locale;
 import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import larkspur.events.v1.Reason;
 import larkspur.events.v1.Step;
 import larkspur.spi.CallKey;
 
@@ -23,6 +24,8 @@ public enum Decision {
     /** The order's address and metadata have been erased. From cluster version 5. */
     ERASED;
 
+    private static final String DUPLICATE = "-duplicate";
+
     private final String word = name().toLowerCase(Locale.ROOT);
 
     /** The decision that a reason names, if any. */
@@ -37,17 +40,23 @@ public enum Decision {
     }
 
     /** The first key of a note. The number tells one order's notes apart, and the steps are those that a dismissal is about. */
-    public CallKey noteKey(long timeline, long number, List<Step> steps) {
+    public CallKey noteKey(long timeline, long number, List<Step> steps, Reason reason) {
         return CallKey.firstOf(
                 timeline,
                 word
                         + number
+                        + (reason == Reason.DUPLICATE ? DUPLICATE : "")
                         + steps.stream().map(step -> "-" + Steps.service(step)).collect(Collectors.joining()));
     }
 
     /** Whether the text of a note's key names the step. */
     public static boolean names(String noteKey, Step step) {
         return noteKey.contains("-" + Steps.service(step) + "-");
+    }
+
+    /** Why an order was cancelled, by the text of its note's key. */
+    public static Reason reasonIn(String noteKey) {
+        return noteKey.contains(DUPLICATE) ? Reason.DUPLICATE : Reason.NO_REASON;
     }
 
     /** As it is sent and stored. */

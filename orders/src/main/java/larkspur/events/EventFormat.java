@@ -94,10 +94,12 @@ final class EventFormat {
                     long total,
                     String currency,
                     boolean free,
-                    List<Step> steps) ->
+                    List<Step> steps,
+                    Reason reason) ->
                 out.getNoteWantedBuilder()
                         .setFree(free)
                         .addAllSteps(steps)
+                        .setReason(reason)
                         .setDecision(decision.word())
                         .setNumber(number)
                         .setKeyDigest(keyDigest)
@@ -105,8 +107,16 @@ final class EventFormat {
                         .setTotal(total)
                         .setCurrency(currency);
             case Replayed replayed -> encode(replayed, subject, out);
-            case PaymentAuthorized(long expiresAt, String reference) ->
+            case PaymentAuthorized(
+                    long expiresAt,
+                    String reference,
+                    long total,
+                    String currency,
+                    ByteString keyDigest) ->
                 out.getPaymentAuthorizedBuilder()
+                        .setTotal(total)
+                        .setCurrency(currency)
+                        .setKeyDigest(keyDigest)
                         .setBasket(basket)
                         .setHoldExpiresAt(expiresAt)
                         .setReference(reference);
@@ -224,14 +234,18 @@ final class EventFormat {
                         in.getNoteWanted().getTotal(),
                         in.getNoteWanted().getCurrency(),
                         in.getNoteWanted().getFree(),
-                        in.getNoteWanted().getStepsList());
+                        in.getNoteWanted().getStepsList(),
+                        in.getNoteWanted().getReason());
             case PAYMENT_REPLAYED -> replayed(Step.PAYMENT, in.getPaymentReplayed(), subject);
             case STOCK_REPLAYED -> replayed(Step.STOCK, in.getStockReplayed(), subject);
             case SHIPPING_REPLAYED -> replayed(Step.SHIPPING, in.getShippingReplayed(), subject);
             case PAYMENT_AUTHORIZED ->
                 new PaymentAuthorized(
                         in.getPaymentAuthorized().getHoldExpiresAt(),
-                        in.getPaymentAuthorized().getReference());
+                        in.getPaymentAuthorized().getReference(),
+                        in.getPaymentAuthorized().getTotal(),
+                        in.getPaymentAuthorized().getCurrency(),
+                        in.getPaymentAuthorized().getKeyDigest());
             case PAYMENT_WAIVED ->
                 new PaymentWaived(
                         in.getPaymentWaived().getCurrency(),

@@ -40,6 +40,7 @@ public sealed interface OrderEvent extends Message.Payload {
      *
      * @param number tells the order's notes apart
      * @param free the order makes no call to payment, so the warehouse alone takes its notes
+     * @param reason of a cancellation that nobody asked for
      */
     record NoteWanted(
             Decision decision,
@@ -49,7 +50,8 @@ public sealed interface OrderEvent extends Message.Payload {
             long total,
             String currency,
             boolean free,
-            List<Step> steps)
+            List<Step> steps,
+            Reason reason)
             implements OrderEvent {}
 
     /**
@@ -111,7 +113,8 @@ public sealed interface OrderEvent extends Message.Payload {
     record ShipmentNoteWanted(String note, long total, String currency, boolean charged) implements OrderEvent {}
 
     // From payment. A reference is the provider's name for the payment, or "" if it gave none.
-    record PaymentAuthorized(long holdExpiresAt, String reference) implements OrderEvent {}
+    record PaymentAuthorized(long holdExpiresAt, String reference, long total, String currency, ByteString keyDigest)
+            implements OrderEvent {}
 
     /** The order is free, and goes on without a hold. */
     record PaymentWaived(String currency, ByteString keyDigest) implements OrderEvent {}

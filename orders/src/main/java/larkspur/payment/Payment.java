@@ -78,7 +78,7 @@ public final class Payment implements StepRules {
                 new Succeeded(
                         request.renews()
                                 ? new HoldRenewed(verdict.getExpiresAt(), verdict.getReceipt())
-                                : new PaymentAuthorized(verdict.getExpiresAt(), verdict.getReceipt()));
+                                : authorized(verdict, request));
             case DECLINED -> new Rejected(new PaymentDeclined(verdict.getReceipt(), verdict.getCode()));
             case CAPTURED -> new Succeeded(new PaymentCaptured());
             case VOIDED, NOTHING -> new Undone();
@@ -86,6 +86,17 @@ public final class Payment implements StepRules {
             case ALREADY_CAPTURED -> new Refused();
             default -> throw StepRules.foreign(result);
         };
+    }
+
+    /** A lost order can come back from any call that names its key, so the total goes with the digest. */
+    private static PaymentAuthorized authorized(Verdict verdict, CallRequest request) {
+        boolean named = !request.keyDigest().isEmpty();
+        return new PaymentAuthorized(
+                verdict.getExpiresAt(),
+                verdict.getReceipt(),
+                named ? request.amount() : 0,
+                named ? request.currency() : "",
+                request.keyDigest());
     }
 
     @Override

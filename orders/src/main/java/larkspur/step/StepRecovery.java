@@ -12,6 +12,7 @@ import larkspur.events.OrderRef;
 import larkspur.events.OrderWork;
 import larkspur.events.v1.RecoveryOutcome;
 import larkspur.events.v1.StepPlan;
+import larkspur.platform.Releases;
 import larkspur.spi.Call;
 import larkspur.spi.CallKey;
 import larkspur.spi.Half;
@@ -120,7 +121,7 @@ final class StepRecovery implements Recoverable {
         StepPlan plan = outcome.getPlans(rules.step().getNumber());
         Operation forward = rules.effect().operation;
 
-        CallRequest request = forwardRequest(outcome, token);
+        CallRequest request = forwardRequest(step.tx, outcome, token);
         CallKey made = keyOf(step, plan);
         // A hold that a replay has given up is never captured, since it may be on a card that the operator has
         // replaced.
@@ -173,12 +174,17 @@ final class StepRecovery implements Recoverable {
                                 .withDoubt(true));
     }
 
-    private CallRequest forwardRequest(RecoveryOutcome outcome, String token) {
+    private CallRequest forwardRequest(Transaction tx, RecoveryOutcome outcome, String token) {
         if (isPayment()) {
             return CallRequest.toPay(outcome.getTotal(), outcome.getCurrency(), token, outcome.getKeyDigest());
         }
-        return outcome.getFree() && rules.effect().operation == Operation.RESERVE
-                ? CallRequest.toReserveFree(outcome.getCurrency(), outcome.getKeyDigest())
+        boolean namesKey = outcome.getFree() || tx.clusterVersion() >= Releases.VERSION_5;
+        return namesKey && rules.effect().operation == Operation.RESERVE
+                ? CallRequest.toReserve(
+                        outcome.getTotal(),
+                        outcome.getCurrency(),
+                        outcome.getKeyDigest(),
+                        outcome.getFree() ? 0 : outcome.getHoldExpiresAt())
                 : CallRequest.onHoldUntil(outcome.getHoldExpiresAt());
     }
 

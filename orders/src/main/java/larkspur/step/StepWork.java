@@ -173,7 +173,7 @@ public final class StepWork {
                 step.rules.effect().undo,
                 CallRequest.toNote(wanted.decision(), wanted.keyDigest(), mayBeBooked)
                         .withTotal(wanted.total(), wanted.currency()),
-                wanted.decision().noteKey(step.tx.timeline(), wanted.number(), wanted.steps())));
+                wanted.decision().noteKey(step.tx.timeline(), wanted.number(), wanted.steps(), wanted.reason())));
     }
 
     void start(CallRequest request) {
@@ -194,7 +194,10 @@ public final class StepWork {
     void decide(Call call, Verdict verdict) {
         step.count(call);
         Operation operation = Operation.of(call);
-        CallRequest request = CallRequest.in(call);
+        // Before cluster version 5, a verdict's event names no key.
+        CallRequest request = step.tx.clusterVersion() < Releases.VERSION_5
+                ? CallRequest.in(call).withoutKeyDigest()
+                : CallRequest.in(call);
         switch (step.rules.outcome(operation.resultIn(verdict), verdict, request, step::providerMillis)) {
             case StepRules.Succeeded(OrderEvent event) -> {
                 if (step.existing().phase() instanceof Calling) {

@@ -47,8 +47,11 @@ public final class Stock implements StepRules {
     @Override
     public void subscribe(Subscriptions events) {
         events.on(CheckWanted.class, StepWork::check);
-        events.startOn(PaymentAuthorized.class, authorized -> CallRequest.onHoldUntil(authorized.holdExpiresAt()));
-        events.startOn(PaymentWaived.class, waived -> CallRequest.toReserveFree(waived.currency(), waived.keyDigest()));
+        events.startOn(
+                PaymentAuthorized.class,
+                held -> CallRequest.toReserve(held.total(), held.currency(), held.keyDigest(), held.holdExpiresAt()));
+        events.startOn(
+                PaymentWaived.class, waived -> CallRequest.toReserve(0, waived.currency(), waived.keyDigest(), 0));
         events.on(OrderConfirmed.class, (step, _) -> step.forget());
         events.on(OrderCancelled.class, (step, cancelled) -> {
             if (cancelled.moving()) {

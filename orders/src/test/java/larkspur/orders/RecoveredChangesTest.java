@@ -15,6 +15,7 @@ import larkspur.intake.orders.HistoryEntries;
 import larkspur.intake.v1.AddShipment;
 import larkspur.intake.v1.Charge;
 import larkspur.intake.v1.HistoryEntry.Outcome;
+import larkspur.intake.v1.Hold;
 import larkspur.intake.v1.Job;
 import larkspur.intake.v1.Order;
 import larkspur.intake.v1.OrderName;
@@ -117,6 +118,40 @@ class RecoveredChangesTest {
         bench.payment.answer("authorized");
         bench.payment.answer("captured");
         assertThat(bench.read(order).getCharge()).isEqualTo(Charge.CHARGED);
+    }
+
+    /** The copy is from before the capture failed, so it has only the old card's token. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void theOldCardIsNotChargedUnaskedAfterALostReplay(boolean newCardWasHeld) {
+        confirm();
+        ledger.add(lost("void", "-confirmed-try1", "voided"));
+        if (newCardWasHeld) {
+            ledger.add(lost("authorize", "-try2", "authorized").toBuilder()
+                    .setExpiresAt(bench.wallMillis - 1)
+                    .build());
+        }
+
+        recover();
+        bench.payment.answer("no_hold");
+
+        assertThat(bench.payment.calls).isEmpty();
+        assertThat(bench.read(order).getCharge()).isEqualTo(Charge.FAILED);
+    }
+
+    @Test
+    void aCancelledOrdersHoldIsVoidedThoughItsAdapterHasLostIt() {
+        bench.payment.answer(Verdict.newBuilder().setResult("authorized"));
+        bench.stock.abandon(false);
+        bench.decide(Request.newBuilder().setCancel(name));
+
+        recover();
+
+        assertThat(bench.read(order).getHold()).isEqualTo(Hold.UNKNOWN);
+        recover();
+        assertThat(bench.payment.calls).map(Sent::operation).containsExactly("void");
+        bench.payment.answer("voided");
+        assertThat(bench.read(order).getHold()).isEqualTo(Hold.NONE);
     }
 
     @Test
@@ -273,6 +308,14 @@ class RecoveredChangesTest {
         bench.payment.answer("voided");
         assertThat(CallRequest.in(bench.payment.calls.getFirst().call()).paymentToken())
                 .isEqualTo("tok_new");
+    }
+
+    private Verdict lost(String operation, String ending, String result) {
+        return Verdict.newBuilder()
+                .setOperation(operation)
+                .setKey(order.getId() + "-" + operation + ending)
+                .setResult(result)
+                .build();
     }
 
     private void reserve() {

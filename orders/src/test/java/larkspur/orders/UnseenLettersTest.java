@@ -2,6 +2,7 @@ package larkspur.orders;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.stream.Stream;
 import larkspur.events.OrderEvent.FollowUpParked;
 import larkspur.events.OrderRef;
 import larkspur.events.v1.Reason;
@@ -16,6 +17,7 @@ import larkspur.intake.v1.Request;
 import larkspur.intake.v1.StartJob;
 import larkspur.intake.v1.Verb;
 import larkspur.spi.Message;
+import larkspur.spi.v1.Verdict;
 import org.junit.jupiter.api.Test;
 
 /** An operator's command meets a dead letter that it, or an earlier command, was not about. */
@@ -71,6 +73,23 @@ class UnseenLettersTest {
 
         assertThat(runJob(Verb.REPLAY, "payment").getDone()).isOne();
         assertThat(bench.payment.calls).map(RulesBench.Sent::operation).containsExactly("capture");
+    }
+
+    @Test
+    void anOperatorsReplayOfAnotherLetterDoesNotUseUpTheOneThatNeedsNoOperator() {
+        Order order = bench.place("key");
+        bench.payment.answer(Verdict.newBuilder().setResult("authorized").setExpiresAt(bench.wallMillis + 60_000));
+        bench.stock.answer("reserved");
+        bench.shipping.answer("booked");
+        announceParked(bench.shipping, order, Step.SHIPPING, Reason.PROCESSING_ERROR);
+        bench.decide(Request.newBuilder().setReplay(RulesBench.nameOf(order)));
+        bench.wallMillis += 60_000;
+
+        bench.payment.answer("no_hold");
+        assertThat(bench.read(order).getCharge()).isEqualTo(Charge.CHARGING);
+
+        Stream.of("no_hold", "nothing", "authorized", "no_hold").forEach(bench.payment::answer);
+        assertThat(bench.read(order).getCharge()).isEqualTo(Charge.FAILED);
     }
 
     private Order refuseCapture() {

@@ -9,6 +9,7 @@ import larkspur.events.Decision;
 import larkspur.events.OrderEvent.NoteWanted;
 import larkspur.events.OrderRef;
 import larkspur.events.OrderWork;
+import larkspur.events.v1.Reason;
 import larkspur.intake.archive.ErasureQueue;
 import larkspur.intake.tables.Tables;
 import larkspur.intake.v1.UnnotedErasure;
@@ -48,7 +49,8 @@ public final class ErasureNotes {
                         row.getTotal(),
                         row.getCurrency(),
                         row.getFree(),
-                        List.of()));
+                        List.of(),
+                        Reason.NO_REASON));
     }
 
     static void noted(Transaction tx, OrderRef order) {

@@ -106,6 +106,7 @@ enum OrderLayout implements Layout<OrderState> {
         order.keyDigest = row.hasOpen() ? ClientKeys.digestOf(open.getKey()) : row.getKeyDigest();
         order.holdExpiresAt = row.hasOpen() ? open.getHoldExpiresAt() : row.getOwedHoldExpiresAt();
         order.holdUntimed = row.getHoldUntimed();
+        order.holdReplaced = row.getHoldReplaced();
         order.laterFields = laterFieldsIn(row);
         LostOrders.carryIfMissing(subject, order, row.getBasket());
         if (hasRareParts(row)) {
@@ -159,6 +160,7 @@ enum OrderLayout implements Layout<OrderState> {
                 .setReplays(order.replays.count())
                 .setResumedIn(order.replays.resumedIn())
                 .setDismissed(order.trouble.dismissed())
+                .setHoldReplaced(order.holdReplaced)
                 .setHoldUntimed(order.holdUntimed);
         order.trouble.letters().forEach(row::addLetters);
         order.refunds.forEach(row::addRefunds);

@@ -62,6 +62,9 @@ final class OrderState implements Cloneable, Prefetchable {
     /** Readers have been told that its hold is unknown, since no provider had told the time. */
     boolean holdUntimed;
 
+    /** It is being charged, and a replay has given up the hold on which it was confirmed. */
+    boolean holdReplaced;
+
     /** While it is open, the time at which its {@link #retries} and {@link #outage} were true. */
     long countedAt;
 
@@ -155,6 +158,7 @@ final class OrderState implements Cloneable, Prefetchable {
         retries = Retries.NONE;
         replays = replays.withoutRenewal().withMayRenew(false);
         trouble = trouble.withParkedClean(false);
+        holdReplaced &= charge == Charge.CHARGING;
         if (!hasHoldThatMayLapse()) {
             holdExpiresAt = 0;
         }

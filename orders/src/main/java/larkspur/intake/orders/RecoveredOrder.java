@@ -154,6 +154,9 @@ final class RecoveredOrder {
             } else {
                 dropLettersAndWish(state);
                 state.charge = Charge.CHARGING;
+                if (ledger.wasHoldReplaced()) {
+                    Replays.markHoldReplaced(order, state);
+                }
                 showHold(state);
                 plans.onLatest(Effect.HOLD, Action.CAPTURE);
             }
@@ -201,10 +204,10 @@ final class RecoveredOrder {
     }
 
     private void cancel() {
-        end(
-                Status.CANCELLED,
-                stepReached(ledger.made(Effect.HOLD).isPresent()),
-                state -> History.add(state, state.step, Outcome.CANCELLED, order.age()));
+        end(Status.CANCELLED, stepReached(ledger.made(Effect.HOLD).isPresent()), state -> {
+            History.add(state, state.step, Outcome.CANCELLED, order.age());
+            state.reason = ledger.reasonOfCancellation();
+        });
         undo();
     }
 
@@ -280,6 +283,12 @@ final class RecoveredOrder {
                 ? List.of()
                 : wish.steps().stream().filter(not(lost::contains)).toList();
         Stream.of(shown, lost, wished).forEach(plans::dismiss);
+        // An adapter that was restored denies a hold that stands, and finds it only when it is asked for the void.
+        boolean holdIsDenied =
+                ledger.holdsMade() == 0 && stored.hold != Hold.NONE && History.has(stored, Outcome.AUTHORIZED);
+        if (holdIsDenied) {
+            plans.assumeMade(Effect.HOLD);
+        }
         plans.undoAtWarehouse();
         plans.undoAfterBooking(Effect.HOLD);
         order.change(state -> {
@@ -287,7 +296,7 @@ final class RecoveredOrder {
             state.trouble = wished.isEmpty()
                     ? state.trouble.withoutWish()
                     : state.trouble.withWish(new Wish(Decision.DISMISSED, wished));
-            if (ledger.isHoldReleased()) {
+            if (ledger.isHoldReleased() && !holdIsDenied) {
                 release(state);
             } else if (!state.trouble.dismissed()) {
                 showHold(state);

@@ -22,6 +22,7 @@ import larkspur.intake.v1.HistoryEntry.Outcome;
 import larkspur.intake.v1.Hold;
 import larkspur.intake.v1.OrderRow.Letter;
 import larkspur.intake.v1.Status;
+import larkspur.platform.Releases;
 import larkspur.spi.Bytes;
 import larkspur.spi.v1.Envelope;
 
@@ -99,7 +100,8 @@ final class Replays {
 
     /**
      * Whether a capture that found no hold is replayed without an operator. That happens once, and only if the hold's time was up. One that
-     * went earlier was taken away by somebody, who may not want the card charged.
+     * went earlier was taken away by somebody, who may not want the card charged. After any other replay of the capture, an operator may
+     * have given a new card, whose token a restore has lost since.
      */
     static boolean mayPayUnasked(StoredOrder order) {
         OrderState state = order.state();
@@ -109,7 +111,13 @@ final class Replays {
         return expired
                 && state.charge == Charge.CHARGING
                 && state.trouble.letters().isEmpty()
-                && !History.has(state, Step.DONE, Outcome.REPLAYED);
+                && order.tx().clusterVersion() >= Releases.VERSION_5
+                && !state.holdReplaced
+                && !History.has(state, Outcome.CAPTURE_FAILED);
+    }
+
+    static void markHoldReplaced(StoredOrder order, OrderState state) {
+        state.holdReplaced = order.tx().clusterVersion() >= Releases.VERSION_5;
     }
 
     /** The charge never reads failed meanwhile, or the shop might collect the money by other means too. */
@@ -118,6 +126,7 @@ final class Replays {
             History.add(state, state.step, Outcome.REPLAYED, order.age());
             state.replays = state.replays.next();
             state.hold = Hold.UNKNOWN;
+            markHoldReplaced(order, state);
         });
         announce(order, Step.PAYMENT, Scope.FOLLOW_UPS, false);
     }
@@ -142,6 +151,9 @@ final class Replays {
 
     static void renewed(StoredOrder order, HoldRenewed hold) {
         if (order.state().isFinal()) {
+            if (order.state().charge == Charge.CHARGING) {
+                order.changeUnseen(state -> markHoldReplaced(order, state));
+            }
             if (!hold.reference().equals(order.state().paymentReference)) {
                 order.change(state -> state.paymentReference = hold.reference());
             }

@@ -76,7 +76,8 @@ public final class Wishes {
                 state.total,
                 PackedBasket.currency(order.subject().body()),
                 state.free,
-                wishOf(order).steps()));
+                wishOf(order).steps(),
+                wishOf(order).reason()));
     }
 
     /** The other provider's answer comes to an order that has no wish any more. */

@@ -14,6 +14,7 @@ import larkspur.events.Holds;
 import larkspur.events.Operation;
 import larkspur.events.Operation.Result;
 import larkspur.events.RefundKeys;
+import larkspur.events.v1.Reason;
 import larkspur.events.v1.Refund;
 import larkspur.events.v1.Step;
 import larkspur.spi.CallKey;
@@ -116,9 +117,8 @@ public record Ledger(String order, List<Verdict> calls, Set<String> inDoubt) {
 
     /** Only a confirmed order's hold is captured, so even a capture that got no answer shows that it was confirmed. So does the void after a failed one. */
     public boolean wasCaptureAsked() {
-        return calls.stream()
-                .anyMatch(call -> call.getOperation().equals(Operation.CAPTURE.word())
-                        || Holds.isOfConfirmedOrder(call.getKey()));
+        return wasHoldReplaced()
+                || calls.stream().anyMatch(call -> call.getOperation().equals(Operation.CAPTURE.word()));
     }
 
     public boolean isCaptured() {
@@ -139,6 +139,17 @@ public record Ledger(String order, List<Verdict> calls, Set<String> inDoubt) {
 
     public boolean hasNote(Decision decision) {
         return calls.stream().anyMatch(call -> call.getReason().equals(decision.word()) || bearsMark(call, decision));
+    }
+
+    public Reason reasonOfCancellation() {
+        return latest(call -> call.getReason().equals(Decision.CANCELLED.word()))
+                .map(note -> Decision.reasonIn(note.getKey()))
+                .orElse(Reason.NO_REASON);
+    }
+
+    /** Whether a replay has begun to replace the hold on which the order was confirmed. */
+    public boolean wasHoldReplaced() {
+        return calls.stream().anyMatch(call -> Holds.isOfConfirmedOrder(call.getKey()));
     }
 
     /** The steps whose refused calls a note has given up. */

@@ -22,6 +22,7 @@ public final class StepPlans {
     private final Ledger ledger;
     private final Map<Effect, StepPlan> plans = new EnumMap<>(Effect.class);
     private final Set<Effect> dismissed = EnumSet.noneOf(Effect.class);
+    private final Set<Effect> assumed = EnumSet.noneOf(Effect.class);
 
     public StepPlans(Ledger ledger) {
         this.ledger = ledger;
@@ -51,8 +52,13 @@ public final class StepPlans {
         steps.forEach(step -> dismissed.add(List.of(Effect.values()).get(step.getNumber())));
     }
 
+    /** The provider has no record of it, so the step undoes it by the key that it remembers. */
+    public void assumeMade(Effect effect) {
+        assumed.add(effect);
+    }
+
     private void undo(Effect effect) {
-        toUndo(effect).ifPresent(made -> put(effect, Action.UNDO, made.getKey()));
+        toUndo(effect).ifPresent(key -> put(effect, Action.UNDO, key));
     }
 
     /** Goods are released only once no booking exists, so while one stands stock waits for shipping's word. */
@@ -62,8 +68,8 @@ public final class StepPlans {
     }
 
     public void undoAfterBooking(Effect effect) {
-        if (toUndo(Effect.BOOKING).isPresent() && toUndo(effect).isPresent()) {
-            keep(effect);
+        if (toUndo(Effect.BOOKING).isPresent()) {
+            toUndo(effect).ifPresent(key -> put(effect, Action.KEEP, key));
         } else {
             undo(effect);
         }
@@ -87,8 +93,11 @@ public final class StepPlans {
         plan.setOpenKey(open.getKey());
     }
 
-    private Optional<Verdict> toUndo(Effect effect) {
-        return ledger.standing(effect).filter(_ -> !dismissed.contains(effect));
+    private Optional<String> toUndo(Effect effect) {
+        return ledger.standing(effect)
+                .map(Verdict::getKey)
+                .or(() -> assumed.contains(effect) ? Optional.of("") : Optional.empty())
+                .filter(_ -> !dismissed.contains(effect));
     }
 
     private void put(Effect effect, Action action, String key) {

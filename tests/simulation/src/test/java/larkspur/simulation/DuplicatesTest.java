@@ -39,7 +39,6 @@ class DuplicatesTest {
     }
 
     @Test
-    @ExpectedToFail(value = "A reservation has no digest of the key", withExceptions = KnownFailure.class)
     void aDroppedKeyShipsOnceThoughItsFirstOrderWasNeverPaidFor() {
         Shop shop = open(PLAN, Plant.NONE);
         shop.world.fleet.setKeyWindow(Duration.ofMinutes(1));
@@ -63,12 +62,10 @@ class DuplicatesTest {
         shop.decide(ArchiveTest.again(placed));
         shop.awaitRest();
 
-        KnownFailure.of(
-                () -> assertThat(shop.executed()).filteredOn("book"::equals).hasSize(2));
+        assertThat(shop.executed()).filteredOn("book"::equals).hasSize(2);
     }
 
     @Test
-    @ExpectedToFail(value = "Its note is that of any cancellation", withExceptions = KnownFailure.class)
     void aDuplicateKeepsItsReasonThroughARestore() {
         Shop shop = open(PLAN, Plant.NONE);
         shop.world.fleet.setKeyWindow(Duration.ofMinutes(1));
@@ -86,7 +83,7 @@ class DuplicatesTest {
 
         SeenOrder restored = shop.read(second);
         assertThat(restored.getStatus()).isEqualTo("cancelled");
-        KnownFailure.of(() -> assertThat(restored.getReason()).isEqualTo("duplicate"));
+        assertThat(restored.getReason()).isEqualTo("duplicate");
     }
 
     @Test
