@@ -45,7 +45,7 @@ the calls of its order that have a lower `version`.
 
 ### The nodes
 
-Send the digest with every `reserve`, where today only a free order's has it. Otherwise a key ships twice if its first order was confirmed and its charge then given up (`WANT_ONE_SHIPMENT`). Send `amount` and `currency` beside it, since
+Send the digest with every `reserve`, where today only a free order's has it. Otherwise a key ships twice if its first order was confirmed and its charge then given up (`NO_KEY_AT_WAREHOUSE`). Send `amount` and `currency` beside it, since
 `ListedOrders` takes an order's total from the first call that has a digest. Check first what takes those fields as the mark of a free order. The digest has to reach stock in an event, so this waits for cluster version 5, as does the new reason below.
 
 A step that reads `duplicate_of` tells intake, and the first row that applies decides.
@@ -70,7 +70,7 @@ A storefront that uses a key again on purpose after eight days will be rejected,
 [`rollback.pml`](../tests/models/rollback.pml) has one shard, one client key, payment and the warehouse. A *fault* is a resumed snapshot or a restore, and keys can be dropped at any time. A *mishap* is a time-out, a decline, a lapse, a spent budget or a cancellation.
 It asserts that:
 
-- A key is charged once, and has one standing hold. An order has one reservation, and with `KEY_AT_WAREHOUSE` so has a key.
+- A key is charged once, and has one standing hold. An order has one reservation, and so has a key.
 - A call is refused only while another stands, and never before something has been forgotten.
 - A shard closes only if it lacks part of its history, and never twice over one call.
 - An order is rejected only for one that was confirmed, or that the shard was allowed to forget.
@@ -89,9 +89,9 @@ Bookings, the dismissal of an undo, splits and two clusters at one adapter are n
 
 | The design | What was built, and why |
 |---|---|
-| The second order is rejected | It is cancelled, with the reason `duplicate`. A rejection that no provider has a verdict for would turn into a cancellation in a restore, and races with the call's next try. A cancellation has its note and its way of stopping the steps already. The order does not name the other, and a restore can lose the reason |
+| The second order is rejected | It is cancelled, with the reason `duplicate`. A rejection that no provider has a verdict for would turn into a cancellation in a restore, and races with the call's next try. A cancellation has its note and its way of stopping the steps already. The order does not name the other. Its note's key [spells the reason](bugs/bug-dropped-key-ships-twice.md) |
 | A call is matched by its own digest | Orders are matched by the digests of their calls of that operation. A renewed hold carries no digest, so the design would have missed every key that was charged on one. The first model gave a renewal its digest, and did not show this (`OWN_DIGEST`) |
-| Every `reserve` has the digest | Not built. A second order is stopped at its hold, unless the first one's was voided for good. The key then ships twice, and is paid for once (`WANT_ONE_SHIPMENT`) |
+| Every `reserve` has the digest | [Built later](bugs/bug-dropped-key-ships-twice.md), as designed |
 | The index is made `CONCURRENTLY` | It is made in the first start's transaction. A concurrent build can't run under that start's lock, and leaves an invalid index if its process dies. The changelog has the statement for a large table |
 | Recovery lists what it lacks | It lists every call of the present fence. A resumed group has written past the lost calls' positions, so a list from its last write misses them (`LIST_FROM_LAST_WRITE`). Such a recovery decides every order since the last cold start again, and is as slow as that |
 | A shard closes if the other order's stamp is above the dropped one | It also stays open if the key still belongs to that order, which is then merely archived. The model has this rule, and with two orders and two faults also holds without it |

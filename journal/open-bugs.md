@@ -9,8 +9,6 @@ So the build fails if the test passes, or fails in another way. Whoever fixes a 
 |---|---|
 | K1, in part: [resumed nodes lack their later orders](bugs/bug-forgotten-charge-is-repeated.md) | `DuplicatesTest.aResumedShardDeniesNoOrderThoughNoKeyIsRepeated`. `WANT_FRESH_VERDICTS` in `rollback.pml` shows the booking |
 | K2, in part: [a restored adapter that does not ask its provider](bugs/bug-restored-adapter-charges-twice.md) | `BeyondARestoreTest.noCallIsRepeatedAtAnAdapterThatWasRestoredWithItsFences`. A planted bug stands for the lost rows |
-| K2, in part: [Stripe's adapter reads 100 intents](bugs/bug-restored-adapter-charges-twice.md) | `LastGuardTest.aLostHoldIsFoundBehindAHundredLaterOnesOfItsCustomer` |
-| K7, in part: [a dropped key ships twice](last-guard.md#what-was-built-differently) | `DuplicatesTest.aDroppedKeyShipsOnceThoughItsFirstOrderWasNeverPaidFor` |
 | K3: a cluster of two nodes | `TwinsTest.twoVotersLoseNothingIfAReplacedProcessAnswersAPeerThatLostItsDisk` |
 | K4: an upgrade on an old log | `UpgradedLogTest.anOldLogThatIsLaterThanEveryCheckpointIsRefused`, `anOldLogBesideStoresThatAreAsOldIsRefused` |
 | K5, in part: [old folders that no witness can expose](bugs/bug-folders-under-mount-points.md) | `SilentWitnessTest.anOrderThatNoWitnessKnowsIsNotDenied`, `anOrderOfTheCopyDoesNotGoBackWhileTheProvidersAreDown`, `noListLeavesOutAnOrderThatOnlyPaymentKnowsWhilePaymentIsDown` |
@@ -24,7 +22,6 @@ So the build fails if the test passes, or fails in another way. Whoever fixes a 
 | K70, in part: [a restore, and a try without a token](refusals-that-stand.md#what-is-left) | `LateRequestTest.aTryWithoutATokenMakesNoOrderAfterARefusalAndARestore` |
 | K15, in part: [a booking after its hold](bugs/bug-13-holds-and-clocks.md#a-delay-behind-the-adapter-k15) | `HoldExpiryTest.aSlowBookingDoesNotExecuteLateAtAWarehouseThatIgnoresItsDeadlineAndRefusesLookUps` |
 | K17, in part: [the card is declined after its hold has ended](bugs/bug-06-shipped-unpaid.md#without-an-operator-k17) | `CostOfAnOutageTest.goodsThatHaveShippedArePaidForThoughTheCardIsNowDeclined` |
-| K17, in part: the replay of a parked capture finds its hold expired, and a second replay is needed | None yet. Seed 9275340 shows it at 333bd8f4. By the code, `Replays.mayPayUnasked` takes the operator's replay for its own |
 | K118, in part: [intake is rolled back alone, or a step from before a move](bugs/bug-one-service-rolled-back.md) | `OldStepTest.anOrderThatAnOldIntakeAcceptsWhileTheStepsAreDownOutlastsTheRemedy`, `aDirectoryThatHasMovedOntoTheStepsNodesSinceTheCopyWorksAgain` |
 | [Changes of regions that left no mark](former-regions.md#what-is-left) | None yet. They need a cluster that 0.4.0 has run, or a simulated provider that can be replaced |
 | K3 after an upgrade with a node lost | None in the build, since it needs 0.4.0's processes. `upgrade_keeps_two_voters.py` in [the finds](../experiments/finds/README.md) shows it |
@@ -35,7 +32,6 @@ So the build fails if the test passes, or fails in another way. Whoever fixes a 
 |---|---|
 | K19, in part: [a returned refund just after a restore](bugs/bug-returned-refund-reads-refunded.md) | `ReturnedRefundTest.itReadsFailedRightAfterARestore` |
 | K7, in part: [a dropped key gets a second order](bugs/bug-forgotten-charge-is-repeated.md) | `ClientKeysTest.aKeyLastsForAsLongAsItsOrderCanBeRead` |
-| [A restore loses the reason `duplicate`](last-guard.md#what-was-built-differently) | `DuplicatesTest.aDuplicateKeepsItsReasonThroughARestore` |
 | K23, in part: [a hash that looks dated](bugs/bug-hash-looks-dated.md) | `ClientKeysTest.aShardWithOrdersOfAnEarlierVersionTakesAHashThatLooksLikeAnOldDatedKey` |
 | K20: [a status goes back in a restore](what-no-provider-witnesses.md) | `UnwitnessedTest.aStuckOrderIsNotPendingAgainAfterARestore`, `anOrdersReplaysDoNotFallInARestore` |
 | [Two histories' orders are listed by their clocks](what-no-provider-witnesses.md#what-is-left) | `UnwitnessedTest.ordersOfTwoHistoriesAreListedNewestFirstThoughAClockWasAhead` |
@@ -45,7 +41,7 @@ So the build fails if the test passes, or fails in another way. Whoever fixes a 
 | [A forgotten loan is used during a recovery](bugs/bug-restore-makes-backlog-allowance.md) | None. It was read in the code, and never seen |
 | [A frozen node's own all-clear](bugs/bug-console-all-clear-again.md) | None. A test of those seconds would be timed |
 | Founders whose options differ, and an edit of `feed-properties` | None yet, for want of time |
-| A void of a hold whose row the adapter has lost | None yet. It was read in the code |
+| K2, in part: [a lost hold that Stripe's search does not show](bugs/bug-restored-adapter-charges-twice.md#long-lists-and-voids) | `LastGuardTest.aLostHoldIsVoidedInAnAccountWithoutSearch` |
 | `verify` blames a returned refund | None yet. It was read in the code |
 | A dismissal of an outdated letter leaves an undo under way | None yet |
 

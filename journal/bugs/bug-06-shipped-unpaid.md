@@ -35,7 +35,7 @@ The goods still stayed unpaid until somebody replayed the order.
 | Let payment renew the hold without intake | Recovery and both checkers explain each further hold by a replay. All three would need a second count |
 | Replay after any `no_hold` | A hold that went early was cancelled by somebody, perhaps for fraud. Or the adapter has lost its rows, and the card is already charged |
 | Show `failed`, and then replay | A shop that hears `payment.capture_failed` may collect the money by other means |
-| Intake replays, only after the expiry (chosen) | No new format or message |
+| Intake replays, only after the expiry (chosen) | It needed no new format at first, and [now has a mark](bug-unasked-replay-goes-by-history.md) |
 
 **Tests.** `CostOfAnOutageTest.goodsThatHaveShippedArePaidForWithoutAReplay`, and `RenewalTest.theReplayThatNeedsNoOperatorChargesOnceAcrossARestartOrARestore`. On real processes, `experiments/finds/money/holds.py unpaid`.
 Tests that used an expired hold to reach `charge: failed` [now get there otherwise](../changed-tests.md).

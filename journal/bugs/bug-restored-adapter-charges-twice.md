@@ -25,8 +25,7 @@
 **Cost.** One header and one read of an index for each call, and one small row a second for each busy step. Each order makes four requests to Stripe, where it made three.
 
 **What is left.** [No exchange](../unseen-rollbacks.md) shows a restore that lost only unanswered calls, or after a change of leader only those of the last second. An adapter that doesn't implement `standingAtProvider` repeats those.
-Stripe's reads the newest 100 intents of the token's customer, so it misses a first charge to another Stripe customer. Other lost rows must still be rebuilt by hand, or their orders can't be refunded and their keys aren't guarded.
-Further pages could outlast the call's time-out for a customer with many orders, and would then fail healthy ones. No fix of that was tried.
+Other lost rows must still be rebuilt by hand, or their orders can't be refunded and their keys aren't guarded.
 
 ## The model
 
@@ -38,3 +37,24 @@ which `DuplicatesTest.aSlowAnswerDoesNotLowerThePositionThatAnAdapterIsAskedFor`
 
 The model shows two more losses that the header misses. A call that was on its way during the dump can hide behind a later one (`WANT_CALLS_UNDER_WAY`).
 A request that was on its way all through the restore can pass, and its verdict hides the loss (`WANT_QUICK_RESTORE`).
+
+## Long lists, and voids
+
+The adapter read only a customer's newest 100 intents, and asked Stripe only before a hold. So it missed an older hold, and answered `nothing` to the void of a lost one. Recovery did not even send that void, since the look-up showed no hold.
+
+| Option for the list | What became of it |
+|---|---|
+| Read every page each time | A customer with 10,000 intents would cost 100 requests an order |
+| Stop at the time in the order's id | That is a node's clock, and ids stay ahead once a clock has been |
+| Stop at an intent that the database knows | After a restore it knows the newest ones again, and the gap lies behind them |
+| One mark for each customer, set after a whole reading | A 429 would start a long reading anew |
+| **Copy the ids, and mark where the copy breaks off** | Chosen, for lists of over a page. A restore takes the copy back with the other rows |
+
+A void or capture names no Stripe customer. If its `of` has sent nothing by the adapter's rows, the adapter searches Stripe by the order's id. Recovery sends the void of a hold that the order has had and the look-up denies.
+
+**Tests.** Four cases of `LastGuardTest`, and `RecoveredChangesTest.aCancelledOrdersHoldIsVoidedThoughItsAdapterHasLostIt`. On real processes, `last-guard/lost_holds.py`.
+
+**Cost.** Two more transactions for an order of a customer with over 100 intents, whose first order reads the whole list. The void of an authorization that never reached the adapter now needs Stripe.
+
+**What is left.** [The search](https://docs.stripe.com/search) usually trails by under a minute, and by up to an hour in an outage. Accounts in India have none (`aLostHoldIsVoidedInAnAccountWithoutSearch`).
+The nodes could send the payment token with each void, so that the list serves. That was not tried. Nor does recovery send a void for a hold that neither the nodes nor the adapter remember.
