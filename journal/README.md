@@ -164,6 +164,7 @@ Each bug that was fixed has its story in [bugs](bugs/).
 - [Model-check changes of members](membership-model.md)
 - [A dead voter leaves its groups, even if nobody replaces it](absent-voter.md)
 - [A group keeps three members](third-member.md)
+- [A sole witness is not believed](sole-witness.md)
 - [Other systems' failures, as tests](known-failures.md)
 - [Faults on real processes](chaos.md)
 - [What the outside check found](outside-check.md)

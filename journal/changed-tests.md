@@ -487,3 +487,12 @@ A model that wrote none of it read 74427d12, 557d0263, 0d5a7f02, efbab779 and bf
 ## A race in `ErasureIT`
 
 Its search for the other customer's data failed once in CI, when a node deleted a file between the listing and the read. That search now starts again, as the test's other searches do. Nobody else has read this change.
+
+## A sole witness
+
+Nobody else has read these changes.
+
+| Change | Why |
+|---|---|
+| `ThirdMemberTest.onceItIsGoneOneOfTheOtherTwoIsRebuiltFromTheLast` gives an operator's word, and keeps its assertions | It demanded the very step that [loses orders](sole-witness.md), as `nothingIsLostInThatWayOnceTheThirdIsGone` shows |
+| `upgrade_keeps_two_voters.py` gives the word too, but only if the stand-in accepted nothing | The empty node now waits for it |

@@ -9,7 +9,7 @@ So the build fails if the test passes, or fails in another way. Whoever fixes a 
 |---|---|
 | K1, in part: [resumed nodes lack their later orders](bugs/bug-forgotten-charge-is-repeated.md) | `DuplicatesTest.aResumedShardDeniesNoOrderThoughNoKeyIsRepeated`. `WANT_FRESH_VERDICTS` in `rollback.pml` shows the booking |
 | K2, in part: [a restored adapter that does not ask its provider](bugs/bug-restored-adapter-charges-twice.md) | `BeyondARestoreTest.noCallIsRepeatedAtAnAdapterThatWasRestoredWithItsFences`. A planted bug stands for the lost rows |
-| K3: a cluster of two nodes | `TwinsTest.twoVotersLoseNothingIfAReplacedProcessAnswersAPeerThatLostItsDisk` |
+| K3, in part: [two nodes that both go back to one moment](sole-witness.md#what-is-left) | `TwinsTest.twoVotersLoseNothingIfAReplacedProcessAnswersAPeerThatWentBackToItsFreeze` |
 | K4: an upgrade on an old log | `UpgradedLogTest.anOldLogThatIsLaterThanEveryCheckpointIsRefused`, `anOldLogBesideStoresThatAreAsOldIsRefused` |
 | K5, in part: [old folders that no witness can expose](bugs/bug-folders-under-mount-points.md) | `SilentWitnessTest.anOrderThatNoWitnessKnowsIsNotDenied`, `anOrderOfTheCopyDoesNotGoBackWhileTheProvidersAreDown`, `noListLeavesOutAnOrderThatOnlyPaymentKnowsWhilePaymentIsDown` |
 | K6: two clusters after a restore | `IdentityTest.restoredNodesServeNothingWhileTheLaterNodesAreOutOfReach` |
@@ -24,7 +24,6 @@ So the build fails if the test passes, or fails in another way. Whoever fixes a 
 | K17, in part: [the card is declined after its hold has ended](bugs/bug-06-shipped-unpaid.md#without-an-operator-k17) | `CostOfAnOutageTest.goodsThatHaveShippedArePaidForThoughTheCardIsNowDeclined` |
 | K118, in part: [intake is rolled back alone, or a step from before a move](bugs/bug-one-service-rolled-back.md) | `OldStepTest.anOrderThatAnOldIntakeAcceptsWhileTheStepsAreDownOutlastsTheRemedy`, `aDirectoryThatHasMovedOntoTheStepsNodesSinceTheCopyWorksAgain` |
 | [Changes of regions that left no mark](former-regions.md#what-is-left) | None yet. They need a cluster that 0.4.0 has run, or a simulated provider that can be replaced |
-| K3 after an upgrade with a node lost | None in the build, since it needs 0.4.0's processes. `upgrade_keeps_two_voters.py` in [the finds](../experiments/finds/README.md) shows it |
 
 ## Wrong answers
 
@@ -63,14 +62,12 @@ So the build fails if the test passes, or fails in another way. Whoever fixes a 
 | K35: a collapse behind nginx | None. It needs a real nginx at 3,000 orders a second |
 | K36: a flood of handshakes | `HandshakesTest.aFloodDoesNotShutOutACallerAtTheSameAddress` |
 | K37: a restart beside a dead peer | `LostDiskTest.aRestartOnASoundDiskWhileAPeerIsDownStopsNothing`, `ThirdMemberTest.theOtherTwoCanCrashInTurn` |
-| K38, in part: [a leader of the directory with no free byte](bugs/bug-no-start-on-a-full-disk.md) | `NoRoomForTheMapTest.nodesWithoutAFreeByteOutlastAnElectionInTheDirectory` |
 | K39: bad orders with nothing in common | `GateLimitsTest.hangingOrdersWithNothingInCommonLeaveConnectionsForTheOthers` |
 | K40: bad orders on a full disk | `FullDiskTest.badOrdersThatTakeAllTheRoomHoldUpNoOtherWithoutAHealthCheck` |
-| K42: empty nodes wait for an operator | `HoldTest.emptyNodesGoOnThoughAllLostPowerJustAsTheDeadVoterWasRemoved`, `IdentityTest.aDrainedFounderOnAnEmptyDiskLearnsItsClusterWhileNoOtherFounderRuns` |
+| K42, in part: [a drained founder on an empty disk](bugs/bug-drained-founder-on-an-empty-disk.md) | `IdentityTest.aDrainedFounderOnAnEmptyDiskLearnsItsClusterWhileNoOtherFounderRuns` |
 | K43, in part: [a burst leaves a joiner short of disk](bugs/bug-joiner-ends-just-short.md) | None yet. No fix was tried |
 | K44: a power cut during an outage | `CostOfAnOutageTest.aCaptureGoesAheadAfterAPowerCutWhileTheWarehouseIsDown` |
 | K46: [a dead shard keeps its loans](bugs/bug-borrowed-allowance-stays.md) | `BacklogLimitTest.aBorrowerThatGoesDownInTheOutageLeavesTheOtherShardsTheirShares` |
-| [Voters wait for a dead learner](bugs/bug-voters-wait-for-a-dead-learner.md) | `ThirdMemberTest.threeVotersGoOnAfterAPowerCutWithoutTheirLearner` |
 | K89: a silent OAuth server, and dead brokers | None yet. It needs a real Kafka producer |
 | K110, in part: [a lost index from before cluster version 5](bugs/bug-archive-copy-serves-nothing.md) | None in the build, since it needs 0.4.0's processes. `version_4_never_checks_a_move.py` in [the finds](../experiments/finds/archive/REPORT.md) shows it |
 | A new cluster is not ready after 90 s | None. Two scripts met it once each, at 793c9586 and c0dc1d05, and kept no logs. Over 180 further starts under load passed |

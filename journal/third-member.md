@@ -45,4 +45,4 @@ So a node is now added only once its answer shows that it knows the latest epoch
 In a cluster of three with one node down, a restart of a second closes the shop until the first returns, or a stand-in starts on an empty folder. Release 0.4.0 had that wait only for the first minute.
 An operator can end the risk beforehand, by adding a node or declaring the dead one gone. A larger cluster loses nothing.
 
-A cluster of two nodes has no third witness, whether it was founded so or lost one for good. `TwinsTest` keeps its expected failure for that.
+A cluster of two nodes has no third witness, whether it was founded so or lost one for good. [An operator stands in for one](sole-witness.md).

@@ -26,7 +26,9 @@ The `welcome` file only stands in for members that don't answer, so a node witho
 
 **Test.** `NoRoomForTheMapTest`. `no_free_byte.py` in [the finds](../../experiments/finds/README.md) fills a real joiner's disk, replaces a key and restarts the node. It passes, and release 0.4.0 halts in it.
 
-## What is left
+## The directory's leader
 
-A node that begins to lead the directory must first save what it has agreed to, and still halts if it can't. A full node gives the lead to any peer that has room, so those peers must be down or full too.
-Letting that leader wait was not built: its first write might record a cold start before the era had begun, and the next leader would then begin none.
+A node that begins to lead the directory must first save what it has agreed to, and it still halted if it could not. Letting that leader wait had been rejected: its first write might record a cold start before the era had begun, and the next leader would then begin none.
+It now waits one step earlier. It wins the election, but opens no store until its map is saved, and so writes nothing. It hands over to a peer that gets room, once that peer's penalty has worn off after about 30 s.
+
+**Test.** `NoRoomForTheMapTest.nodesWithoutAFreeByteOutlastAnElectionInTheDirectory` was an expected failure. In `full_nodes_elect.py` both full nodes of 0.4.0 exit with 70. Now neither does, and they take orders once there is room.

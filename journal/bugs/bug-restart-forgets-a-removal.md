@@ -15,4 +15,15 @@ No rule changed: the model of members already lets a replica hear of any committ
 
 **Test.** `HoldTest.aSurvivorThatLosesPower…` fails without the fix. With only the fix on its own commit, the seed meets the same faults, and the directory has a leader 5 s after node 0 starts.
 
-**What is left.** If the leader's disk is lost before any survivor has stored the commit, both empty nodes wait for an operator's word, as they do when two disks are lost at once.
+## Before the survivor has heard of the commit (K42)
+
+If the leader's disk was lost before it had said that the removal was committed, both empty nodes still waited for an operator.
+
+**Fix.** The survivor need not be told. A leader syncs a membership before it sends it, as 0.4.0 does too. So a membership of two voters that comes in its own term is committed once the other voter has stored it.
+That voter writes a head record into the entry's own frame, which only its next start reads. The running process does not act on it, since it would do so before the sync. The model commits in that very step, so no rule changed.
+
+**Not chosen.** Reporting a commit only once it is stored would have passed the test, and left the window as wide as it was.
+
+**Tests.** `HoldTest.emptyNodesGoOnThoughAllLostPowerJustAsTheDeadVoterWasRemoved` was an expected failure. `leader_lost_in_a_removal.py` passed on real processes. Seed 9118807 passed even before this fix, so it shows nothing now.
+
+If the leader's disk is lost before the survivor has the entry, nothing was removed. Two of three voters' disks are then lost at once, which needs an operator's word.

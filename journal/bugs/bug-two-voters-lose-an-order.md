@@ -12,5 +12,5 @@
 
 **On real processes.** In one run on 0.4.0, ten of fifteen accepted orders read 404. In one run with the fix, the stand-in waited and accepted nothing, and the five earlier orders were all there.
 
-**What is left.** A cluster of only two nodes can still lose an order in this way. `TwinsTest.twoVotersLoseNothingIfAReplacedProcessAnswersAPeerThatLostItsDisk` founds one, and is still expected to fail.
-A model tester showed the same loss after an upgrade from 0.4.0 with one node already lost, since its groups come with two members. Adding that node back unasked would stop the rolling upgrade at the next restart, so the changelog says to start or replace it first.
+**Two nodes.** The same loss stayed in a cluster of two nodes, and in one of three with a node `gone`. A model tester also showed it after an upgrade from 0.4.0 with one node already lost, since its groups come with two members.
+There [a replica that has lost entries now waits for an operator](../sole-witness.md). That entry says what is left.

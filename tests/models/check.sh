@@ -53,6 +53,10 @@ cold_start() {
   check 0 "$@"
 }
 
+with_learner() {
+  check "$@" -DN=4 -DLEARNERS=1 -DFEWEST_MEMBERS=3 -DDELETIONS=0 -DCHANGES=1 -DWRITES=0
+}
+
 membership() {
   model=membership
   check 1 "$@" -DNO_ASKING_LEARNERS -DONLY_KEPT
@@ -67,6 +71,15 @@ membership() {
   check 1 "$@" -DTWIN -DDELETIONS=0 -DLOSSES=2 -DCHANGES=0 -DNO_DROPPING_ANSWERS -DONLY_KEPT
   check 1 "$@" -DTWIN -DDELETIONS=0 -DLOSSES=2 -DCHANGES=1 -DONLY_KEPT
   check 0 "$@" -DTWIN -DDELETIONS=0 -DLOSSES=2 -DCHANGES=0
+  check 1 "$@" -DTWIN -DDELETIONS=0 -DLOSSES=2 -DCHANGES=0 -DFOUNDERS=2 -DEMPTY_AGAIN -DNO_OPERATOR
+  check 0 "$@" -DTWIN -DDELETIONS=0 -DLOSSES=2 -DCHANGES=0 -DFOUNDERS=2 -DEMPTY_AGAIN
+  # This fails too. It is the limit that journal/sole-witness.md states.
+  check 1 "$@" -DTWIN -DDELETIONS=0 -DLOSSES=2 -DCHANGES=0 -DFOUNDERS=2
+  with_learner 1 "$@" -DLEAVERS=0 -DNO_NEW_TICKETS
+  with_learner 1 "$@" -DLEAVERS=0 -DNO_DROPPING_VOTES
+  with_learner 0 "$@" -DLEAVERS=0
+  with_learner 1 "$@" -DTWIN -DLOSSES=2 -DLOSERS=3 -DLEAVERS=4 -DNO_EPOCHS_BEFORE_COUNTING
+  with_learner 0 "$@" -DTWIN -DLOSSES=2 -DLOSERS=3 -DLEAVERS=4
   # These two fit in memory only as a hash of each state.
   storage=-DHC4 check 1 "$@" -DTWIN -DDELETIONS=0 -DLOSSES=2 -DCHANGES=1 -DWRITES=0 -DFEWEST_MEMBERS=3 -DN=4 -DLOSERS=3 -DLEAVERS=4 -DNO_EPOCHS_BEFORE_ADDING
   storage=-DHC4 check 0 "$@" -DTWIN -DDELETIONS=0 -DLOSSES=2 -DCHANGES=1 -DWRITES=0 -DFEWEST_MEMBERS=3 -DN=4 -DLOSERS=3 -DLEAVERS=4
@@ -166,6 +179,7 @@ quick() {
   check 1 -DFOUNDERS=2 -DCHANGES=1 -DNO_ANSWER_WITHOUT_REPLICA
   check 0 -DFOUNDERS=2 -DCHANGES=1
   check 0 -DTWIN -DDELETIONS=0 -DWRITES=0
+  with_learner 0 -DLEAVERS=0
   model=twins
   check 1 -DRESTARTS=0 -DEPOCHS=2 -DNO_EPOCHS
   check 0 -DRESTARTS=0 -DEPOCHS=2

@@ -58,6 +58,10 @@
 #ifndef FEWEST_MEMBERS
 #define FEWEST_MEMBERS 2
 #endif
+/* The nodes after the founders that begin as learners, which saves a change. */
+#ifndef LEARNERS
+#define LEARNERS 0
+#endif
 #define NOBODY N
 
 /* All logs are paths in one tree, so a position names an entry, and also the log that ends with it. 0 is the empty log. */
@@ -95,6 +99,11 @@ byte newest[N], witnesses[N], answered[N], highestTerm[N], reports[N * N], repor
 #define report(x, peer) reports[(x) * N + (peer)]
 #define reportedMembership(x, peer) reportedMemberships[(x) * N + (peer)]
 
+/* The restarts that a candidate or leader will hear of with the ticket that it needs from a peer. */
+byte untolds[N * N];
+#define untold(x, peer) untolds[(x) * N + (peer)]
+#define countsOn(x, peer) ((x) != (peer) && (has(votes[x], peer) || match(x, peer) > 0))
+
 /* History, which no node can read. */
 byte committed, committedBy[TERMS + 1], lostDisk = NOBODY, changes, writes, losses, deletions, news, pauses, restarts;
 
@@ -108,12 +117,14 @@ byte stops, wordOf = NOBODY, wordAt = NOBODY, wordTerm, wordLog, wordKnown;
 
 bool isOver;
 byte a, b, p;
-hidden byte i, j, k, set, required, missing, recorded, holders, opened, winners;
+hidden byte i, j, k, m, set, required, missing, recorded, holders, opened, winners;
 
 #ifdef TWIN
 /* The node with two processes, the peers that know of the second, and the state of the process that is not taking this step. */
 #define SCALARS 15
 byte twin = NOBODY, knowSecond, other[SCALARS + 3 * N];
+/* For each node, the peers whose next ticket tells it of the second. */
+byte tellers[N];
 bool isFirstsTurn;
 hidden byte swapped;
 
@@ -158,6 +169,30 @@ inline learnEpochIf(condition, x) {
 #define knowsEpochs(leader, x, staying) true
 #endif
 
+/* So must a learner that gates did not wait for, before it is promoted or a voter leaves. */
+#ifdef NO_EPOCHS_BEFORE_COUNTING
+#define learnersKnowEpochs(leader, staying) true
+#else
+#define knowsIfLearner(leader, x, staying) (!isLearner(leader, x) || knowsEpochs(leader, x, staying))
+#define learnersKnowEpochs(leader, staying) \
+  (knowsIfLearner(leader, 0, staying) && knowsIfLearner(leader, 1, staying) && knowsIfLearner(leader, 2, staying) && knowsIfLearner(leader, 3, staying))
+#endif
+
+/*
+ * An empty replica with one witness waits for an operator, who does not let it go by a process that was replaced. An old disk may look
+ * like a sound one, so that helps only with -DEMPTY_AGAIN, where each disk after the first is lost as a whole.
+ */
+#if defined(TWIN) && !defined(NO_OPERATOR)
+#define isKeptWaiting(x) (logs[x] == 0 && required == only(twin) && !has(knowSecond, x))
+#else
+#define isKeptWaiting(x) false
+#endif
+#ifdef EMPTY_AGAIN
+#define mayBeLeft(log) (losses == 0 || (log) == 0)
+#else
+#define mayBeLeft(log) true
+#endif
+
 /* These sets narrow a search: who may lose a disk, and who may be removed. */
 #ifndef LOSERS
 #define LOSERS 31
@@ -172,10 +207,13 @@ inline learnEpochIf(condition, x) {
 #define getsEpochs(leader, x) isLearner(leader, x)
 #endif
 
-#ifdef NO_ASKING_LEARNERS
-#define asked voters
+/* Below cluster version 5 a gate waits for every learner, which is -DALL_LEARNERS. */
+#if defined(NO_ASKING_LEARNERS)
+#define asked(entry) voters[entry]
+#elif defined(ALL_LEARNERS)
+#define asked(entry) members[entry]
 #else
-#define asked members
+#define asked(entry) (count(voters[entry]) > 2 -> voters[entry] : members[entry])
 #endif
 
 /*
@@ -195,10 +233,10 @@ inline reckon(x) {
 
 inline findRequired(x) {
   reckon(x);
-  required = asked[known[x]];
+  required = asked(known[x]);
 #ifndef NO_ASKING_UNCOMMITTED
-  required = required | asked[inForce[x]];
-  for (i : 0 .. N - 1) { required = required | (reportedMembership(x, i) > known[x] -> asked[reportedMembership(x, i)] : 0) }
+  required = required | asked(inForce[x]);
+  for (i : 0 .. N - 1) { required = required | (reportedMembership(x, i) > known[x] -> asked(reportedMembership(x, i)) : 0) }
 #endif
   required = required & ~only(x);
   missing = required & ~answered[x]
@@ -210,9 +248,30 @@ inline forgetAnswers(x) {
   reckon(x)
 }
 
-inline follow(x) { role[x] = FOLLOWER; votes[x] = 0; commitOf[x] = 0; for (i : 0 .. N - 1) { match(x, i) = 0 } }
+inline follow(x) { role[x] = FOLLOWER; votes[x] = 0; commitOf[x] = 0; for (i : 0 .. N - 1) { match(x, i) = 0; untold(x, i) = 0 } }
 
-inline restart(x) { dropWordIf(wordAt == x) follow(x); open[x] = false; pastFloor[x] = false; voted[x] = false; forgetAnswers(x) }
+inline restart(x) {
+  dropWordIf(wordAt == x) follow(x); open[x] = false; pastFloor[x] = false; voted[x] = false;
+  for (i : 0 .. N - 1) { untold(i, x) = untold(i, x) | (countsOn(i, x) -> only(x) : 0) }
+  forgetAnswers(x)
+}
+
+inline hearOfRestart(x, peer) {
+  match(x, peer) = 0;
+  for (i : 0 .. N - 1) { untold(x, i) = untold(x, i) & ~only(peer) }
+#ifndef NO_DROPPING_VOTES
+  if :: has(votes[x], peer) -> follow(x) :: else fi;
+#endif
+  skip
+}
+
+inline getTicket(x, peer) {
+#ifdef TWIN
+  if :: has(tellers[x], peer) -> tellers[x] = 0; hearOfRestart(x, twin); learnEpochIf(true, x) :: else fi;
+#endif
+  for (m : 0 .. N - 1) { if :: has(untold(x, peer), m) -> hearOfRestart(x, m) :: else fi }
+  skip
+}
 
 inline latchFloor(x) {
   reckon(x);
@@ -238,7 +297,14 @@ inline ask(x, peer) {
   newest[x] = max(newest[x], known[peer]); j = inForce[peer];
 #endif
   if
-  :: !open[x] -> reportedMembership(x, peer) = j; highestTerm[x] = max(highestTerm[x], term[peer]); match(peer, x) = 0
+  :: !open[x] -> reportedMembership(x, peer) = j; highestTerm[x] = max(highestTerm[x], term[peer]);
+#ifndef NO_NEW_TICKETS
+       for (i : 0 .. N - 1) { untold(i, peer) = untold(i, peer) | (!has(votersOf(peer), i) && countsOn(i, x) -> only(x) : 0) }
+#ifdef TWIN
+       for (i : 0 .. N - 1) { tellers[i] = tellers[i] | (x == twin && i != x && !has(votersOf(peer), i) -> only(peer) : 0) }
+#endif
+#endif
+       hearOfRestart(peer, x)
   :: else
   fi
 }
@@ -353,8 +419,8 @@ inline latestWith(x) { j = effective[logs[x]]; do :: j > 0 && !has(members[j], x
 
 active proctype group() {
   d_step {
-    voters[0] = only(FOUNDERS) - 1; members[0] = voters[0];
-    for (a : 0 .. N - 1) { restart(a); open[a] = a < FOUNDERS; pastFloor[a] = open[a] }
+    voters[0] = only(FOUNDERS) - 1; members[0] = only(FOUNDERS + LEARNERS) - 1;
+    for (a : 0 .. N - 1) { restart(a); open[a] = has(members[0], a); pastFloor[a] = open[a] }
     term[0] = 1; voted[0] = true; lead(0);
     for (a : 1 .. FOUNDERS / 2) { term[a] = 1; voted[a] = true }
     a = 0; p = 0
@@ -371,8 +437,9 @@ active proctype group() {
          d_step { hearTerm(a, p); voted[a] = true; role[a] = CANDIDATE; votes[a] = only(a) }
     :: role[a] == CANDIDATE -> anyNode(b);
          d_step {
+           getTicket(a, b);
            if
-           :: has(votersOf(a), b) && open[b] && logs[a] >= max(logs[b], floors[b]) && term[a] >= term[b] + voted[b] && isWorthAsking(a) && hear(a, b) ->
+           :: role[a] == CANDIDATE && has(votersOf(a), b) && open[b] && logs[a] >= max(logs[b], floors[b]) && term[a] >= term[b] + voted[b] && isWorthAsking(a) && hear(a, b) ->
                 meet(a, b) hearTerm(b, term[a]); voted[b] = true; votes[a] = votes[a] | only(b);
                 if :: isMajority(votes[a], votersOf(a)) -> lead(a) :: else fi
            :: else
@@ -383,16 +450,16 @@ active proctype group() {
          if
          :: b != a && has(membersOf(a), b) && open[b] && term[a] >= term[b] && hear(a, b) -> p = logs[a]; anyPrefix();
               d_step {
-                meet(a, b)
+                meet(a, b) getTicket(a, b);
                 if :: getsEpochs(a, b) -> passEpochs(a, b) skip :: else fi;
                 hearTerm(b, term[a]); follow(b);
                 logs[b] = (holds(logs[b], p) -> logs[b] : p); latchFloor(b);
                 match(a, b) = max(match(a, b), (termOf(p) == term[a] -> p : 0)); commit(a, p)
               }
          :: mayChange(a) && !has(membersOf(a), b) && knowsEpochs(a, b, votersOf(a)) -> d_step { change(a, votersOf(a), membersOf(a) | only(b)) }
-         :: mayChange(a) && isLearner(a, b) && isCaughtUp(a, b) ->
+         :: mayChange(a) && isLearner(a, b) && isCaughtUp(a, b) && learnersKnowEpochs(a, votersOf(a)) ->
               d_step { change(a, votersOf(a) | only(b), membersOf(a)) }
-         :: mayRemove(a, b) && count(membersOf(a)) > FEWEST_MEMBERS ->
+         :: mayRemove(a, b) && count(membersOf(a)) > FEWEST_MEMBERS && (isLearner(a, b) || learnersKnowEpochs(a, votersOf(a) & ~only(b))) ->
               d_step { change(a, votersOf(a) & ~only(b), membersOf(a) & ~only(b)) }
          /* A learner takes a member's place in one step. */
          :: mayRemove(a, b) && count(membersOf(a)) <= FEWEST_MEMBERS && count(membersOf(a)) < N -> anyOf(only(N) - 1 - membersOf(a), p);
@@ -403,7 +470,7 @@ active proctype group() {
     :: !open[a] -> anyCommittedMembership();
          d_step { newest[a] = max(newest[a], p); findRequired(a); p = missing }
          do
-         :: p == 0 -> d_step { openGate(a) }; break
+         :: p == 0 -> d_step { findRequired(a); if :: isKeptWaiting(a) -> forgetAnswers(a) :: else -> openGate(a) fi }; break
          :: p != 0 -> anyOf(p, b);
               if :: !hear(a, b) -> break :: else fi;
               d_step { ask(a, b); findRequired(a); p = missing }
@@ -451,7 +518,7 @@ active proctype group() {
          p = (end(b, b) > 0 -> b * SPAN + end(b, b) : 0); anyPrefix();
          d_step {
            if
-           :: termOf(p) <= term[a] && (holds(logs[a], p) || has(members[effective[p]], a) && !holds(committed, p)) ->
+           :: mayBeLeft(p) && termOf(p) <= term[a] && (holds(logs[a], p) || has(members[effective[p]], a) && !holds(committed, p)) ->
                 liveOn(a) losses++; lostDisk = a; logs[a] = p; term[a] = termOf(p); map[a] = 0; restart(a)
            :: else
            fi

@@ -37,6 +37,9 @@ def script(folder):
     a.start()
     time.sleep(20)
     c.start()
+    # The runbook allows the word only if no other process has taken part in the peer's name.
+    if (a.dir / "one-peer").exists() and len(orders) == 5:
+        (a.dir / "one-peer/release").mkdir()
     until(lambda: all(n.ready() for n in rig.nodes), 40)
     answers = [rig.ask("GET", path_of(order), patience=3)[0] for order in orders]
     say(answers)

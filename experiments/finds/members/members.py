@@ -26,8 +26,12 @@ def command(rig, *words):
     return done.stdout + done.stderr
 
 
-def unreadable(rig, orders, patience):
-    """How many of these orders no node shows within that many seconds."""
+def statuses(rig, orders, patience):
     from concurrent.futures import ThreadPoolExecutor
     with ThreadPoolExecutor(len(orders)) as pool:
-        return sum(pool.map(lambda order: rig.ask("GET", path_of(order), patience=patience)[0] != 200, orders))
+        return list(pool.map(lambda order: rig.ask("GET", path_of(order), patience=patience)[0], orders))
+
+
+def unreadable(rig, orders, patience):
+    """How many of these orders no node shows within that many seconds."""
+    return sum(status != 200 for status in statuses(rig, orders, patience))

@@ -160,6 +160,7 @@ class Rig:
     def __init__(self, folder, nodes=3, cables=False, disk="1GiB", power=False, launcher=None, **options):
         self.power, self.launcher = power, launcher or os.environ["LARKSPUR"]
         self.folder, self.disk, self.cables, self.cuts = Path(folder), disk, None, []
+        self.rates = {}  # bytes a second that each cable carries to the node at a place
         self.options = {k.replace("_", "-"): v for k, v in options.items()}
         self.payment, self.warehouse = Simulator(self, "payment", PORT + 90), Simulator(self, "warehouse", PORT + 91)
         self.nodes = [Node(self, place) for place in range(nodes)]
@@ -193,7 +194,7 @@ class Rig:
     def tell_cables(self):
         if self.cables:
             pids = {node.child.pid: node.place for node in self.nodes if node.child}
-            print(json.dumps({"pids": pids, "cuts": self.cuts}), file=self.cables.child.stdin, flush=True)
+            print(json.dumps({"pids": pids, "cuts": self.cuts, "rates": self.rates}), file=self.cables.child.stdin, flush=True)
 
     def ask(self, method, path, body=None, headers=None, key=OPERATOR, patience=30):
         """Resends while there is no decision, for `patience` seconds."""
@@ -248,7 +249,7 @@ def run(script):
 
 async def serve_cables():
     """Relays each node's peer port from 127.0.0.2 to 127.0.0.1. It finds which of the rig's nodes dialled by its socket."""
-    state = {"pids": {}, "cuts": []}
+    state = {"pids": {}, "cuts": [], "rates": {}}
 
     def listen():
         for line in sys.stdin:
@@ -270,7 +271,10 @@ async def serve_cables():
     async def pipe(source, sink, pair):
         try:
             while True:
-                data = await source.read(1 << 18)
+                rate = state["rates"].get(str(pair[1]))
+                data = await source.read(4096 if rate else 1 << 18)
+                if rate:
+                    await asyncio.sleep(len(data) / rate)
                 while pair in state["cuts"]:
                     await asyncio.sleep(0.05)
                 if not data:

@@ -35,14 +35,14 @@ public final class DataFolder {
      * <ul>
      *   <li>{@code layout}, {@code cluster}, {@code cluster-id}, {@code regions}, {@code welcome} and {@code map} hold the node's number
      *       and shape, a mark of the secret, the cluster's id, the providers' regions, the answer to its join and its last map.
-     *   <li>{@code rebuilding}, {@code on-hold}, {@code upgraded}, {@code restored}, {@code restores}, {@code purged} and {@code log-id}
+     *   <li>{@code rebuilding}, {@code on-hold}, {@code one-peer}, {@code upgraded}, {@code restored}, {@code restores}, {@code purged} and {@code log-id}
      *       are marks. One that has a number keeps it as the name of an empty file.
      *   <li>{@code log} and {@code stores} hold the replicas, and {@code rehearsal} those of the warm-up. Earlier releases made
      *       {@code log-damaged} and {@code log-spares}.
      * </ul>
      */
     private static final String OWN_NAMES =
-            "(layout|cluster|cluster-id|regions|welcome)(\\.new)?|map|rebuilding|on-hold|upgraded|restored|restores|purged|storage\\.lock|log|log-id|log-damaged|log-spares|stores|rehearsal";
+            "(layout|cluster|cluster-id|regions|welcome)(\\.new)?|map|rebuilding|on-hold|one-peer|upgraded|restored|restores|purged|storage\\.lock|log|log-id|log-damaged|log-spares|stores|rehearsal";
 
     private static final String STORES = "stores";
 

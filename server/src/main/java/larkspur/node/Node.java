@@ -95,8 +95,9 @@ public record Node(
     Opening.Replicas replicas() {
         List<Stores.ReplicaStatus> replicas = stores.status();
         if (replicas.stream()
-                .anyMatch(replica ->
-                        replica.leadership() == null && !replica.waitingFor().isEmpty())) {
+                        .anyMatch(replica -> replica.leadership() == null
+                                && !replica.waitingFor().isEmpty())
+                || !stores.soleWitnesses().isEmpty()) {
             return Opening.Replicas.AWAITING_PEERS;
         }
         List<Integer> leaders = replicas.stream()

@@ -64,6 +64,7 @@ public final class Directory {
     private final HeartbeatSender heartbeatSender;
     private final CommandClient commandClient;
     private final Inquiry inquiry;
+    private final SoleWitness soleWitness;
     private final ColdStartWait wait;
     private final ColdStarts coldStarts;
     private final RestoreCount restores;
@@ -106,6 +107,7 @@ public final class Directory {
                 self.loop(), self.network(), self.random(), clusterMap, this::stamp, this::heartbeat);
         this.commandClient = new CommandClient(self.loop(), self.random(), heartbeatSender);
         this.inquiry = new Inquiry(self, clusterMap, heartbeatSender, commandClient, vetting, stores, this::setGates);
+        this.soleWitness = new SoleWitness(self, stores);
         this.wait = new ColdStartWait(self.loop(), clusterMap, this::setGates);
         this.coldStarts = new ColdStarts(clusterMap, stores);
         this.saver = new MapSaver(self, clusterMap, stores.newWorker("map"), () -> settingsListener.run());
@@ -142,10 +144,13 @@ public final class Directory {
     public void start(BiFunction<GroupId, Store, Store.Leader> onLeading) {
         this.onLeading = onLeading;
         stores.leadForksWith(this::lead);
+        // An era must go on from all that this node has agreed to follow.
+        stores.serveOnlyIf(GROUP, saver::flushIfRoom);
         stores.screenGates(() -> stamp().toByteString(), (from, stamp) -> admitsToGates(from, Stamp.parseFrom(stamp)));
         setGates();
         setAccounts();
         inquiry.start();
+        soleWitness.start();
         follow(clusterMap.seats(), clusterMap.groupPlacements());
         wait.start();
         self.network().listen(Network.Topic.DIRECTORY, this::receive);
@@ -205,7 +210,7 @@ public final class Directory {
 
     /** Why this node lacks replicas that it should hold, or can't know that it doesn't. */
     public Optional<String> doubt() {
-        return inquiry.doubt().or(this::doubtOfFolders).or(this::doubtOffHold);
+        return inquiry.doubt().or(this::doubtOfFolders).or(soleWitness::doubt).or(this::doubtOffHold);
     }
 
     private Optional<String> doubtOfFolders() {
@@ -408,8 +413,6 @@ public final class Directory {
     }
 
     private Store.Leader lead(Store store) {
-        // An era must go on from all that this node has agreed to follow.
-        saver.flush();
         DirectoryLeader.Audience audience = new DirectoryLeader.Audience() {
             @Override
             public void confirm(News map) {

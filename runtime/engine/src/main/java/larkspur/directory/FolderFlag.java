@@ -20,6 +20,11 @@ record FolderFlag(Disk disk, String folder) {
         return new FolderFlag(disk, "on-hold");
     }
 
+    /** See {@link SoleWitness}. */
+    static FolderFlag onePeer(Disk disk) {
+        return new FolderFlag(disk, "one-peer");
+    }
+
     void set() {
         try (Disk.File file = disk.open(folder + "/" + FILE)) {
             file.sync();
@@ -30,7 +35,12 @@ record FolderFlag(Disk disk, String folder) {
         return has(FILE);
     }
 
-    boolean has(String name) {
+    /** Whether an operator has put the word beside the mark that ends a wait. */
+    boolean isReleased() {
+        return has("release");
+    }
+
+    private boolean has(String name) {
         return disk.list(folder).contains(name);
     }
 

@@ -39,9 +39,6 @@ final class Inquiry {
     private static final int STEPS_BETWEEN_LOOKS = 4;
     private static final int FIRST_WARNING_STEP = 8;
 
-    /** An operator makes this in the mark's folder. */
-    private static final String RELEASE = "release";
-
     private static final String NO_CLUSTER =
             "This node's data folder belongs to no cluster, and no node of one has answered. If the"
                     + " cluster exists, start its other nodes, put this node's folder back, or give this node --join. To found a new"
@@ -216,7 +213,7 @@ final class Inquiry {
     private void lookAtFolder() {
         if (!clusterMap.hasCluster()) {
             clusterMap.identify(ClusterId.load(self.disk()));
-        } else if (mark.has(RELEASE) && !hasOldWord) {
+        } else if (mark.isReleased() && !hasOldWord) {
             LOG.warn("An operator has ended this node's hold");
             released = true;
         }

@@ -99,9 +99,9 @@ final class MapSaver {
         }
     }
 
-    /** The same, but news for which there is no room go on waiting. */
-    void flushIfRoom() {
-        var _ = fits(this::flush);
+    /** The same, but news for which there is no room go on waiting. Returns whether none do. */
+    boolean flushIfRoom() {
+        return !isBusy() || (!lacksRoom && fits(this::flush));
     }
 
     @SuppressWarnings("ReferenceEquality") // A flush may have taken a step, and an equal one have come since.

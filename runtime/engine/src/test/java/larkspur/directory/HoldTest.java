@@ -7,12 +7,10 @@ import java.util.List;
 import java.util.function.Predicate;
 import larkspur.replication.Stores;
 import larkspur.replication.v1.Membership;
-import larkspur.testkit.KnownFailure;
 import larkspur.testkit.SimulatedDisk;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Empty nodes beside one that went away in the middle of a repair, while its groups had two voters and a learner. */
 class HoldTest {
@@ -117,9 +115,6 @@ class HoldTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "No survivor has stored that the removal was committed",
-            withExceptions = KnownFailure.class)
     void emptyNodesGoOnThoughAllLostPowerJustAsTheDeadVoterWasRemoved() {
         town.idle = true;
         town.neverCaughtUp.add(LEARNER);
@@ -135,7 +130,8 @@ class HoldTest {
         town.run(60);
 
         assertThat(town.stopped).isEmpty();
-        KnownFailure.of(() -> assertThat(town.directory(LEADER).doubt()).isEmpty());
+        assertThat(town.directory(LEADER).doubt()).isEmpty();
+        town.awaitSettledOn(LEADER, AWAY, DEAD, LEARNER);
     }
 
     @Test

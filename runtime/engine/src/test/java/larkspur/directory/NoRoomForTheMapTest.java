@@ -8,10 +8,8 @@ import larkspur.directory.v1.ChangeSettings;
 import larkspur.directory.v1.Command;
 import larkspur.directory.v1.Setting;
 import larkspur.platform.StorageFailure;
-import larkspur.testkit.KnownFailure;
 import larkspur.testkit.SimulatedDisk;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class NoRoomForTheMapTest {
     @Test
@@ -62,9 +60,6 @@ class NoRoomForTheMapTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a leader must first save the map that it has agreed to",
-            withExceptions = KnownFailure.class)
     void nodesWithoutAFreeByteOutlastAnElectionInTheDirectory() {
         Town town = new Town(1, 3);
         town.idle = true;
@@ -80,6 +75,11 @@ class NoRoomForTheMapTest {
             town.run(5);
         });
 
-        KnownFailure.of(() -> assertThat(stop).isNull());
+        assertThat(stop).isNull();
+
+        town.cluster.disk(2).setCapacity(Long.MAX_VALUE);
+        town.run(60);
+        assertThat(town.submit(2, Command.newBuilder().setJoin(Town.profile(4))))
+                .isEqualTo(new Directory.Done());
     }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import java.util.List;
 import larkspur.directory.v1.Command;
+import larkspur.replication.GroupId;
 import larkspur.replication.Memberships;
 import larkspur.replication.Stores;
 import larkspur.testkit.KnownFailure;
@@ -13,6 +14,7 @@ import larkspur.testkit.SimulatedDisk;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One of three nodes stays away. It remains a member until another takes its place. The town fails a test if a count is lost. */
@@ -68,6 +70,18 @@ class ThirdMemberTest {
 
         town.cluster.start(AWAY);
         town.awaitCounting();
+    }
+
+    @Test
+    void nothingIsLostInThatWayOnceTheThirdIsGone() {
+        town.run(3);
+        killUntilLost(AWAY);
+        assertThat(town.submit(0, Command.newBuilder().setDeclareGone(AWAY))).isEqualTo(new Directory.Done());
+        town.run(5);
+
+        replaceOneVoterAndLoseTheOther(Loss.EMPTY_DISK);
+
+        assertThat(town.directory(0).doubt()).get().asString().contains("only nodes [1]");
     }
 
     @Test
@@ -133,9 +147,6 @@ class ThirdMemberTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "The learner may have been promoted on a disk that is lost",
-            withExceptions = KnownFailure.class)
     void threeVotersGoOnAfterAPowerCutWithoutTheirLearner() {
         town.neverCaughtUp.add(SPARE);
         town.join(0, SPARE);
@@ -147,7 +158,41 @@ class ThirdMemberTest {
         List.of(0, 1, 2).forEach(town.cluster::start);
         town.run(60);
 
-        KnownFailure.of(() -> assertThat(replicas(0)).allMatch(Stores.ReplicaStatus::ready));
+        assertThat(replicas(0)).allMatch(Stores.ReplicaStatus::ready);
+    }
+
+    /** It is neither promoted, nor left as the third member. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aLearnerThatMissedARestartTakesNobodysPlaceBeforeItKnowsOfThat(boolean leaverDies) {
+        town.neverCaughtUp.add(SPARE);
+        town.join(0, SPARE);
+        DirectoryTest.drain(town, 0, AWAY);
+        town.run(20);
+        List<GroupId> moving = replicas(0).stream()
+                .filter(replica -> replica.members().getLearnersList().contains(SPARE))
+                .map(Stores.ReplicaStatus::id)
+                .toList();
+        town.knowNoEpochs.add(SPARE);
+        List.of(0, 1).forEach(node -> {
+            town.cluster.losePower(node);
+            town.cluster.start(node);
+            town.awaitCounting();
+        });
+
+        town.neverCaughtUp.clear();
+        if (leaverDies) {
+            killUntilLost(AWAY);
+        }
+        town.run(10);
+
+        assertThat(replicas(0))
+                .filteredOn(replica -> moving.contains(replica.id()))
+                .isNotEmpty()
+                .allSatisfy(
+                        replica -> assertThat(replica.members().getVotersList()).containsExactlyInAnyOrder(0, 1, AWAY));
+        town.knowNoEpochs.clear();
+        town.awaitSettledOn(0, 1, SPARE);
     }
 
     @Test
@@ -251,6 +296,8 @@ class ThirdMemberTest {
 
         lose(1, loss, old);
         town.cluster.start(1);
+        town.run(10);
+        town.trustOnePeer(1);
 
         assertThat(town.awaitCounting()).isLessThan(BRIEFLY);
         assertThat(town.directory(0).refusalOfGone(1)).get().asString().contains("might never elect");

@@ -69,6 +69,9 @@ final class Town {
     /** The nodes that have begun to lead a group other than the directory. */
     final Set<Integer> leaders = new HashSet<>();
 
+    /** The groups that a leader has begun with a cold start, and so would have asked the providers for a fence. */
+    final Set<GroupId> startedCold = new HashSet<>();
+
     /** The groups commit nothing meanwhile. */
     boolean idle;
     /** The directory's replicas don't hear each other meanwhile. */
@@ -232,6 +235,11 @@ final class Town {
         cluster.disk(node).open("on-hold/release").close();
     }
 
+    /** An operator's word that the node's only peer has not been replaced. */
+    void trustOnePeer(int node) {
+        cluster.disk(node).open("one-peer/release").close();
+    }
+
     Map<Integer, SimulatedDisk> backUp(Integer... nodes) {
         return Stream.of(nodes)
                 .collect(Collectors.toMap(
@@ -312,6 +320,9 @@ final class Town {
             this.store = store;
             this.process = process;
             leaders.add(process.node());
+            if (store.isColdStart()) {
+                startedCold.add(group);
+            }
             process.loop().execute(this::count);
         }
 

@@ -17,8 +17,10 @@ import io.microraft.model.message.InstallSnapshotRequest;
 import io.microraft.model.message.RaftMessage;
 import io.microraft.transport.Transport;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
@@ -72,6 +74,9 @@ final class Consensus {
     private final Appender appender;
     private final List<Outgoing> outgoing = new ArrayList<>();
     private final Set<Integer> strangers = new HashSet<>();
+    /** The latest term in which each node's vote has counted for this one. */
+    private final Map<Integer, Integer> votedInTerm = new HashMap<>();
+
     private final RaftNodeImpl raft;
     private final RaftState state;
     private Membership members;
@@ -94,7 +99,8 @@ final class Consensus {
         this.send = send;
         this.executor = new RaftExecutor(pulse, random);
         this.appender = new Appender(log);
-        RaftPersistence persistence = new RaftPersistence(log, group.roster(), this::commitIndex);
+        RaftPersistence persistence =
+                new RaftPersistence(log, group.roster(), this::commitIndex, this::commitsOnceStored);
         this.raft = (RaftNodeImpl) RaftNode.newBuilder()
                 .setGroupId(store)
                 .setConfig(CONFIG)
@@ -191,6 +197,9 @@ final class Consensus {
                 answerCandidate(reader, message.getVoteRequest());
             }
             case VOTE -> {
+                if (countsVote(message)) {
+                    votedInTerm.put(from, term());
+                }
                 // MicroRaft learns no term from a refused pre-vote, so the best log could stay behind for ever.
                 if (message.getVote().getPreVote() && message.getTerm() > term() + 1) {
                     raft.toFollower(message.getTerm());
@@ -265,10 +274,12 @@ final class Consensus {
         }
     }
 
-    /** Stops counting what a follower has acknowledged, since it may have come back without it. */
+    /** Stops counting what a peer has acknowledged or voted for, since it may have come back without it. */
     void forgetAcknowledgements(int node) {
         if (isFollower(node)) {
             follower(node).matchIndex(0);
+        } else if (isTakingOver() && votedInTerm.remove(node, term())) {
+            raft.toFollower(term());
         }
     }
 
@@ -435,6 +446,17 @@ final class Consensus {
             }
         }
         outgoing.clear();
+    }
+
+    /**
+     * Whether a membership that is being appended is committed as soon as it is on this disk. Its leader stored it before sending it, and may lose its disk
+     * before it can say that the two of them have.
+     */
+    private boolean commitsOnceStored(Membership next) {
+        return !leads()
+                && next.getPosition().getTerm() == term()
+                && next.getVotersCount() == 2
+                && next.getVotersList().contains(group.self());
     }
 
     /** A removed node is waited for until its removal is known to be committed, and this replica may be the last that knows. */

@@ -1,9 +1,12 @@
 package larkspur.replication;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import larkspur.storage.SharedLog;
 import larkspur.storage.Worker;
@@ -40,6 +43,9 @@ final class Host {
 
     /** Those that the {@link Purger} has not closed. */
     final List<StoreExport> exports = new ArrayList<>();
+
+    /** See {@link Stores#serveOnlyIf}. */
+    final Map<GroupId, BooleanSupplier> mayServe = new HashMap<>();
 
     boolean gatesHeld;
 

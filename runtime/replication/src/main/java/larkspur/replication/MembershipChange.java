@@ -16,7 +16,7 @@ import larkspur.replication.v1.Membership;
  * that had been replaced could pass for the latest. tests/models/membership.pml shows that loss.
  *
  * @param silent it has not taken part for a while
- * @param mayJoin it has opened its replica, and may be added beside these voters
+ * @param mayJoin it has opened its replica, and knows of these voters' latest processes. One may have started while it was a learner
  * @param caughtUp it is close behind the leader and past its gate
  */
 record MembershipChange(
@@ -43,10 +43,12 @@ record MembershipChange(
                 .filter(node -> node != leader && !wanted.contains(node))
                 .sorted((one, other) -> Boolean.compare(silent.test(other), silent.test(one)))
                 .filter(node -> spare || (silent.test(node) && voters.size() > 2))
-                .flatMap(node -> withEnoughMembers(
-                        voters.stream().filter(voter -> !voter.equals(node)).toList(), learners));
+                .map(node ->
+                        voters.stream().filter(voter -> !voter.equals(node)).toList())
+                .filter(staying -> learners.stream().allMatch(learner -> mayJoin.test(learner, staying)))
+                .flatMap(staying -> withEnoughMembers(staying, learners));
         Stream<Membership> promotions = learners.stream()
-                .filter(node -> !spare && caughtUp.test(node))
+                .filter(node -> !spare && caughtUp.test(node) && mayJoin.test(node, voters))
                 .map(node -> of(Stream.concat(voters.stream(), Stream.of(node)).toList(), List.of()));
         Stream<Membership> additions = withNewLearner(voters).filter(_ -> learners.isEmpty() && !spare);
         Stream<Membership> repetition = Stream.of(of(voters, learners))

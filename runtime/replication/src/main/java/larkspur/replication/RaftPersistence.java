@@ -15,7 +15,9 @@ import io.microraft.statemachine.StateMachine;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import java.util.stream.LongStream;
+import larkspur.replication.v1.Membership;
 import larkspur.storage.GroupLog;
 import larkspur.storage.Position;
 
@@ -27,8 +29,11 @@ final class RaftPersistence implements RaftStore, StateMachine {
     private final GroupLog log;
     private final MembershipLog roster;
     private final LongSupplier commitIndex;
+    private final Predicate<Membership> commitsOnceStored;
 
-    RaftPersistence(GroupLog log, MembershipLog roster, LongSupplier commitIndex) {
+    RaftPersistence(
+            GroupLog log, MembershipLog roster, LongSupplier commitIndex, Predicate<Membership> commitsOnceStored) {
+        this.commitsOnceStored = commitsOnceStored;
         this.log = log;
         this.roster = roster;
         this.commitIndex = commitIndex;
@@ -76,6 +81,10 @@ final class RaftPersistence implements RaftStore, StateMachine {
                 // Start gates find each other through the memberships on their disks, so a leader must not lose one
                 // that it has sent.
                 log.barrier();
+                Membership members = roster.effective();
+                if (Positions.read(members.getPosition()).equals(position) && commitsOnceStored.test(members)) {
+                    log.recordCommittedOnceStored();
+                }
             }
         }
     }

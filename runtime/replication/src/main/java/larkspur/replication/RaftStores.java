@@ -17,6 +17,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiFunction;
+import java.util.function.BooleanSupplier;
 import java.util.function.DoubleSupplier;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
@@ -307,6 +308,25 @@ public final class RaftStores implements Stores {
                 .distinct()
                 .sorted()
                 .toList();
+    }
+
+    @Override
+    public List<Integer> soleWitnesses() {
+        return replicas.values().stream()
+                .flatMap(replica -> replica.gate().soleWitness().stream())
+                .distinct()
+                .sorted()
+                .toList();
+    }
+
+    @Override
+    public void trustSoleWitnesses() {
+        replicas.values().forEach(replica -> replica.gate().trustSoleWitness());
+    }
+
+    @Override
+    public void serveOnlyIf(GroupId id, BooleanSupplier condition) {
+        host.mayServe.put(id, condition);
     }
 
     @Override

@@ -565,7 +565,10 @@ final class Replica {
         if (term.wantsHandOver(mustHandOver())) {
             host.commit.include(this);
         }
-        if (term.awaitsStore() && !rows.areLost() && rows.applied().term() == consensus.term()) {
+        if (term.awaitsStore()
+                && !rows.areLost()
+                && rows.applied().term() == consensus.term()
+                && host.mayServe.getOrDefault(group.id(), () -> true).getAsBoolean()) {
             term.serve(
                     new LeaderStore(
                             consensus,

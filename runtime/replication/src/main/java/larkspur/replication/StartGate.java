@@ -3,6 +3,7 @@ package larkspur.replication;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -11,6 +12,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
 import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import larkspur.replication.v1.Answer;
 import larkspur.replication.v1.Ask;
@@ -33,7 +35,8 @@ import larkspur.storage.Position;
  * position, the floor, it does not stand, and votes only for logs that do.
  *
  * <p>It may also have forgotten who its peers are. They are the members of the latest membership that anybody knows to be
- * committed, and of any later one that anybody holds. Learners are among them, since one may have been promoted.
+ * committed, and of any later one that anybody holds. Learners are among them, since one may have been promoted. But beside three voters a
+ * learner can do nothing without one of the two that answer, and they tell it of this start first. So it is not waited for.
  *
  * <p>A forgotten message that is still on its way must never count. An answer therefore carries a new ticket, and from then
  * on the peer hears only messages that show it.
@@ -42,7 +45,8 @@ import larkspur.storage.Position;
  * {@link Epochs epoch}. A peer that knows of a later one gives this gate no ticket and takes none from it, and the replica must
  * then pass a new gate. The rules are checked in tests/models/.
  *
- * <p>All this makes up for one old disk. The gate stays shut if the answers show a majority of {@link OldFolders}.
+ * <p>All this makes up for one old disk. The gate stays shut if the answers show a majority of {@link OldFolders}. A single
+ * peer may be a process that was replaced, so a replica that has visibly lost entries goes by it only at an operator's word.
  */
 final class StartGate {
     private static final long NO_TICKET = 0;
@@ -69,6 +73,9 @@ final class StartGate {
         Position reported = Position.START;
         long committedIndex;
         List<NodeEpoch> epochs = List.of();
+        /** The epochs that it has learnt if it shows the ticket that it was given. */
+        List<NodeEpoch> told = List.of();
+
         Membership members = Membership.getDefaultInstance();
     }
 
@@ -93,6 +100,7 @@ final class StartGate {
     /** Those whose logs make the floor. Empty until it opens. */
     private List<Integer> witnesses = List.of();
 
+    private boolean trustsSoleWitness;
     private boolean open;
     private boolean pastFloor;
     /** The leaders of this term and of later ones have been at work while this process was. */
@@ -123,6 +131,7 @@ final class StartGate {
             boolean restored,
             BooleanSupplier keepsAccounts) {
         this.restored = restored;
+        this.trustsSoleWitness = restored;
         this.keepsAccounts = keepsAccounts;
         this.newborn = newborn;
         this.group = group;
@@ -146,20 +155,19 @@ final class StartGate {
     /** Accounts are kept from now on, and this start is the first in them. */
     void beginAccount() {
         noteOwnPart();
-        required().forEach(this::ask);
+        members().forEach(this::ask);
     }
 
     /** Asks the peers whose ticket this replica lacks, and those that it depends on. */
     void ask() {
         // One that has answered may since have learnt that a silent one is no longer a member.
-        Set<Integer> asked = open ? new TreeSet<>(waitingFor()) : required();
+        Set<Integer> asked = open ? new TreeSet<>(waitingFor()) : members();
         // A leader adds only a node that can hear it, and that node's own asking may have ended.
         Stream.concat(Memberships.members(group.members()).stream(), group.assignment().target().stream())
                 .filter(node -> node != group.self() && !gone.contains(node) && !canBeHeardBy(node))
                 .forEach(asked::add);
         group.assignment().target().stream()
-                .filter(node ->
-                        node != group.self() && !gone.contains(node) && !Memberships.includes(group.members(), node))
+                .filter(node -> node != group.self() && !gone.contains(node) && !isVoter(node))
                 .filter(node -> !mayJoin(node, group.members().getVotersList()))
                 .forEach(asked::add);
         peers.forEach((node, peer) -> {
@@ -187,19 +195,24 @@ final class StartGate {
         }
         if (ask.getTakesPart()) {
             epochs.noteTakingPart(from);
+        } else {
+            tellLearnersOf(from, ask.getEpoch());
         }
         Peer peer = peer(from);
+        List<NodeEpoch> known = epochsOf(
+                Stream.concat(members().stream(), peers.keySet().stream()).distinct());
         if (peer.ticketGiven == NO_TICKET || peer.life != ask.getLife()) {
             onPeerRestart.accept(from);
             peer.life = ask.getLife();
             peer.ticketGiven = random.nextLong() | 1;
             peer.ticketHeld = NO_TICKET;
+            peer.told = known;
             ask(from);
         }
         Answer.Builder answer = Answer.newBuilder()
                 .setLife(ask.getLife())
                 .setEpoch(epoch)
-                .addAllEpochs(epochsOfMembers())
+                .addAllEpochs(known)
                 .addAllTookPart(account())
                 .setTicket(peer.ticketGiven)
                 .setTerm(log.term())
@@ -209,6 +222,22 @@ final class StartGate {
                 .setCommittedIndex(log.knownCommitted())
                 .setStayedUp(hasStayedUp());
         send.accept(from, Envelope.newBuilder().setAnswer(answer));
+    }
+
+    /**
+     * A learner may have been promoted without this replica's knowledge, and hold a vote or an acknowledgement that the starting node has forgotten.
+     * So it is not heard until it has fetched a new ticket, with which it learns of that start.
+     */
+    private void tellLearnersOf(int starting, long itsEpoch) {
+        peers.forEach((node, peer) -> {
+            if (node != starting && !isVoter(node) && !shows(peer.told, starting, itsEpoch)) {
+                peer.ticketGiven = NO_TICKET;
+            }
+        });
+    }
+
+    private static boolean shows(List<NodeEpoch> known, int node, long leastEpoch) {
+        return known.stream().anyMatch(each -> each.getNode() == node && each.getEpoch() >= leastEpoch);
     }
 
     /** Returns false, and tells the sender so, if a later epoch of its node is known. */
@@ -241,16 +270,18 @@ final class StartGate {
     }
 
     private List<NodeEpoch> epochsOfMembers() {
-        return required().stream()
-                .map(node -> nodeEpoch(node, epochs.latest(node)))
-                .toList();
+        return epochsOf(members().stream());
+    }
+
+    private List<NodeEpoch> epochsOf(Stream<Integer> nodes) {
+        return nodes.map(node -> nodeEpoch(node, epochs.latest(node))).toList();
     }
 
     private List<NodeEpoch> account() {
         if (!keepsAccounts.getAsBoolean()) {
             return List.of();
         }
-        return Stream.concat(Stream.of(group.self()), required().stream())
+        return Stream.concat(Stream.of(group.self()), members().stream())
                 .map(node -> nodeEpoch(node, epochs.tookPartIn(node)))
                 .toList();
     }
@@ -263,6 +294,29 @@ final class StartGate {
         oldFolders.hear(group.self(), account(), log.lastIndex() == 0);
         gone.forEach(node -> oldFolders.hear(node, List.of(), true));
         return oldFolders.majorityAmong(group.roster().committed().getVotersList());
+    }
+
+    /**
+     * The only peer that can say what this replica has lost, if the gate stays shut for that. Nobody else would know if that peer's process had been
+     * replaced, and its successor had committed more.
+     */
+    Optional<Integer> soleWitness() {
+        if (open
+                || newborn
+                || trustsSoleWitness
+                || !isVoter(group.self())
+                || !waitingFor().isEmpty()) {
+            return Optional.empty();
+        }
+        Set<Integer> others = peersAmong(memberships().flatMap(Memberships::possibleVoters));
+        // Two voters commit nothing without each other.
+        return others.stream()
+                .filter(node -> others.size() == 1 && peer(node).committedIndex > log.lastIndex())
+                .findAny();
+    }
+
+    void trustSoleWitness() {
+        trustsSoleWitness = true;
     }
 
     private static NodeEpoch nodeEpoch(int node, long epoch) {
@@ -314,7 +368,10 @@ final class StartGate {
 
     /** Returns true once, when every peer has answered. Raft may then start. */
     boolean tryOpen() {
-        if (open || !waitingFor().isEmpty() || !oldMajority().isEmpty()) {
+        if (open
+                || !waitingFor().isEmpty()
+                || !oldMajority().isEmpty()
+                || soleWitness().isPresent()) {
             return false;
         }
         open = true;
@@ -329,7 +386,9 @@ final class StartGate {
         firstLiveTerm = Math.min(firstLiveTerm, openedInTerm + 1);
         log.vote(Math.max(openedInTerm, termAfterLeap()), group.self());
         // Two followers exchange nothing else that would show each that the other has taken part.
-        witnesses.forEach(this::ask);
+        if (!newborn) {
+            members().forEach(this::ask);
+        }
         return true;
     }
 
@@ -368,9 +427,13 @@ final class StartGate {
         return pastFloor;
     }
 
-    /** Whether every majority has a voter that stayed up. One such voter is too few, since the others may have committed without it. */
+    /**
+     * Whether every majority has a voter that stayed up. One such voter is too few, since the others may have committed without it. So is a sole
+     * witness, since a process that replaced it may have.
+     */
     private boolean areWitnessesEnough() {
-        return 2 * countVouching() >= Math.max(1, group.members().getVotersCount());
+        return witnesses.size() > 1
+                && 2 * countVouching() >= Math.max(1, group.members().getVotersCount());
     }
 
     private long countVouching() {
@@ -498,9 +561,7 @@ final class StartGate {
         return canBeHeardBy(node)
                 && voters.stream()
                         .filter(voter -> voter != group.self() && !gone.contains(voter))
-                        .allMatch(voter -> peer(node).epochs.stream()
-                                .anyMatch(
-                                        known -> known.getNode() == voter && known.getEpoch() >= epochs.latest(voter)));
+                        .allMatch(voter -> shows(peer(node).epochs, voter, epochs.latest(voter)));
     }
 
     boolean canBeHeardBy(int node) {
@@ -530,12 +591,30 @@ final class StartGate {
                 .toList();
     }
 
+    /** The members that must answer. Release 0.4.0 does not {@linkplain #tellLearnersOf tell learners}, so all must while it may be among them. */
     private Set<Integer> required() {
-        Set<Integer> required = new TreeSet<>();
-        memberships().map(Memberships::members).forEach(required::addAll);
-        required.remove(group.self());
-        required.removeAll(gone);
+        Set<Integer> required = members();
+        if (keepsAccounts.getAsBoolean()) {
+            required.removeIf(this::isLearnerBesideThreeVoters);
+        }
         return required;
+    }
+
+    private boolean isLearnerBesideThreeVoters(int node) {
+        return memberships()
+                        .flatMap(Memberships::possibleVoters)
+                        .noneMatch(voter -> voter == node || gone.contains(voter))
+                && peers.values().stream()
+                        .noneMatch(peer -> peer.members.getVotersList().contains(node));
+    }
+
+    private Set<Integer> members() {
+        return peersAmong(memberships().map(Memberships::members).flatMap(List::stream));
+    }
+
+    private Set<Integer> peersAmong(Stream<Integer> nodes) {
+        return nodes.filter(node -> node != group.self() && !gone.contains(node))
+                .collect(Collectors.toCollection(TreeSet::new));
     }
 
     /** The latest that is known to be committed, and any later one that this replica or a peer holds. */

@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.function.BiFunction;
+import java.util.function.BooleanSupplier;
 import java.util.function.DoubleSupplier;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
@@ -55,6 +56,15 @@ public interface Stores {
 
     /** The nodes whose folders are known to have gone back, where they are a majority of a group that therefore does not start. */
     List<Integer> nodesOnOldFolders();
+
+    /** The peers that alone can say what replicas on this node have lost. Those replicas take no part until {@link #trustSoleWitnesses}. */
+    List<Integer> soleWitnesses();
+
+    /** Takes an operator's word that no later process has run as any of those peers. It counts for the replicas that are starting now. */
+    void trustSoleWitnesses();
+
+    /** A replica of that group that is elected begins to serve only once the condition holds. */
+    void serveOnlyIf(GroupId id, BooleanSupplier condition);
 
     /**
      * For a node that has lost its disk: the peers with which it may have gone on in a group and left a third node behind, and

@@ -189,6 +189,11 @@ public final class GroupLog {
         put(record(HEAD, 0), last()).putLong(index);
     }
 
+    /** Records that the last entry is committed if a start finds it. This process goes on as if it did not know. */
+    public void recordCommittedOnceStored() {
+        put(record(HEAD, 0), last()).putLong(lastIndex());
+    }
+
     /** Drops every entry, and goes on after a snapshot. */
     public void reset(Position snapshot) {
         put(record(RESET, 0), snapshot);

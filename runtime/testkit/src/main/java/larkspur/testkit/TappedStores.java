@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.function.BiFunction;
+import java.util.function.BooleanSupplier;
 import java.util.function.DoubleSupplier;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
@@ -40,6 +41,21 @@ public abstract class TappedStores implements Stores {
     @Override
     public void holdGates(boolean held) {
         real.holdGates(held);
+    }
+
+    @Override
+    public List<Integer> soleWitnesses() {
+        return real.soleWitnesses();
+    }
+
+    @Override
+    public void trustSoleWitnesses() {
+        real.trustSoleWitnesses();
+    }
+
+    @Override
+    public void serveOnlyIf(GroupId id, BooleanSupplier condition) {
+        real.serveOnlyIf(id, condition);
     }
 
     @Override

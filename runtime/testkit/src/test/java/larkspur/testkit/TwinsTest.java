@@ -113,7 +113,6 @@ class TwinsTest {
     }
 
     @Test
-    @ExpectedToFail(value = "No third member can tell of the second process", withExceptions = KnownFailure.class)
     void twoVotersLoseNothingIfAReplacedProcessAnswersAPeerThatLostItsDisk() {
         Office office = new Office(1, 2, Office.TINY);
         office.awaitLeader(A);
@@ -123,6 +122,30 @@ class TwinsTest {
         office.run(1);
         office.cluster.kill(A);
         office.cluster.disk(A).wipe();
+        office.cluster.revertTo(first);
+        first.process().resume();
+        office.cluster.start(A);
+
+        Throwable loss = catchThrowable(() -> office.run(10));
+
+        assertThat(Stream.ofNullable(loss))
+                .allMatch(found -> found.toString().contains("An acknowledged write is missing"));
+        assertThat(loss).isNull();
+    }
+
+    @Test
+    @ExpectedToFail(value = "To both nodes each step looks like a plain restart", withExceptions = KnownFailure.class)
+    void twoVotersLoseNothingIfAReplacedProcessAnswersAPeerThatWentBackToItsFreeze() {
+        Office office = new Office(1, 2, Office.TINY);
+        office.awaitLeader(A);
+        office.cluster.process(B).pause();
+        office.run(1);
+        SimulatedDisk old = office.cluster.disk(A).backUp();
+        Twin first = freezeAndReplace(office, B, office.cluster.disk(B).backUp());
+        office.awaitLeader(A);
+        office.run(1);
+        office.cluster.kill(A);
+        office.cluster.disk(A).restore(old);
         office.cluster.revertTo(first);
         first.process().resume();
         office.cluster.start(A);
