@@ -37,6 +37,8 @@ final class Api {
     /** A node's own, and a proxy's that has lost its node. */
     private static final Set<Integer> UNDECIDED = Set.of(502, 503, 504);
 
+    private static final String FENCING_TOKEN = "Fencing-Token";
+
     private final List<URI> nodes;
     private final String key;
     private final Trust trust;
@@ -110,7 +112,7 @@ final class Api {
                 try {
                     var request = request(method, URI.create(node + path), body, TIMEOUT)
                             .header("Idempotency-Key", idempotencyKey);
-                    var answer = trust.blockingClient().send(authorized(request), BodyHandlers.ofString());
+                    var answer = send(request);
                     if (UNDECIDED.contains(answer.statusCode())
                             || (answer.statusCode() >= 500 && !isProblem(json(answer)))) {
                         answerLost.run();
@@ -135,6 +137,16 @@ final class Api {
                 throw new Failure(trouble);
             }
         }
+    }
+
+    /** If the answer that refused this key was lost, the shard decides anew only with its token. */
+    private HttpResponse<String> send(HttpRequest.Builder request) throws IOException, InterruptedException {
+        var answer = trust.blockingClient().send(authorized(request), BodyHandlers.ofString());
+        Optional<String> token = answer.headers().firstValue(FENCING_TOKEN);
+        return answer.statusCode() == 409 && token.isPresent()
+                ? trust.blockingClient()
+                        .send(request.header(FENCING_TOKEN, token.get()).build(), BodyHandlers.ofString())
+                : answer;
     }
 
     /** Whether one read, with the key and with no retry, gives the expected answer. */

@@ -23,6 +23,7 @@ class ApiTest {
     private static final String DOUBT = "may have been carried out";
 
     private final List<String> keys = new CopyOnWriteArrayList<>();
+    private final List<String> tokens = new CopyOnWriteArrayList<>();
     private final HttpServer proxy = HttpServer.create(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), 0);
 
     ApiTest() throws IOException {}
@@ -48,6 +49,14 @@ class ApiTest {
     }
 
     @Test
+    void aKeyWhoseRefusalWasLostComesBackWithTheToken() throws InterruptedException {
+        assertThat(answering(504, 409, 202).post(Job.CANCELLATIONS, "{}").has("id"))
+                .isTrue();
+        assertThat(keys).hasSize(3).containsOnly(keys.getFirst());
+        assertThat(tokens).containsExactly(null, null, "7");
+    }
+
+    @Test
     void aRefusalOrADryRunLeavesNoDoubt() {
         Api api = answering(429, 500);
 
@@ -69,6 +78,8 @@ class ApiTest {
             try (exchange) {
                 int status = statuses[keys.size()];
                 keys.add(exchange.getRequestHeaders().getFirst("Idempotency-Key"));
+                tokens.add(exchange.getRequestHeaders().getFirst("Fencing-Token"));
+                exchange.getResponseHeaders().set("Fencing-Token", "7");
                 exchange.getRequestBody().readAllBytes();
                 if (status != HANG_UP) {
                     exchange.sendResponseHeaders(status, 0);
