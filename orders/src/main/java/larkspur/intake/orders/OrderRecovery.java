@@ -187,10 +187,15 @@ public final class OrderRecovery implements RecoveryRules {
         }
         List<DeadLetters.Filed> letters =
                 DeadLetters.find(tx, DeadLetterFilter.getDefaultInstance(), from, LETTERS_AT_A_TIME);
+        // Each order is written anew, with its basket.
+        PageRoom room = new PageRoom(LETTERS_AT_A_TIME);
         for (DeadLetters.Filed letter : letters) {
+            if (room.hasOverflowed()) {
+                return Optional.of(letter.key());
+            }
             if (doubted
                     || (UndecidedOrders.find(tx, letter.order()) == null
-                            && !entersTimelineAsItIs(tx, letter.order()))) {
+                            && !entersTimelineAsItIs(tx, letter.order(), room))) {
                 take(tx, letter.order().key());
             }
         }
@@ -200,9 +205,10 @@ public final class OrderRecovery implements RecoveryRules {
     }
 
     /** An unlisted order may have been replayed since the copy, and have got stuck again without a call. Returns false if it may have ended. */
-    private static boolean entersTimelineAsItIs(Transaction tx, OrderRef ref) {
+    private static boolean entersTimelineAsItIs(Transaction tx, OrderRef ref, PageRoom room) {
         try {
             StoredOrder order = StoredOrder.get(tx, ref);
+            var _ = room.takes(order);
             RecoveredOrder.enterTimeline(order);
             // A replay of news that intake has parked can end the order without any call.
             return order.state().trouble.letters().stream().noneMatch(letter -> letter.getStep() == Step.DONE);

@@ -75,9 +75,18 @@ public final class StockChecks {
             });
             return true;
         });
-        for (OrderRef order : overdue) {
+        // Each event has its order's basket.
+        PageRoom room = new PageRoom(AT_A_TIME);
+        for (OrderRef ref : overdue) {
+            if (room.hasOverflowed()) {
+                return true;
+            }
             store.attempt(tx -> {
-                takeToken(tx, order).ifPresent(token -> passToPayment(StoredOrder.get(tx, order), token));
+                takeToken(tx, ref).ifPresent(token -> {
+                    StoredOrder order = StoredOrder.get(tx, ref);
+                    var _ = room.takes(order);
+                    passToPayment(order, token);
+                });
                 return true;
             });
         }
