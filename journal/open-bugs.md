@@ -16,6 +16,7 @@ So the build fails if the test passes, or fails in another way. Whoever fixes a 
 | K8, in part: [a try without a token that is held for days](refusals-that-stand.md#what-is-left) | `RefusalsTest.aTryWithoutATokenThatIsHeldUpForDaysMakesNoOrder` |
 | K12, in part: [a store that is rolled back as a whole](bugs/bug-backup-lacks-its-newest-files.md) | `BackupTest.aBackupThatWasRolledBackAsAWholeIsRefused`. The copy from a leader's last seconds has none |
 | K64, in part: [a shard that was split off, with no sound full copy](bugs/bug-damaged-full-copy-passes.md) | `BackupTest.aShardThatWasSplitOffAndHasNoSoundBaseDoesNotStopTheRestoreOfTheOthers` |
+| [`restore --before` and a clock that stays wrong](bugs/bug-restore-trusts-a-wrong-clock.md) | `BackupTest.aRestoreToATimeIsNotMisledByAClockThatStaysBehind` |
 | K11, in part: [what a stop can't ship](bugs/bug-clean-stop-leaves-orders-unshipped.md) | `BackupTest.aCleanStopLeavesNothingOutOfASlowStore`. The place that only one node tries has none |
 | K13: a clone of the archive, and a lost file | `ArchiveLossTest.aCloneOfTheArchiveThatAllNodesShareIsNotWrittenTo`, `anOrderOutlastsTheLossOfItsFile` |
 | K14, in part: [a second copy of the cluster](bugs/bug-second-copy-of-the-cluster.md) | `BeyondARestoreTest.theClusterBooksNothingThatItsTwinHasCancelledThoughPaymentIsDown`, `aTwinDoesNotShutOutAClusterThatHasBeenIdleSinceTheCopy`. One key's free and priced orders have no script yet |
@@ -31,6 +32,7 @@ So the build fails if the test passes, or fails in another way. Whoever fixes a 
 |---|---|
 | K19, in part: [a returned refund just after a restore](bugs/bug-returned-refund-reads-refunded.md) | `ReturnedRefundTest.itReadsFailedRightAfterARestore` |
 | K7, in part: [a dropped key gets a second order](bugs/bug-forgotten-charge-is-repeated.md) | `ClientKeysTest.aKeyLastsForAsLongAsItsOrderCanBeRead` |
+| [A slow clock takes a forgotten UUIDv7](bugs/bug-slow-clock-takes-a-forgotten-key.md) | `ClientKeysTest.aForgottenDatedKeyIsRefusedThoughTheClockFallsBehind` |
 | K23, in part: [a hash that looks dated](bugs/bug-hash-looks-dated.md) | `ClientKeysTest.aShardWithOrdersOfAnEarlierVersionTakesAHashThatLooksLikeAnOldDatedKey` |
 | K20: [a status goes back in a restore](what-no-provider-witnesses.md) | `UnwitnessedTest.aStuckOrderIsNotPendingAgainAfterARestore`, `anOrdersReplaysDoNotFallInARestore` |
 | [Two histories' orders are listed by their clocks](what-no-provider-witnesses.md#what-is-left) | `UnwitnessedTest.ordersOfTwoHistoriesAreListedNewestFirstThoughAClockWasAhead` |

@@ -172,6 +172,21 @@ class ClientKeysTest {
     }
 
     @Test
+    @ExpectedToFail(value = "By that clock the key is new", withExceptions = KnownFailure.class)
+    void aForgottenDatedKeyIsRefusedThoughTheClockFallsBehind() {
+        long madeMillis = bench.wallMillis;
+        archive(finish(datedKey(madeMillis, 1)));
+        passDays(3);
+        assertThat(bench.place("ada", datedKey(madeMillis, 1), "tok").getRefusal())
+                .isEqualTo(Refusal.KEY_EXPIRED);
+
+        bench.wallMillis = madeMillis;
+        Reply reply = bench.place("ada", datedKey(madeMillis, 1), "tok");
+
+        KnownFailure.of(() -> assertThat(reply.getRefusal()).isEqualTo(Refusal.KEY_EXPIRED));
+    }
+
+    @Test
     void aKeyFromAClockThatWasNeverSetMakesNoSecondOrderOnceItIsForgotten() {
         archive(finish(datedKey(60_000, 1)));
         passDays(3);

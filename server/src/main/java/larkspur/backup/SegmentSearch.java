@@ -3,6 +3,7 @@ package larkspur.backup;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.Map;
+import larkspur.backup.v1.ChainState;
 import org.jspecify.annotations.Nullable;
 
 /** One bisection of a chain for its last segment that is early enough. Damage counts only where it may hide that segment. It blocks. */
@@ -13,6 +14,9 @@ final class SegmentSearch {
     private final Chain chain;
     private final Restore.Choice choice;
     private final Map<Long, DamagedBackup> damage = new HashMap<>();
+
+    private long leastOffset = Long.MIN_VALUE;
+    private long mostOffset = Long.MAX_VALUE;
 
     SegmentSearch(Chain chain, Restore.Choice choice) {
         this.chain = chain;
@@ -31,6 +35,7 @@ final class SegmentSearch {
             return found;
         }
         long start = chain.firstSegment();
+        boundOffsetsBy(start, end - 1);
         for (end--; start < end; ) {
             long middle = (start + end) / 2;
             RestorePoint early = firstReadableIfEarly(middle, end);
@@ -52,11 +57,33 @@ final class SegmentSearch {
         return found;
     }
 
+    /** A chain's age never jumps, so its offset from the time of day shows a clock that was wrong for a while between these two segments. */
+    private void boundOffsetsBy(long first, long last) throws IOException {
+        try {
+            ChainState one = chain.read(first).getState();
+            ChainState other = chain.read(last).getState();
+            if (one.getAgeMillis() > 0) {
+                leastOffset = Math.min(offsetOf(one), offsetOf(other));
+                mostOffset = Math.max(offsetOf(one), offsetOf(other));
+            }
+        } catch (DamagedBackup _) {
+            // The bisection reports it if it matters.
+        }
+    }
+
+    private long timeOf(ChainState state) {
+        return state.getAgeMillis() + Math.clamp(offsetOf(state), leastOffset, mostOffset);
+    }
+
+    private static long offsetOf(ChainState state) {
+        return state.getAtMillis() - state.getAgeMillis();
+    }
+
     private @Nullable RestorePoint firstReadableIfEarly(long from, long end) throws IOException {
         for (long number = from; number < end; number++) {
             try {
                 RestorePoint point = RestorePoint.at(chain, number);
-                return point.state().getAtMillis() <= choice.beforeMillis() ? point : null;
+                return timeOf(point.state()) <= choice.beforeMillis() ? point : null;
             } catch (DamagedBackup e) {
                 damage.put(number, e);
                 if (damage.size() > MOST_PASSED_IN_SILENCE) {

@@ -910,6 +910,55 @@ class BackupTest {
         return Set.copyOf(ids);
     }
 
+    @ParameterizedTest
+    @CsvSource({"1, 0", "0, -1"})
+    void aRestoreToATimeIsNotMisledByClocksThatWereWrongForAWhile(int stepsBefore, int stepsAfter) {
+        Shop.run(shop -> {
+            turnOn(shop, WEEK, false);
+            List<Exchange> sold = sellUnderWrongClocks(shop, stepsBefore);
+            Restore.Choice choice = before(shop, Restore.DamageHandler.REFUSE);
+            shop.idle(2);
+            List<Exchange> later = sellUnderWrongClocks(shop, stepsAfter);
+
+            restore(shop, choice);
+            assertWhole(shop, sold);
+            assertThat(shop.read(later)).allMatch(SeenOrder::getBasketLost);
+        });
+    }
+
+    @Test
+    @ExpectedToFail(value = "It looks like a clock that was put right", withExceptions = KnownFailure.class)
+    void aRestoreToATimeIsNotMisledByAClockThatStaysBehind() {
+        List<SeenOrder> restored = Shop.outcome(ONE_SHARD, Plant.NONE, shop -> {
+            turnOn(shop, WEEK, false);
+            Restore.Choice choice = before(shop, Restore.DamageHandler.REFUSE);
+            shop.idle(2);
+            shop.world.plan.founders().forEach(node -> shop.world.fleet.stepClock(node, -1));
+            List<Exchange> later = shop.place(5);
+            shop.idle(3);
+            shop.world.plan.founders().forEach(node -> shop.world.fleet.stepClock(node, 1));
+
+            restore(shop, choice);
+            return shop.read(later);
+        });
+
+        KnownFailure.of(() -> assertThat(restored).allMatch(SeenOrder::getBasketLost));
+    }
+
+    /** Most of the chain's segments are cut meanwhile, so that a bisection meets them. */
+    private static List<Exchange> sellUnderWrongClocks(Shop shop, int steps) {
+        List<Exchange> sold = new ArrayList<>();
+        shop.world.plan.founders().forEach(node -> shop.world.fleet.stepClock(node, steps));
+        for (int round = 0; round < 20 * Math.abs(steps); round++) {
+            sold.addAll(shop.place(5));
+            shop.idle(1);
+        }
+        shop.world.plan.founders().forEach(node -> shop.world.fleet.stepClock(node, -steps));
+        sold.addAll(shop.place(20));
+        shop.idle(3);
+        return sold;
+    }
+
     @Test
     void clocksThatJumpAheadExpireNothing() {
         Shop.run(shop -> {
