@@ -100,6 +100,12 @@ final class Problem extends RuntimeException {
     static Problem of(Refusal refusal) {
         return switch (refusal) {
             case NOT_FOUND -> notFound("This customer has no such order.");
+            case ORDER_UNKNOWN ->
+                new Problem(
+                                503,
+                                "order_unknown",
+                                "The cluster has no such order, but its id is from a time that nodes on old folders would lack. If it was accepted, have an operator check the nodes' disks, or place it again under its Idempotency-Key.")
+                        .retryAfter(5, 30);
             case KEY_REUSED -> keyReused("an order, a refund or a shipment");
             case NOT_A_REPEAT -> invalid(IdempotencyKey.NAME, "can't be used for a new order");
             case KEY_EXPIRED ->

@@ -8,6 +8,7 @@ import larkspur.intake.orders.OrderKeys;
 import larkspur.intake.v1.Order;
 import larkspur.intake.v1.OrderPage;
 import larkspur.intake.v1.OrderSearch;
+import larkspur.intake.v1.Refusal;
 import larkspur.intake.v1.Reply;
 import larkspur.intake.v1.Request;
 import larkspur.platform.Loop;
@@ -72,7 +73,10 @@ final class SearchEndpoints {
             if (reply.getOrders().getOrdersCount() > 0) {
                 call.respond(OK, Json.HEADERS, json.of(reply.getOrders().getOrders(0)));
             } else if (hasCoveredAll(search, reply)) {
-                call.fail(Problem.notFound("No order has that id."));
+                call.fail(
+                        reply.getMayBeLost()
+                                ? Problem.of(Refusal.ORDER_UNKNOWN)
+                                : Problem.notFound("No order has that id."));
             } else {
                 find(call, search.setFrom(nextPossible(new OrderRef(reply.getSearchedTo()), search.getStamp())));
             }

@@ -14,8 +14,8 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import larkspur.events.JsonScanner;
 import larkspur.events.v1.Refund;
+import larkspur.intake.orders.Withholding;
 import larkspur.intake.v1.OrderName;
-import larkspur.intake.v1.Refusal;
 import larkspur.intake.v1.Reply;
 import larkspur.intake.v1.ReturnedRefund;
 import larkspur.platform.Loop;
@@ -98,7 +98,7 @@ public final class ReturnedRefunds {
 
     private static boolean isLastWord(Reply reply) {
         return reply.hasRefusal()
-                ? reply.getRefusal() == Refusal.NOT_FOUND
+                ? Withholding.findsNothing(reply)
                 : reply.getRefund().getStatus() == Refund.Status.FAILED;
     }
 

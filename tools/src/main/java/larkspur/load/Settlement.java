@@ -128,8 +128,8 @@ final class Settlement implements Closeable {
             }
             if (answer.getOrdersCount() > 0 && fates.see(order, answer.getOrders(0), caller.meter)) {
                 room.release();
-            } else if (answer.getHttpStatus() == 404) {
-                // A restore has lost it. A node that can't be sure answers 503, so asking again would change nothing.
+            } else if (answer.getHttpStatus() == 404 || answer.getProblem().equals("order_unknown")) {
+                // A restore or a rollback has lost it, and asking again would change nothing.
                 caller.meter.count(order.getDueMicros(), Tally.STATUS + "missing");
                 room.release();
             } else if (answer.getDueMicros() >= deadlineMicros

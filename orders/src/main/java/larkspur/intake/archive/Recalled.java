@@ -92,7 +92,9 @@ public final class Recalled {
         }
         if (found.isEmpty()) {
             // A key's order exists, so its absence is the archive's fault.
-            return Storefront.refuse(request.hasPlace() ? Refusal.ARCHIVE_UNAVAILABLE : Refusal.NOT_FOUND)
+            return (request.hasPlace()
+                            ? Storefront.refuse(Refusal.ARCHIVE_UNAVAILABLE)
+                            : Storefront.absent(reply.getMayBeLost()))
                     .build();
         }
         Order order = StoredOrder.view(found.getFirst(), reply.getLookup().getVersionRange());

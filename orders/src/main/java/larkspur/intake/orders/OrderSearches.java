@@ -30,7 +30,9 @@ public final class OrderSearches {
     public static Reply.Builder step(Transaction tx, OrderSearch search) {
         ByteString end =
                 OrderKeys.startOf(Math.min(search.getEndBucket(), tx.range().end()));
-        Reply.Builder reply = Reply.newBuilder().setSearchedTo(end);
+        Reply.Builder reply = Reply.newBuilder()
+                .setSearchedTo(end)
+                .setMayBeLost(search.hasStamp() && HistoryGaps.mayHide(tx, search.getStamp()));
         List<StoredOrder> found = new ArrayList<>();
         PageRoom room = new PageRoom(search.getLimit());
         int[] rows = {0};
@@ -78,7 +80,7 @@ public final class OrderSearches {
     /** Completes a step with what the archive has before the key {@code end}, which is no later than the shard got. */
     public static Reply complete(OrderSearch search, Reply step, List<Copy> archived, ByteString end) {
         SortedMap<ByteString, Order> orders = merged(step, archived);
-        Reply.Builder reply = Reply.newBuilder().setSearchedTo(end);
+        Reply.Builder reply = Reply.newBuilder().setSearchedTo(end).setMayBeLost(step.getMayBeLost());
         OrderPage.Builder page = reply.getOrdersBuilder();
         PageRoom room = new PageRoom(search.getLimit());
         for (Map.Entry<ByteString, Order> order : orders.headMap(end).entrySet()) {

@@ -81,6 +81,7 @@ public final class Storefront {
         }
         boolean fed = turnFeed(tx);
         DatedKeys.noteAccepted(tx, request.getIdempotencyKey());
+        HistoryGaps.noteStart(tx);
         long stamp = Stamps.next(Backlogs.lastStamp(tx), tx.wallMillis(), tx.random());
         Backlogs.countAccepted(tx, stamp);
         OrderRef ref = OrderRef.of(request.getCustomer(), stamp);
@@ -208,10 +209,16 @@ public final class Storefront {
 
     /** The answer about an order that the shard doesn't hold. */
     public static Reply.Builder notHere(Transaction tx, OrderName name) {
-        return OrderRef.parse(name.getCustomer(), name.getId())
-                .flatMap(order -> ArchiveLookups.lookup(tx, order))
-                .map(Storefront::lookUp)
-                .orElseGet(() -> refuse(Refusal.NOT_FOUND));
+        Optional<OrderRef> ref = OrderRef.parse(name.getCustomer(), name.getId());
+        boolean mayBeLost = ref.isPresent() && HistoryGaps.mayHide(tx, ref.get().stamp());
+        return ref.flatMap(order -> ArchiveLookups.lookup(tx, order))
+                .map(lookup -> lookUp(lookup).setMayBeLost(mayBeLost))
+                .orElseGet(() -> absent(mayBeLost));
+    }
+
+    /** The answer about an order that neither the shard nor the archive holds. */
+    public static Reply.Builder absent(boolean mayBeLost) {
+        return refuse(mayBeLost ? Refusal.ORDER_UNKNOWN : Refusal.NOT_FOUND);
     }
 
     private static Reply.Builder lookUp(Lookup lookup) {

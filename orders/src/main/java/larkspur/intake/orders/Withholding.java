@@ -13,6 +13,7 @@ import larkspur.intake.v1.OrderSearch;
 import larkspur.intake.v1.RecoveryNote;
 import larkspur.intake.v1.Refusal;
 import larkspur.intake.v1.Reply;
+import larkspur.intake.v1.ReplyOrBuilder;
 import larkspur.intake.v1.Request;
 import larkspur.intake.v1.Status;
 import larkspur.spi.Transaction;
@@ -33,7 +34,7 @@ public final class Withholding {
                 && !reply.hasChore()
                 && (reply.hasLookup()
                         || reply.hasOrders()
-                        || (reply.hasRefusal() && reply.getRefusal() == Refusal.NOT_FOUND)
+                        || findsNothing(reply)
                         || ordersIn(reply).stream().anyMatch(order -> UnlistedChanges.mayAffect(tx, refOf(order))))) {
             return Storefront.refuse(Refusal.ARCHIVE_UNAVAILABLE);
         }
@@ -58,14 +59,15 @@ public final class Withholding {
         boolean foundNowhere = search.hasStamp()
                 && reply.getOrders().getOrdersCount() == 0
                 && reply.getSearchedTo().equals(OrderKeys.startOf(search.getEndBucket()));
-        return isNotFound(reply) || search.hasSpan() || foundNowhere
+        return findsNothing(reply) || search.hasSpan() || foundNowhere
                 ? Optional.of(Storefront.refuse(Refusal.NOT_RECONCILED).build())
                 : Optional.empty();
     }
 
-    /** That refusal is also what a reply without one gives. */
-    private static boolean isNotFound(Reply reply) {
-        return reply.hasRefusal() && reply.getRefusal() == Refusal.NOT_FOUND;
+    /** Whether the shard lacks what was asked for. A reply without a refusal also gives {@code NOT_FOUND} as its refusal. */
+    public static boolean findsNothing(ReplyOrBuilder reply) {
+        return reply.hasRefusal()
+                && (reply.getRefusal() == Refusal.NOT_FOUND || reply.getRefusal() == Refusal.ORDER_UNKNOWN);
     }
 
     static boolean holdsUp(Transaction tx, OrderRef order) {

@@ -29,6 +29,7 @@ import larkspur.intake.v1.RecoveryNote;
 import larkspur.intake.v1.Slice;
 import larkspur.intake.v1.SliceEnds;
 import larkspur.intake.v1.SoughtKey;
+import larkspur.intake.v1.StampGaps;
 import larkspur.intake.v1.Totals;
 import larkspur.intake.v1.UnnotedErasure;
 import larkspur.spi.Cell;
@@ -73,6 +74,8 @@ public final class Tables {
     /** The orders that wait for the warehouse's check, by stamp and then order. */
     public static final Table<AwaitedCheck> AWAITED_CHECKS =
             new Table<>('b', AwaitedCheck.getDefaultInstance()).inSection('c');
+
+    public static final Cell<StampGaps> STAMP_GAPS = new Cell<>('h', StampGaps.getDefaultInstance());
 
     // Operators.
 

@@ -38,7 +38,7 @@ class BeyondARestoreTest {
 
             assertThat(shop.world.story.counts().containsKey("shards recovered"))
                     .isEqualTo(heard);
-            assertThat(shop.readOnce(order).getHttpStatus()).isEqualTo(heard ? 200 : 404);
+            assertThat(shop.readOnce(order).getHttpStatus()).isEqualTo(heard ? 200 : 503);
             assertThat(shop.ask(request).getOrders(0).getId().equals(order.getId()))
                     .isEqualTo(heard);
             shop.awaitRest();

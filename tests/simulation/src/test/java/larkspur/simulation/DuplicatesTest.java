@@ -152,7 +152,6 @@ class DuplicatesTest {
     }
 
     @Test
-    @ExpectedToFail(value = "Only a blocked call shows the rollback", withExceptions = KnownFailure.class)
     void aResumedShardDeniesNoOrderThoughNoKeyIsRepeated() {
         Shop shop = open(PLAN, SNAPSHOTS);
         Backups.Copy copy = shop.world.backups.take();
@@ -161,7 +160,21 @@ class DuplicatesTest {
         shop.awaitRecovery();
         int status = shop.readOnce(lost).getHttpStatus();
 
-        KnownFailure.of(() -> assertThat(status).isIn(200, 503));
+        assertThat(status).isIn(200, 503);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aResumedShardGetsItsLostOrderBackThoughNoKeyIsRepeated(boolean apart) {
+        Shop shop = open(apart ? Shop.apart(BUDGET, 40) : PLAN, SNAPSHOTS);
+        Backups.Copy copy = shop.world.backups.take();
+        SeenOrder lost = charge(shop).getOrders(0);
+        shop.world.backups.rollBack(copy, () -> {});
+        shop.awaitRecovery();
+
+        assertThat(shop.readOnce(lost).getOrdersList())
+                .extracting(SeenOrder::getCharge)
+                .containsExactly("charged");
     }
 
     @Test

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Duration;
 import java.util.List;
+import larkspur.events.OrderRef;
 import larkspur.load.v1.Exchange;
 import larkspur.load.v1.ListPage;
 import larkspur.load.v1.SeenOrder;
@@ -90,7 +91,6 @@ class SilentWitnessTest {
     }
 
     @Test
-    @ExpectedToFail(value = "Nothing outside the true folders has heard of it", withExceptions = KnownFailure.class)
     void anOrderThatNoWitnessKnowsIsNotDenied() {
         List<Integer> statuses = Shop.outcome(SMALL, Plant.NONE, shop -> {
             Backups.Copy copy = shop.world.backups.take();
@@ -100,7 +100,55 @@ class SilentWitnessTest {
             return readAndList(shop, lost);
         });
 
-        KnownFailure.of(() -> assertThat(statuses).doesNotContain(404));
+        assertThat(statuses).doesNotContain(404);
+    }
+
+    @Test
+    void anOrderThatNoWitnessKnowsIsNotDeniedAfterLaterOrdersAndStartsButOnlyAfterARecovery() {
+        Shop shop = new Shop(new World(1, Shop.small(BUDGET, Duration.ofSeconds(1), 50), Plant.NONE));
+        shop.awaitNodes();
+        SeenOrder kept = shop.placeHeldUpBy();
+        Backups.Copy copy = shop.world.backups.take();
+        SeenOrder lost = shop.placeHeldUpBy("refuse authorize");
+        shop.world.backups.rollBack(copy, shop::heal);
+        shop.awaitRecovery();
+        for (int start = 0; start < 40; start++) {
+            shop.placeHeldUpBy();
+            shop.cutPower(() -> {});
+        }
+        shop.idle(5);
+
+        assertThat(shop.readOnce(lost).getProblem()).isEqualTo("order_unknown");
+        assertThatThrownBy(() -> shop.get("/v1/orders/" + lost.getId())).hasMessageContaining("did not answer");
+        assertThat(shop.readOnce(madeUpBefore(kept)).getHttpStatus()).isEqualTo(404);
+
+        shop.restore(shop.world.backups.take());
+        assertThat(shop.readOnce(lost).getHttpStatus()).isEqualTo(404);
+    }
+
+    @Test
+    void anIdThatWasMadeUpIsDeniedAfterARollingRestart() {
+        Shop.run(SMALL, Plant.NONE, shop -> {
+            shop.placeHeldUpBy();
+            shop.deploy(false);
+
+            assertThat(shop.readOnce(madeUpBefore(shop.placeHeldUpBy())).getHttpStatus())
+                    .isEqualTo(404);
+        });
+    }
+
+    @Test
+    @ExpectedToFail(value = "Nothing outside the true folders has heard of it", withExceptions = KnownFailure.class)
+    void noExportLeavesOutAnOrderThatNoWitnessKnows() {
+        boolean exported = Shop.outcome(SMALL, Plant.NONE, shop -> {
+            Backups.Copy copy = shop.world.backups.take();
+            SeenOrder lost = shop.placeHeldUpBy("refuse authorize");
+            shop.world.backups.rollBack(copy, shop::heal);
+            shop.awaitRecovery();
+            return shop.get("/v1/orders").toString().contains(lost.getId());
+        });
+
+        KnownFailure.of(() -> assertThat(exported).isTrue());
     }
 
     @Test
@@ -137,6 +185,13 @@ class SilentWitnessTest {
         });
 
         KnownFailure.of(() -> assertThat(statuses).containsOnly(503));
+    }
+
+    private static SeenOrder madeUpBefore(SeenOrder order) {
+        return order.toBuilder()
+                .setId(OrderRef.of(order.getCustomer(), OrderRef.stampOf(order.getId()) - 1)
+                        .id())
+                .build();
     }
 
     private static List<Integer> readAndList(Shop shop, SeenOrder order) {

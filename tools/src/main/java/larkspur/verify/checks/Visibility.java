@@ -29,7 +29,7 @@ final class Visibility {
             if (exchange.hasPlace()
                     || (exchange.getHttpStatus() != 200
                             && exchange.getHttpStatus() != 304
-                            && exchange.getHttpStatus() != 404)) {
+                            && !lacksItsOrder(exchange))) {
                 continue;
             }
             findings.count(P7, 1);
@@ -45,16 +45,21 @@ final class Visibility {
                 }
             }
             OrderEvidence order = byId.get(exchange.getRead().getOrderId());
-            if (exchange.getHttpStatus() == 404
+            if (lacksItsOrder(exchange)
                     && order != null
                     && terms.before(order.firstSeenMicros(), exchange.getSentMicros())) {
-                String denied = "it was shown at %s, but %s got 404"
-                        .formatted(Words.time(order.firstSeenMicros()), Words.of(exchange));
+                String denied = "it was shown at %s, but %s got %d"
+                        .formatted(Words.time(order.firstSeenMicros()), Words.of(exchange), exchange.getHttpStatus());
                 findings.flag(P7, order, denied);
                 findings.flag(P2, order, denied);
             }
         }
         checkWalks(customer, byId, walks, terms, findings);
+    }
+
+    /** A cluster that admits that it may have lost an order has lost it all the same. */
+    private static boolean lacksItsOrder(Exchange exchange) {
+        return exchange.getHttpStatus() == 404 || exchange.getProblem().equals("order_unknown");
     }
 
     /** Sweeps through time, so that a walk costs as much as its own length however many orders the customer has. */

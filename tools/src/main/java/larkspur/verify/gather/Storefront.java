@@ -140,6 +140,9 @@ final class Storefront implements AutoCloseable {
         if (exchange.hasRead() && (status == 404 || status == 400)) {
             return exchange.build();
         }
+        if (tried.problem() != null && tried.problem().orderUnknown()) {
+            return exchange.setProblem(tried.problem().code()).build();
+        }
         if (status != 200) {
             throw new IOException("Can't read from the cluster: GET %s%s: %s"
                     .formatted(tried.node(), query.request.target(), tried.problem()));

@@ -128,6 +128,8 @@ public final class GroupFence {
         for (RegionFence region : state == State.OPEN ? regions : List.<RegionFence>of()) {
             if (claimOf(region.region()).getInstalled()) {
                 region.hold();
+                // This term's first call will hide any of an earlier term that the group has forgotten.
+                region.look();
             } else {
                 region.ask();
             }
@@ -344,7 +346,7 @@ public final class GroupFence {
         return vouched || (holdsAll && isOpen() && !siblings.paused() && backupVouches.getAsBoolean());
     }
 
-    private boolean storesVouching() {
+    private boolean isAtVersion5() {
         return clusterVersion.getAsInt() >= Releases.VERSION_5;
     }
 
@@ -376,6 +378,24 @@ public final class GroupFence {
         changed();
     }
 
+    /** The region has heard a call under the group's present fence that the group has not made. A deposed leader finds that too. */
+    void closeAsResumed(Region region) {
+        Fence seen = fence;
+        store.whenConfirmed(() -> {
+            if (fence.equals(seen) && ownClosedReason().isEmpty() && isAtVersion5()) {
+                save(row.toBuilder().setResumed(true));
+                close(
+                        region.name()
+                                + " has heard calls that this shard does not know of. The nodes may have been resumed from snapshots of their memory");
+            }
+        });
+    }
+
+    /** Whether the group has closed since it has forgotten calls of its present fence. */
+    public boolean wasResumed() {
+        return row.getResumed();
+    }
+
     /**
      * Begins a recovery, or begins it anew, with a fence of a higher timeline. It closes the group if that is open. Send the fence to
      * the providers only once it has committed.
@@ -401,7 +421,8 @@ public final class GroupFence {
                 .clearClosedReason()
                 .clearClaims()
                 .clearRestored()
-                .setVouched(storesVouching())
+                .clearResumed()
+                .setVouched(isAtVersion5())
                 .clearListedRegions()
                 .addAllListedRegions(list.toStore())
                 .setMovedThrough(Math.max(movedThrough, row.getMovedThrough()));
@@ -426,7 +447,7 @@ public final class GroupFence {
         closeIfMarked();
         regions.forEach(RegionFence::lookIfIdle);
         vouched = isVouchedFor();
-        if (vouched && !row.getVouched() && storesVouching()) {
+        if (vouched && !row.getVouched() && isAtVersion5()) {
             save(row.toBuilder().setVouched(true));
         }
         if ((!holdsAll || siblings.paused()) && !row.getRequestsReleased() && isOpen() && !hasJustBegun()) {

@@ -28,6 +28,9 @@ public final class RegionFence {
     /** How long such calls wait for that look, since they must go on while this provider is down. */
     private static final Duration PATIENCE_WITH_A_LOOK = Duration.ofMillis(500);
 
+    /** A group that is calling looks this often. One that was resumed from snapshots takes about as long to pass its lost calls as it has lost. */
+    private static final Duration BETWEEN_LOOKS = Duration.ofSeconds(10);
+
     private final GroupFence group;
     private final Loop loop;
     private final Region region;
@@ -44,12 +47,16 @@ public final class RegionFence {
     private long triedNanos;
 
     private boolean looking;
+    /** Calls to the other provider wait for the look that is under way. */
+    private boolean lookAwaited;
+
     private long lookedNanos;
     private boolean lastLookFailed;
     private @Nullable Failure lastFailure;
     private boolean lost;
     private @Nullable Origin origin;
-    private Position position = Position.HIGHEST;
+    /** The latest that this leader has given out, or an earlier one may have. */
+    private Position position;
 
     private record Failure(long sentNanos, String error) {}
 
@@ -59,6 +66,7 @@ public final class RegionFence {
         this.region = region;
         this.caller = caller;
         this.askedSinceNanos = loop.nanoTime();
+        this.position = positionOf(group.lastWrite());
     }
 
     public Region region() {
@@ -82,10 +90,13 @@ public final class RegionFence {
 
     /** For a request that leaves now. */
     public Origin origin() {
+        if (hasPassed(BETWEEN_LOOKS, lookedNanos)) {
+            look();
+        }
         triedNanos = loop.recentNanos();
         LogPosition write = group.lastWrite();
         if (origin == null || write.getIndex() != position.index()) {
-            Position next = new Position(group.fence(), write.getTerm(), write.getIndex());
+            Position next = positionOf(write);
             origin = new Origin(
                     caller,
                     origin != null
@@ -96,6 +107,10 @@ public final class RegionFence {
             position = next;
         }
         return origin;
+    }
+
+    private Position positionOf(LogPosition write) {
+        return new Position(group.fence(), write.getTerm(), write.getIndex());
     }
 
     /** The region has answered 412 to a request from this origin, and holds the given fence. */
@@ -132,16 +147,26 @@ public final class RegionFence {
 
     /** Whether calls to the other provider that rest on this fence should wait, since it is being looked at. That may begin now. */
     public boolean isBeingLookedAt() {
-        lookAfter(STALE);
-        return looking && !lastLookFailed && loop.recentNanos() - lookedNanos < PATIENCE_WITH_A_LOOK.toNanos();
+        if (hasPassed(STALE, triedNanos)) {
+            look();
+            lookAwaited = looking;
+        }
+        return lookAwaited && !lastLookFailed && !hasPassed(PATIENCE_WITH_A_LOOK, lookedNanos);
     }
 
     void lookIfIdle() {
-        lookAfter(IDLE);
+        if (hasPassed(IDLE, triedNanos)) {
+            look();
+        }
     }
 
-    private void lookAfter(Duration silence) {
-        if (!held || looking || loop.recentNanos() - triedNanos < silence.toNanos()) {
+    private boolean hasPassed(Duration time, long sinceNanos) {
+        return loop.recentNanos() - sinceNanos >= time.toNanos();
+    }
+
+    /** Reads what the region holds for the group, and closes the group if that is not of its own making. */
+    void look() {
+        if (!held || looking) {
             return;
         }
         looking = true;
@@ -152,21 +177,36 @@ public final class RegionFence {
                 return;
             }
             looking = false;
+            lookAwaited = false;
             triedNanos = loop.recentNanos();
             lastLookFailed = answer instanceof Witness.Failed;
             if (answer instanceof Witness.Fences found) {
                 found.fences().stream()
                         .filter(each -> each.caller().equals(caller))
-                        .map(Witness.CallerFence::fence)
-                        .filter(current -> !current.equals(group.fence()) && !current.isOlderThan(group.fence()))
-                        .forEach(current -> group.close(conflict(Optional.of(current))));
+                        .forEach(this::judge);
             }
             group.changed();
         });
     }
 
+    private void judge(Witness.CallerFence found) {
+        if (found.fence().equals(group.fence())) {
+            if (found.highest().filter(this::isForgotten).isPresent()) {
+                group.closeAsResumed(region);
+            }
+        } else if (!found.fence().isOlderThan(group.fence())) {
+            group.close(conflict(Optional.of(found.fence())));
+        }
+    }
+
+    /** The own position may be of an earlier fence, so the two are compared only as places in the log. */
+    private boolean isForgotten(Position heard) {
+        return heard.compareTo(new Position(group.fence(), position.term(), position.index())) > 0;
+    }
+
     void hold() {
         suspend();
+        lookedNanos = loop.recentNanos();
         triedNanos = loop.recentNanos();
         held = true;
         lost = false;
@@ -175,6 +215,7 @@ public final class RegionFence {
     void suspend() {
         round++;
         looking = false;
+        lookAwaited = false;
         held = false;
         origin = null;
         lastFailure = null;

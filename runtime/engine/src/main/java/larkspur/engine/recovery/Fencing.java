@@ -310,6 +310,9 @@ final class Fencing {
         if (groups.stream().anyMatch(RecoveryReply::getForgotEvents)) {
             run.changeRow(row -> row.setRestartsStreams(true).setDoubtsAll(true));
         }
+        if (groups.stream().anyMatch(RecoveryReply::getResumed)) {
+            run.changeRow(row -> row.setResumed(true));
+        }
         boolean moved = hasMoved(surveys);
         List<Survey> used = surveys.stream()
                 .filter(survey -> isCalled(survey.region()) || !survey.names().isEmpty())

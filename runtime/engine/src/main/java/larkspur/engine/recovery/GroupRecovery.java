@@ -149,6 +149,7 @@ public final class GroupRecovery {
         return reply.setFence(fence.fence().text())
                 .setRegionsChanged(fence.hasRegionsChanged())
                 .setRestored(fence.isRestored())
+                .setResumed(fence.wasResumed())
                 .setCompared(siblings.hasHeardAll())
                 .setForgotEvents(siblings.hasForgottenEvents())
                 .setOpen(fence.isOpen())
