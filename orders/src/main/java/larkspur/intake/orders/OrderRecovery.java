@@ -106,8 +106,9 @@ public final class OrderRecovery implements RecoveryRules {
     private static void take(Transaction tx, OrderRef order, ListedCall call) {
         boolean forward = Stream.of(Effect.values())
                 .anyMatch(effect -> effect.operation.word().equals(call.operation()));
-        // A call that a step has forgotten is no news to intake, and must not pass for the trace of a replay.
-        boolean wentOn = forward && !(RecoveryRow.read(tx).getRestartsStreams() && isStored(tx, order));
+        // These recoveries also list calls that are no news to intake, and those must not pass for a replay's trace.
+        StoredRecovery recovery = RecoveryRow.read(tx);
+        boolean wentOn = forward && !((recovery.getRestartsStreams() || recovery.getResumed()) && isStored(tx, order));
         UndecidedOrders.take(tx, order, note -> note.setWentOn(note.getWentOn() || wentOn));
         if (Stream.of(Operation.REFUND, Operation.VOID, Operation.UNBOOK)
                 .anyMatch(operation -> operation.word().equals(call.operation()))) {

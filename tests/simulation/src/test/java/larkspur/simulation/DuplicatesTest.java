@@ -177,6 +177,25 @@ class DuplicatesTest {
                 .containsExactly("charged");
     }
 
+    /** Its recovery lists the order's old calls too. */
+    @Test
+    void aStuckOrderStaysStuckThroughTheRecoveryOfAResumedShard() {
+        Shop shop = open(Shop.small(Duration.ofSeconds(5), Duration.ofSeconds(1), 3), SNAPSHOTS);
+        SeenOrder stuck = shop.placeHeldUpBy("lose_reply reserve", "refuse lookup");
+        RestoreTest.awaitStuck(shop, stuck);
+        shop.heal();
+        Backups.Copy copy = shop.world.backups.take();
+        charge(shop);
+        shop.world.backups.rollBack(copy, () -> {});
+        shop.awaitRecovery();
+        shop.awaitRest();
+
+        assertThat(shop.world.story.counts()).containsKey("shards recovered");
+        assertThat(shop.read(stuck))
+                .extracting(SeenOrder::getStatus, SeenOrder::getReplays)
+                .containsExactly("stuck", 0);
+    }
+
     @Test
     void anOrderAdoptsAHoldThatItsAdapterHadDenied() {
         Shop shop = open(Shop.small(Duration.ofMinutes(15), Duration.ofSeconds(1), 3), new Plant() {

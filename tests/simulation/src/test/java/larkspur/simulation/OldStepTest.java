@@ -22,6 +22,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One step's folders go back alone. The judge is told of no rollback, so it holds every earlier answer to every promise. */
@@ -149,7 +150,6 @@ class OldStepTest {
     }
 
     @Test
-    @ExpectedToFail(value = "The only remedy sets intake's folders aside too", withExceptions = KnownFailure.class)
     void anOrderThatAnOldIntakeAcceptsWhileTheStepsAreDownOutlastsTheRemedy() {
         int status = BeyondARestoreTest.outcome(Shop.apart(Duration.ofMinutes(15), 4), Plant.NONE, shop -> {
             Backups.Copy copy = shop.world.backups.take();
@@ -168,7 +168,33 @@ class OldStepTest {
         });
 
         assertThat(status).isIn(200, 404);
-        KnownFailure.of(() -> assertThat(status).isEqualTo(200));
+        assertThat(status).isEqualTo(200);
+    }
+
+    /** The steps that share its nodes go back with it. */
+    @ParameterizedTest
+    @ValueSource(strings = {"intake", "payment", "stock", "shipping"})
+    void anOldIntakeGetsItsLostOrdersBackAndFinishesItsOpenOnes(String apart) {
+        Shop.run(RecoveryTest.apart(apart), Plant.NONE, shop -> {
+            SeenOrder open = shop.placeHeldUpBy("refuse book");
+            Backups.Copy copy = shop.world.backups.take();
+            shop.heal();
+            SeenOrder lost = shop.placeHeldUpBy();
+            shop.awaitRest();
+            shop.idle(70);
+
+            shop.world.backups.rollBackAlone(copy, "intake");
+            shop.world.recoveries.attend();
+            shop.awaitRecovery();
+            SeenOrder later = shop.placeHeldUpBy();
+            shop.awaitRest();
+
+            assertThat(List.of(open, lost, later))
+                    .extracting(order -> shop.read(order).getCharge())
+                    .containsOnly("charged");
+            assertThat(shop.executed()).hasSize(12);
+            shop.cutPower(() -> {});
+        });
     }
 
     /** Each cold start leaps in terms, so the step's new leader has a lower term than the one that intake last heard of. */
@@ -214,10 +240,7 @@ class OldStepTest {
         return LongStream.range(0, Long.getLong("oldStepSeeds", 6));
     }
 
-    @ParameterizedTest
-    @MethodSource("seeds")
-    void everyPromiseHoldsIfAStepGoesBackToTheMiddleOfAStorm(long seed) {
-        String step = List.of("payment", "stock", "shipping").get((int) (seed % 3));
+    private static Plan storm(long seed, String step) {
         Plan drawn = LongStream.iterate(1000 * seed, next -> next + 1)
                 .mapToObj(Plan::of)
                 .filter(each -> each.founders().size() >= 6
@@ -225,20 +248,41 @@ class OldStepTest {
                         && each.repairAfter().compareTo(each.storm()) > 0)
                 .findFirst()
                 .orElseThrow();
-        Plan plan = drawn.with(
+        return drawn.with(
                 RecoveryTest.apart(step).serviceNodes(),
                 drawn.faults().stream()
                         .filter(fault -> !MOVE_REPLICAS.contains(fault))
                         .toList());
-        SeedsTest.assertPassed(Run.of(seed, plan, Plant.NONE, world -> {
-            // The directory first moves to the nodes that have least to do.
-            world.simulation.runFor(Duration.ofSeconds(15));
-            Backups.Copy[] copy = new Backups.Copy[1];
-            world.simulation.loop().schedule(plan.storm().dividedBy(2), () -> copy[0] = world.backups.take());
-            Run.weather(world);
-            // Where a node has restarted since the copy, the start gate may ask for that.
-            copy[0].disks().values().forEach(RestoreCount::mark);
-            rollBack(world, copy[0], step, () -> {});
+    }
+
+    private static Backups.Copy copyFromTheMiddleOfAStorm(World world) {
+        // The directory first moves to the nodes that have least to do.
+        world.simulation.runFor(Duration.ofSeconds(15));
+        Backups.Copy[] copy = new Backups.Copy[1];
+        world.simulation.loop().schedule(world.plan.storm().dividedBy(2), () -> copy[0] = world.backups.take());
+        Run.weather(world);
+        // Where a node has restarted since the copy, the start gate may ask for that.
+        copy[0].disks().values().forEach(RestoreCount::mark);
+        return copy[0];
+    }
+
+    /** The judge is told of this rollback, and holds it to what a restore promises. */
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void aRecoveryMendsAnIntakeThatGoesBackToTheMiddleOfAStorm(long seed) {
+        SeedsTest.assertPassed(Run.of(seed, storm(seed, "intake"), Plant.NONE, world -> {
+            world.backups.rollBackAlone(copyFromTheMiddleOfAStorm(world), "intake");
+            world.recoveries.attend();
+            world.awaitRecovery();
+        }));
+    }
+
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void everyPromiseHoldsIfAStepGoesBackToTheMiddleOfAStorm(long seed) {
+        String step = List.of("payment", "stock", "shipping").get((int) (seed % 3));
+        SeedsTest.assertPassed(Run.of(seed, storm(seed, step), Plant.NONE, world -> {
+            rollBack(world, copyFromTheMiddleOfAStorm(world), step, () -> {});
             Shop shop = new Shop(world);
             shop.awaitRecovery();
             shop.post("/v1/replays", "{}");

@@ -21,6 +21,7 @@ import larkspur.replication.v1.Fork;
 import larkspur.replication.v1.LogPosition;
 import larkspur.spi.Fence;
 import larkspur.spi.Half;
+import larkspur.spi.Position;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -228,6 +229,21 @@ public final class GroupFence {
             siblings = news;
             changed();
         }
+    }
+
+    /** A position that the group with this first service had passed while this group's data was current. */
+    public Optional<Position> positionOfSibling(String service) {
+        return Optional.ofNullable(row.getSiblingPositionsMap().get(service)).map(Position::parse);
+    }
+
+    public void notePositionOfSibling(String service, Position position) {
+        save(row.toBuilder().putSiblingPositions(service, position.text()));
+    }
+
+    /** That of a request which leaves now. */
+    public Position position() {
+        return new Position(
+                fence, store.lastWrite().getTerm(), store.lastWrite().getIndex());
     }
 
     /** Another of the shard's groups has just said that a provider does not take its fence. */

@@ -4,7 +4,6 @@ import java.time.Duration;
 import java.util.Optional;
 import larkspur.engine.v1.StoredFence;
 import larkspur.platform.Loop;
-import larkspur.replication.v1.LogPosition;
 import larkspur.spi.Fence;
 import larkspur.spi.Position;
 import org.jspecify.annotations.Nullable;
@@ -66,7 +65,7 @@ public final class RegionFence {
         this.region = region;
         this.caller = caller;
         this.askedSinceNanos = loop.nanoTime();
-        this.position = positionOf(group.lastWrite());
+        this.position = group.position();
     }
 
     public Region region() {
@@ -94,9 +93,8 @@ public final class RegionFence {
             look();
         }
         triedNanos = loop.recentNanos();
-        LogPosition write = group.lastWrite();
-        if (origin == null || write.getIndex() != position.index()) {
-            Position next = positionOf(write);
+        if (origin == null || group.lastWrite().getIndex() != position.index()) {
+            Position next = group.position();
             origin = new Origin(
                     caller,
                     origin != null
@@ -107,10 +105,6 @@ public final class RegionFence {
             position = next;
         }
         return origin;
-    }
-
-    private Position positionOf(LogPosition write) {
-        return new Position(group.fence(), write.getTerm(), write.getIndex());
     }
 
     /** The region has answered 412 to a request from this origin, and holds the given fence. */

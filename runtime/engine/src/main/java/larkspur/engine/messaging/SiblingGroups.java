@@ -15,6 +15,7 @@ import larkspur.engine.transactions.StoreId;
 import larkspur.engine.transactions.TableByte;
 import larkspur.engine.v1.GroupStatement;
 import larkspur.engine.v1.SagaMessage;
+import larkspur.spi.Position;
 import larkspur.spi.RecoveryRules;
 
 /**
@@ -24,13 +25,16 @@ import larkspur.spi.RecoveryRules;
  * or handed over. If it has, it closes. Each group's fence vouches only for that group, so its calls that need both fences also wait until
  * the others have installed theirs. A shard is closed while any of its groups is.
  *
- * <p>A leader asks the others when its term begins, and for as long as it waits for one. Otherwise they are silent.
+ * <p>A leader asks the others when its term begins, and for as long as it waits for one. The group that recovers the shard also asks
+ * for their positions now and then. If it is ever rolled back alone, the orders that it has lost are in the providers' lists from there on.
  */
 public final class SiblingGroups {
     private static final Duration PERIOD = Duration.ofMillis(100);
 
     /** A shard may stay closed, or a provider down, for hours. */
     private static final Duration LONGEST_PERIOD = Duration.ofSeconds(1);
+
+    private static final Duration BETWEEN_POSITIONS = Duration.ofMinutes(1);
 
     private final List<ServiceStore> stores;
     private final ServiceStore first;
@@ -42,6 +46,9 @@ public final class SiblingGroups {
 
     /** The latest from each, by the service of that store. */
     private final Map<String, GroupStatement> heard = new HashMap<>();
+
+    /** When each one's position was last stored, on the store's clock. */
+    private final Map<String, Long> positionedMillis = new HashMap<>();
 
     private Duration period = PERIOD;
 
@@ -67,9 +74,26 @@ public final class SiblingGroups {
             fence.noteSiblingFailing();
         }
         judge();
+        if (wantsPositionOf(statement.getSender()) && !statement.getPosition().isEmpty()) {
+            positionedMillis.put(statement.getSender(), first.elapsedMillis());
+            fence.notePositionOfSibling(statement.getSender(), Position.parse(statement.getPosition()));
+        }
         if (statement.getWantsAnswer()) {
             tell(new StoreId(statement.getSender(), first.id().shard()), false);
         }
+    }
+
+    /** A group that is not working may be an old copy, and must keep the positions of its own time. */
+    private boolean wantsPositionOf(String service) {
+        Long last = positionedMillis.get(service);
+        return (last == null || first.elapsedMillis() - last >= BETWEEN_POSITIONS.toMillis())
+                && fence.isWorking()
+                && first.world().isAtVersion5()
+                && recoversTheShard();
+    }
+
+    private boolean recoversTheShard() {
+        return stores.stream().anyMatch(store -> store.service().recovery().orElse(null) instanceof RecoveryRules);
     }
 
     public boolean hasHeardAll() {
@@ -81,15 +105,16 @@ public final class SiblingGroups {
         return stores.stream().anyMatch(this::hasForgotten);
     }
 
-    /** Whether a recovery can plan all of the group's work anew. It needs the state of the service that has the rules for that. */
+    /** Whether a recovery can plan all of the group's work anew. The group that runs it must know from where to list what it has lost. */
     public boolean isReplaceable() {
         return !fence.isUpgrading()
                 && stores.stream()
                         .allMatch(store -> !store.header().hasLostEvents()
-                                && store.service()
-                                        .recovery()
-                                        .filter(service -> !(service instanceof RecoveryRules))
-                                        .isPresent());
+                                && store.service().recovery().isPresent())
+                && (!recoversTheShard()
+                        || siblings.stream()
+                                .allMatch(sibling -> fence.positionOfSibling(sibling.service())
+                                        .isPresent()));
     }
 
     /** Whether all others have spoken since this timeline's recovery stopped them, so that their marks are final. */
@@ -205,7 +230,7 @@ public final class SiblingGroups {
         judge();
         List<StoreId> told = siblings.stream()
                 .filter(sibling ->
-                        isAwaited(sibling) || !fence.ownClosedReason().isEmpty())
+                        isAwaited(sibling) || !fence.ownClosedReason().isEmpty() || wantsPositionOf(sibling.service()))
                 .toList();
         told.forEach(sibling -> tell(sibling, true));
         period = told.isEmpty() ? PERIOD : period.plus(PERIOD.dividedBy(4));
@@ -224,6 +249,9 @@ public final class SiblingGroups {
                         .anyMatch(region -> region.lastFailed().isPresent()))
                 .setKnowsOfClosing(!fence.isOpen() && first.world().isAtVersion5())
                 .setWantsAnswer(wantsAnswer);
+        if (first.world().isAtVersion5() && fence.position().index() > 0) {
+            statement.setPosition(fence.position().text());
+        }
         for (ServiceStore store : stores) {
             GroupStatement.Store.Builder part = statement.addStoresBuilder().setNumber(store.number());
             for (int other = 0; other < TableByte.MOST_SERVICES; other++) {

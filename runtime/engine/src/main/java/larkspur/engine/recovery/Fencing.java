@@ -67,7 +67,7 @@ final class Fencing {
 
     private void describe() {
         run.askAll(RecoveryRequest.newBuilder().setRestartStreams(isAtVersion5()), replies -> {
-            groups = replies;
+            groups = asKnownHere(replies);
             if (groups.stream()
                     .anyMatch(group -> group.getForgotEvents() && !(group.getReplaceable() && isAtVersion5()))) {
                 run.finish(
@@ -83,6 +83,26 @@ final class Fencing {
                 run.after(Run.RETRY, this::describe);
             }
         });
+    }
+
+    /** If this group is older than the others, the shard knows of their calls only as far as this group does. */
+    private List<RecoveryReply> asKnownHere(List<RecoveryReply> replies) {
+        if (!replies.getLast().getForgotEvents()) {
+            return replies;
+        }
+        List<RecoveryReply> known = new ArrayList<>();
+        for (int index = 0; index < replies.size(); index++) {
+            RecoveryReply.Builder group = replies.get(index).toBuilder();
+            run.store
+                    .fence()
+                    .positionOfSibling(run.groups.get(index).service())
+                    .map(Position::text)
+                    .ifPresent(last -> group.getCallersBuilderList().stream()
+                            .filter(caller -> caller.getUpTo().compareTo(last) > 0)
+                            .forEach(caller -> caller.setUpTo(last)));
+            known.add(group.build());
+        }
+        return known;
     }
 
     /** A request that waited for good would one day recover a shard that nobody has looked at. */
@@ -325,7 +345,7 @@ final class Fencing {
         }
         run.whenCommitted(() -> run.askAll(request, raised -> {
             if (raised.stream().allMatch(group -> isRecoveringIn(timeline, group))) {
-                groups = raised;
+                groups = asKnownHere(raised);
                 mark(
                         moved ? regions : List.of(),
                         () -> Run.<Survey, List<Caller>>inTurn(

@@ -48,6 +48,9 @@ public final class GroupRecovery {
         switch (request.getKindCase()) {
             case RAISE_TO -> raise(request);
             case DROPPED_FROM -> {
+                if (restartsStreams && isRecovering() && mayOpen()) {
+                    restartStreams();
+                }
                 if (dropped.isDone()) {
                     reply.addAllDropped(dropped.subjectsFrom(request.getDroppedFrom()));
                 }
@@ -85,12 +88,16 @@ public final class GroupRecovery {
         return dropped.isDone() && (!restartsStreams || siblings.haveAllStopped());
     }
 
-    private void restartStreams(Map<Integer, ByteString> clocks) {
+    /** It drops the outboxes' batches, and so must come before any outcome is published. */
+    private void restartStreams() {
         siblings.rejoin(own -> parts.stream()
                 .filter(part -> part.store().equals(own))
                 .findAny()
                 .orElseThrow()
                 .outbox());
+    }
+
+    private void catchUpWith(Map<Integer, ByteString> clocks) {
         for (DroppedWork.Part part : parts) {
             ByteString clock = clocks.getOrDefault(part.store().number(), ByteString.EMPTY);
             part.dispatcher().ifPresent(calls -> calls.catchUpWith(Bytes.decode(OutageClock.parser(), clock)));
@@ -103,7 +110,7 @@ public final class GroupRecovery {
             fence.finishUpgrade();
             if (isRecovering()) {
                 if (restartsStreams) {
-                    restartStreams(request.getOutageClocksMap());
+                    catchUpWith(request.getOutageClocksMap());
                 }
                 fence.open(request.getMovedThrough());
             }
