@@ -1,5 +1,6 @@
 package larkspur.intake.orders;
 
+import com.google.protobuf.ByteString;
 import java.time.Duration;
 import larkspur.intake.backlog.Backlogs;
 import larkspur.intake.tables.Tables;
@@ -30,27 +31,33 @@ public final class HistoryGaps {
 
     /** Stores the gap of a cold start. Call it soon after one, and before any order gets its stamp. */
     public static void noteStart(Transaction tx) {
-        int noted = Tables.STAMP_GAPS.get(tx).getStarts();
-        if (noted != tx.starts() && mayStore(tx)) {
-            Tables.STAMP_GAPS.set(tx, current(tx));
+        if (Tables.TOTALS.get(tx).getNotedStarts() != tx.starts() && mayStore(tx)) {
+            store(tx, current(tx));
         }
     }
 
     /** An operator has had every witness asked. What is still missing is lost, and storefronts must be told so. */
     public static void noteRecovery(Transaction tx) {
         if (mayStore(tx)) {
-            Tables.STAMP_GAPS.set(tx, none(tx));
+            store(tx, none(tx));
         }
     }
 
     /** A node that has just started may not know the cluster's version. */
     private static boolean mayStore(Transaction tx) {
         return tx.clusterVersion() >= Releases.VERSION_5
-                || Tables.STAMP_GAPS.get(tx).getStarts() > 0;
+                || Tables.TOTALS.get(tx).getNotedStarts() > 0;
+    }
+
+    private static void store(Transaction tx, StampGaps gaps) {
+        Tables.STAMP_GAPS.put(tx, ByteString.EMPTY, gaps);
+        Tables.TOTALS.set(
+                tx,
+                Tables.TOTALS.get(tx).toBuilder().setNotedStarts(tx.starts()).build());
     }
 
     private static StampGaps current(Transaction tx) {
-        StampGaps stored = Tables.STAMP_GAPS.get(tx);
+        StampGaps stored = Tables.STAMP_GAPS.getOrEmpty(tx, ByteString.EMPTY);
         if (stored.getStarts() == tx.starts()) {
             return stored;
         }

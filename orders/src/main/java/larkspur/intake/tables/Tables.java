@@ -75,7 +75,8 @@ public final class Tables {
     public static final Table<AwaitedCheck> AWAITED_CHECKS =
             new Table<>('b', AwaitedCheck.getDefaultInstance()).inSection('c');
 
-    public static final Cell<StampGaps> STAMP_GAPS = new Cell<>('h', StampGaps.getDefaultInstance());
+    /** One row, under the empty key. */
+    public static final Table<StampGaps> STAMP_GAPS = new Table<>('b', StampGaps.getDefaultInstance()).inSection('g');
 
     // Operators.
 
