@@ -6,7 +6,11 @@ from folders import *
 def story(c):
     c.begin()
     time.sleep(10)
-    stop_and_copy(c, ".old", 0, 1, 2)
+    for node in (0, 1, 2):
+        c.processes[node].send_signal(signal.SIGSTOP)
+    copy(c, ".old", 0, 1, 2)
+    for node in (0, 1, 2):
+        c.processes[node].send_signal(signal.SIGCONT)
     orders = c.charged([c.accepted("lost%d" % number, "k") for number in range(12)])
     c.kill()
     if not CONTROL:

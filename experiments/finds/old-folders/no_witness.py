@@ -9,9 +9,9 @@ from folders import *
 def story(c):
     c.begin()
     kept, = c.charged([c.accepted("ada", "kept")])
-    stop_and_copy(c, ".old", 0, 1, 2)
     for provider in c.simulators:
         c.faults(provider, {"fault": "refuse"})
+    stop_and_copy(c, ".old", 0, 1, 2)
     lost = c.accepted("ada", "lost")
     c.kill()
     if not CONTROL:
