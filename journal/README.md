@@ -61,6 +61,7 @@ Each bug that was fixed has its story in [bugs](bugs/).
 - [Every start is gated](start-gate.md)
 - [The providers tell a restore from a power cut](fences.md)
 - [Two rollbacks that fences don't see](unseen-rollbacks.md)
+- [Denying no order that a shard may have lost](gaps-in-a-history.md)
 - [A last guard at the adapter](last-guard.md)
 - [Fences on the wire: the simulators, the nodes' client and the commands](fence-protocol.md)
 - [Recovering a shard, and the upgrade](recovery.md)

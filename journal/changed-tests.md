@@ -496,3 +496,10 @@ Nobody else has read these changes.
 |---|---|
 | `ThirdMemberTest.onceItIsGoneOneOfTheOtherTwoIsRebuiltFromTheLast` gives an operator's word, and keeps its assertions | It demanded the very step that [loses orders](sole-witness.md), as `nothingIsLostInThatWayOnceTheThirdIsGone` shows |
 | `upgrade_keeps_two_voters.py` gives the word too, but only if the stand-in accepted nothing | The empty node now waits for it |
+## Gaps in a history
+
+Nobody else has read these changes.
+
+- `BeyondARestoreTest.aRollbackIsSeenOnlyIfAProviderHasHeardACallSinceTheCopy` demanded the 404 that was K5's bug. It now demands 503.
+- `ErasureTest.newsOfAnUndoThatOutlastedTheErasureBringsNothingBack` needed its one `release` to lose its key, and left that to a coin. One more request to a provider turned the coin. Every `release` now loses its key, and the assertions are the same.
+- `verify` and `load` take `order_unknown` as they take a 404.

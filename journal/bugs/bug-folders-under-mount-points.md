@@ -36,9 +36,9 @@ Copies that were taken node by node, with restarts between them, must now each b
 ## What is left, and why
 
 **An order that no witness has.** In run A all nodes are copied at time t and lose power. In run B they go on, accept an order whose call payment never stores, with no backup or before the next segment, and are then started on the copy.
-The folders, the providers' tables and the store are equal in both, so the nodes answer alike. In A, exports must come back by themselves. So B denies the order. The only way out is a write to a witness before each 202. At payment that ends sales in its outage.
+The folders, the providers' tables and the store are equal in both, so the nodes answer alike. In A, exports must come back by themselves. So B's exports and lists lack the order. The only way out is a write to a witness before each 202. At payment that ends sales in its outage.
 At the store it is `--backup-wait`. A mark at the *warehouse* for each batch of orders that payment has not taken would narrow this to an outage of both, and was not built. Folders of one start, or of which only one is known to be old, give fix 2 nothing to see.
-`SilentWitnessTest.anOrderThatNoWitnessKnowsIsNotDenied` is expected to fail.
+`SilentWitnessTest.noExportLeavesOutAnOrderThatNoWitnessKnows` is expected to fail.
 
 **The status of an order that the copy has.** Take A as above with both providers down afterwards, and B in which the order was charged before the rollback. Again the nodes see the same. In A the brief demands that the order shows its attempts, and then `stuck` and uncharged.
 So B shows that too, until a provider answers. `anOrderOfTheCopyDoesNotGoBackWhileTheProvidersAreDown` is expected to fail. A must also serve lists, so B's lack the later orders (`noListLeavesOutAnOrderThatOnlyPaymentKnowsWhilePaymentIsDown`). For the same reason a lost order's key gets a second 202, and recovery cancels that order.
@@ -51,4 +51,4 @@ A model that wrote none of it tried to break these proofs. They hold for exports
 
 **The first does not hold for a read by id,** which is what `anOrderThatNoWitnessKnowsIsNotDenied` asks. The runs differ in the request: in B a client shows an id that nobody was given in A.
 An id has a stamp, so a shard could store the span from its last stamp to each cold start, and answer 503 for an unknown id within it. In A that would refuse only ids that were made up or never confirmed, though for good, and it rests on clocks that don't go back.
-The order would still be lost, but not denied. Nobody has tried this.
+The order would still be lost, but not denied. [That is now built](../gaps-in-a-history.md), and the test passes.

@@ -13,4 +13,4 @@ On real processes, `last-guard/forgotten_keys.py` has the dropped key and the or
 
 **Cost.** Up to two locks and two queries in the transaction before each hold, reservation and booking, and one index.
 
-**What is left.** A dropped key still gets a second order, as [bug 15](bug-15-keys-expire.md) proves for bounded records. Resumed nodes notice nothing until a call is blocked, and deny their lost orders until then.
+**What is left.** A dropped key still gets a second order, as [bug 15](bug-15-keys-expire.md) proves for bounded records. Resumed nodes now [compare their position with the providers'](../gaps-in-a-history.md#resumed-nodes-close), and close. They can call for 10 s first, and a shorter rollback can go unseen.

@@ -27,9 +27,18 @@ A node that starts is also not ready while a group that it leads is being compar
 
 **Cost.** Such a recovery reads all orders on intake's nodes once. An order whose payment token only the lost folders had reads `stuck` and uncharged, and its dead letter says to cancel it. An added service misses the old step's events that it had not taken.
 
+## An old intake
+
+An old intake accepts orders while it can reach none of the newer groups. `recover` refused it, since no group knew from which position to list the orders that it had lost, and the restore of every node then lost the new ones.
+
+Intake now asks each step for its position once a minute, and stores that while it is known to be current. If it turns out to be old, recovery lists each step's calls from the stored position.
+Listing from the start of the timeline would have needed no new message, but an adapter that has deleted old calls refuses such a list whole. A position in every receipt would have cost 60 bytes for each batch.
+The streams are now joined before any order is decided, since joining them drops intake's outbox, which carries the decisions.
+
+A lost replay leaves its order stuck again unless the providers' verdicts show that it went on. The cost is one message and one small write a minute for each step.
+`OldStepTest.anOrderThatAnOldIntakeAcceptsWhileTheStepsAreDownOutlastsTheRemedy` passes unchanged, and two tests beside it are new. On real processes, `intake_goes_back.py` kept all 24 orders.
+
 ## What is left
 
-- If *intake* is the old one, `recover` still refuses, since no group knows from which position to list the orders that intake has lost. An old intake accepts orders only while it can reach none of the newer groups, and the restore then loses those.
-  `OldStepTest.anOrderThatAnOldIntakeAcceptsWhileTheStepsAreDownOutlastsTheRemedy` is expected to fail. The way to try: have receipts carry the step's position, and intake store it.
 - A group that lies wholly on the step's nodes never starts again if its members have changed since the copy, since no folder reaches the change that the others' map records. The directory is often such a group: it moves there in a cluster's first seconds, and a repair that was given up counts too.
   The shards then recover, but only a restore of every node brings the directory back. 7 of 150 seeds met that, so the storms now leave moves out. `aDirectoryThatHasMovedOntoTheStepsNodesSinceTheCopyWorksAgain` is expected to fail. No fix was tried.

@@ -161,10 +161,10 @@ class ErasureTest {
             shop.idle(3);
             assertThat(erase(shop, ERASED).getHttpStatus()).isEqualTo(202);
 
-            shop.world.providers.setLosingKeys(Provider.WAREHOUSE, true);
+            shop.world.providers.loseKeysOf("release");
             shop.heal();
             shop.await(Operators.DEAD_LETTERS, page -> !page.get("dead_letters").isEmpty());
-            shop.world.providers.setLosingKeys(Provider.WAREHOUSE, false);
+            shop.world.providers.loseKeysOf();
             shop.intervene("replay", order);
             shop.idle(5);
 
