@@ -13,13 +13,11 @@ import larkspur.load.v1.SeenOrder;
 import larkspur.platform.Loop;
 import larkspur.simulators.Provider;
 import larkspur.spi.v1.RecoveryReport;
-import larkspur.testkit.KnownFailure;
 import larkspur.transport.HttpClient;
 import larkspur.transport.HttpResponse;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What the nodes make of a call that a provider blocks, because they have forgotten an earlier one. */
 class DuplicatesTest {
