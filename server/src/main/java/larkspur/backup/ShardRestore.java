@@ -73,8 +73,7 @@ final class ShardRestore {
             return fromBases();
         } catch (NoBaseLeft e) {
             int shard = latest.keySet().iterator().next().shard();
-            // Recovery would miss the calls from before a shard was split off, which are under its parent's name.
-            if (!metDamage || shard >= shards.founded()) {
+            if (!metDamage) {
                 throw new DamagedBackup(String.valueOf(e.getMessage()));
             }
             choice.onDamage()

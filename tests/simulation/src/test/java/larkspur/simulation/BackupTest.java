@@ -819,11 +819,10 @@ class BackupTest {
     }
 
     @Test
-    @ExpectedToFail(value = "Recovery would miss its calls from before the split", withExceptions = KnownFailure.class)
     void aShardThatWasSplitOffAndHasNoSoundBaseDoesNotStopTheRestoreOfTheOthers() {
         List<Throwable> refusals = refusalsWithoutTheLastShardsBase(shop -> shop.splitTo(4));
 
-        KnownFailure.of(() -> assertThat(refusals).isEmpty());
+        assertThat(refusals).isEmpty();
     }
 
     private static List<Throwable> refusalsWithoutTheLastShardsBase(Consumer<Shop> beforeTheBackup) {
@@ -844,7 +843,14 @@ class BackupTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"TOGETHER, 3, 0", "TOGETHER, 5, 1", "SERVICES_APART, 3, 1"})
+    @CsvSource({
+        "TOGETHER, 3, 0",
+        "TOGETHER, 5, 1",
+        "SERVICES_APART, 3, 1",
+        "TOGETHER, 5, 4",
+        "TOGETHER, 10, 3",
+        "TOGETHER, 10, 9"
+    })
     void aShardWithoutASoundBaseGetsBackWhatTheProvidersKnowAndChargesNoKeyTwice(Layout layout, int shards, int lost) {
         run(layout, shop -> {
             List<Exchange> sold = shop.place(40);

@@ -216,6 +216,9 @@ final class Fencing {
                 region,
                 own,
                 usurpers,
+                Stream.concat(family.stream().map(CallerFence::caller), unfenced.stream())
+                        .filter(names::isAncestor)
+                        .toList(),
                 unfenced.stream().filter(names::isOwnOrDescendant).toList(),
                 laterMarks);
     }
@@ -421,6 +424,10 @@ final class Fencing {
                 .distinct()
                 .filter(name -> survey.of(name).isEmpty())
                 .forEach(name -> onlyListed.add(new Caller(survey.region(), name, startOf(known + 1))));
+        if (knownCallers().allMatch(caller -> upToOf(caller).isEmpty())) {
+            // A shard that was restored empty also lacks the orders that it inherited.
+            survey.ancestors().forEach(name -> onlyListed.add(new Caller(survey.region(), name, Optional.empty())));
+        }
         Run.<Map.Entry<Fence, Caller>, Caller>inTurn(
                 callers,
                 (each, installed) -> install(

@@ -12,6 +12,7 @@ import larkspur.engine.fence.Witness.CallerFence;
  *
  * @param fences of the shard's own names, and of those that were split off from its buckets in a history that it has forgotten
  * @param usurpers of the shards that it was split off from, if an earlier copy of one may have kept its buckets or taken them back
+ * @param ancestors the names of all the shards that it was split off from
  * @param unfenced the names of the first kind that have calls and no fence. An adapter that was written for 0.4.0 gives none
  * @param laterMarks the {@link RegionMarks} that are later than the shard's data
  */
@@ -19,6 +20,7 @@ record Survey(
         Region region,
         List<CallerFence> fences,
         List<CallerFence> usurpers,
+        List<String> ancestors,
         List<String> unfenced,
         List<String> laterMarks) {
     Optional<CallerFence> of(String caller) {
