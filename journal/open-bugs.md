@@ -15,7 +15,7 @@ So the build fails if the test passes, or fails in another way. Whoever fixes a 
 | K6: two clusters after a restore | `IdentityTest.restoredNodesServeNothingWhileTheLaterNodesAreOutOfReach` |
 | K8, in part: [a try without a token that is held for days](refusals-that-stand.md#what-is-left) | `RefusalsTest.aTryWithoutATokenThatIsHeldUpForDaysMakesNoOrder` |
 | K12, in part: [a store that is rolled back as a whole](bugs/bug-backup-lacks-its-newest-files.md) | `BackupTest.aBackupThatWasRolledBackAsAWholeIsRefused`. The copy from a leader's last seconds has none |
-| K64, in part: [a shard that was split off, with no sound full copy](bugs/bug-damaged-full-copy-passes.md) | `BackupTest.aShardThatWasSplitOffAndHasNoSoundBaseDoesNotStopTheRestoreOfTheOthers` |
+| K64, in part: [damage to a large full copy is found late](bugs/bug-damaged-full-copy-passes.md) | None. It needs a base of many times 4 MB |
 | [`restore --before` and a clock that stays wrong](bugs/bug-restore-trusts-a-wrong-clock.md) | `BackupTest.aRestoreToATimeIsNotMisledByAClockThatStaysBehind` |
 | K11, in part: [what a stop can't ship](bugs/bug-clean-stop-leaves-orders-unshipped.md) | `BackupTest.aCleanStopLeavesNothingOutOfASlowStore`. The place that only one node tries has none |
 | K13: a clone of the archive, and a lost file | `ArchiveLossTest.aCloneOfTheArchiveThatAllNodesShareIsNotWrittenTo`, `anOrderOutlastsTheLossOfItsFile` |

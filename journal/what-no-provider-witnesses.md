@@ -12,7 +12,8 @@ A provider stores no call that it refuses, so nothing shows that an order got st
 | A note before an order reads `stuck` | It would wait for the provider that is down |
 | Park every open order | Each order that was in flight at a crash would blame a provider that never failed |
 | Park an order that was failing in the backup, has not passed that step, and has had the time to spend its retry budget | **Built, and undone.** K20's test passed, and 14 cases of `RestoreTest`, `RecoveryTest` and `FeedTest` failed |
-| Count `recover` as a replay of every open order, which then reads `replaying` | Not tried. It would keep the status moving forward with no operator. But each replay allows another hold, so it first needs a count of its own |
+| Let each `pending` order that is older than the retry budget read `replaying` after `recover`, and count no replay | **Built, and undone.** K20's first test passed, as did `RestoreTest` and `RecoveryTest`. Eight cases of the feed failed, since it told of a replay that `replays` denied |
+| The same, and count the replay | **Built, and undone.** Three cases of the feed failed. A second restore of the same copy finds the order confirmed, with no trace of that replay, so `replays` falls on a final order. And a consumer hears twice that an order is stuck |
 
 Those 14 cases demand that an order which only waited through the downtime finishes by itself. K20 demands that the same order stays stuck if the cluster ran on for that time. The backup and the providers' lists are the same in both.
 A record of how long the lost cluster ran would tell them apart, and neither holds one.

@@ -15,5 +15,7 @@
 **One shard stopped the restore of all.** With `--skip-damaged`, a founding shard that has no sound base now comes back with only its fence. It claims to know no call, so recovery lists all of its calls, and asks for `--forget-lost-orders` if an adapter has deleted any.
 `aShardWithoutASoundBaseDoesNotStopTheRestoreOfTheOthers` and `aShardWithoutASoundBaseGetsBackWhatTheProvidersKnowAndChargesNoKeyTwice` show it.
 
-**What is left.** The same was tried for a shard that had been split off, and the second test failed: its orders from before the split did not come back. Their calls are under the parent's name, which the child's recovery does not list, so a repeated key could be charged again.
-Such a shard therefore still stops the restore. Damage to one part of a 1 GB base can take four hours to find.
+**A shard that had been split off** failed the second test at first: its orders from before the split did not come back, since their calls are under its ancestors' names. We gave that case up too soon.
+A recovery already reads the whole family's fences, and keeps only the calls of its own buckets. So a shard that knows no call now lists its ancestors' calls too, which needs no new format. The test has three such shards, one of them a grandchild, and each failed without that.
+
+**What is left.** Damage to one part of a 1 GB base can take four hours to find.

@@ -51,8 +51,8 @@ record NodeStatus(JsonNode json) {
         if (damagedReplicas().findAny().isPresent()) {
             return "damaged";
         }
-        String awaited = Table.few(
-                replicas().flatMap(replica -> replica.path("waiting_for").valueStream()));
+        String awaited = Table.few(replicasAwaitingPeers()
+                .flatMap(replica -> replica.path("waiting_for").valueStream()));
         return awaited.isEmpty() ? "catching up" : "waiting for node " + awaited;
     }
 
@@ -62,6 +62,13 @@ record NodeStatus(JsonNode json) {
                 .valueStream()
                 .map(JsonNode::asString)
                 .collect(Collectors.joining(", "));
+    }
+
+    /** One that has a leader names the peers whose logs it is copying, and needs only time. */
+    Stream<JsonNode> replicasAwaitingPeers() {
+        return replicas()
+                .filter(replica -> !replica.path("waiting_for").isEmpty()
+                        && !replica.path("leader").isNumber());
     }
 
     Stream<JsonNode> damagedReplicas() {

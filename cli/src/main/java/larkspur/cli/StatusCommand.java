@@ -154,8 +154,7 @@ final class StatusCommand implements Callable<Integer> {
                     "Node %s has damaged rows in %s, and needs a peer's copy and room for it. Its log says which is missing.%n",
                     node.json().path("id"), damaged);
         }
-        node.replicas()
-                .filter(replica -> !replica.path("waiting_for").isEmpty())
+        node.replicasAwaitingPeers()
                 .collect(groupingBy(
                         replica -> Table.few(replica.path("waiting_for").valueStream()), TreeMap::new, toList()))
                 .forEach((awaited, waiting) -> out.printf(

@@ -24,6 +24,22 @@ class StatusTest {
     }
 
     @Test
+    void aNodeThatCopiesFromItsLeaderIsCatchingUp() {
+        var text = new StringWriter();
+        StatusCommand.describe(Json.MAPPER.readTree("""
+                {"nodes": [{"id": 2, "url": "http://n", "state": "active", "up": true, "ready": false, "gates": [],
+                   "replicas": [{"service": "orders", "shard": 0, "leader": 0, "waiting_for": [0, 1]}]},
+                  {"id": 3, "url": "http://n", "state": "active", "up": true, "ready": false, "gates": [],
+                   "replicas": [{"service": "orders", "shard": 1, "leader": null, "waiting_for": [4]}]}],
+                 "moves": {"moving": 0, "repairing": 0, "degraded": 0, "groups": []}, "backlog": {"unanswered_shards": []}}
+                """), new PrintWriter(text));
+
+        assertThat(text.toString())
+                .contains("catching up", "waiting for node 4")
+                .doesNotContain("for node 0");
+    }
+
+    @Test
     void namesRefusalsAndAProviderThatFailedItsLastCalls() {
         var text = new StringWriter();
 
