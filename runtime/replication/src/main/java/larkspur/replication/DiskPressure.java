@@ -21,6 +21,12 @@ final class DiskPressure {
     /** A write goes to the log and to the rows, and a leader may hear of a stall two pulses after it. */
     private static final int PULSES_OF_HEADROOM = 4;
 
+    /** While a log waits, no request of its groups is answered. */
+    private static final int LONGEST_LOG_WAIT_PULSES = RaftClock.PER_SECOND;
+
+    /** While room is being made, only open orders wait. */
+    private static final int LONGEST_STALL_PULSES = 10 * RaftClock.PER_SECOND;
+
     private static final int WARNING_PULSES = 60 * RaftClock.PER_SECOND;
 
     /** With this much left for writes, the needs of checkpoints and merges are added up only once a second, or when half of it has gone. */
@@ -35,6 +41,8 @@ final class DiskPressure {
     private boolean mergeNeedsTheLogsRoom;
     private long bytesForAPulse = Long.MAX_VALUE;
     private boolean isShort;
+    private long stalledPulses;
+    private long logWaitPulses;
     private long nextWarningAt;
     private long ampleUntil;
     private long ampleDownToBytes;
@@ -70,7 +78,31 @@ final class DiskPressure {
         return room != Room.ROOM_ENOUGH;
     }
 
-    /** Call it at each pulse, and when a replica has been opened. */
+    /** Whether the node has no room, or is so slow to make some that its groups had better go on without it. */
+    boolean isBetterLeft() {
+        return room == Room.ROOM_NONE || isOverdue();
+    }
+
+    boolean isOverdue() {
+        return logWaitPulses > LONGEST_LOG_WAIT_PULSES || stalledPulses > LONGEST_STALL_PULSES;
+    }
+
+    /** Whether leaders may have stopped waiting, and their entries would take the room that the checkpoints need. */
+    boolean refusesEntries() {
+        return room == Room.ROOM_LOG_WAITS && isOverdue();
+    }
+
+    void onPulse(Collection<Replica> replicas) {
+        update(replicas);
+        boolean wasOverdue = isOverdue();
+        stalledPulses = stallsWrites() ? stalledPulses + 1 : 0;
+        logWaitPulses = stallsWrites() ? logWaitPulses + (room == Room.ROOM_LOG_WAITS ? 1 : 0) : 0;
+        if (isOverdue() && !wasOverdue && room != Room.ROOM_NONE) {
+            LOG.warn("The disk is nearly full, and slow to make room. Peers that have room go on without this node. Grow the disk");
+        }
+    }
+
+    /** Call it when a replica has been opened. */
     void update(Collection<Replica> replicas) {
         long spareBytes = Math.min(StoreFolder.spareBytes(machine.disk()), Long.MAX_VALUE / 2);
         long logsSpareBytes = SharedLog.spareBytes(machine.disk());

@@ -100,9 +100,9 @@ final class Followers {
 
     /**
      * The room that the group has, given the leader's own. A voter that is making room is waited for. One that has none for good is
-     * not, while a majority can go on without it.
+     * not, while a majority can go on without it. Nor is one that takes too long, unless the leader is short too, and so may soon need that voter.
      */
-    Room room(Room own) {
+    Room room(Room own, boolean leaderIsShort) {
         List<Integer> voters = group.members().getVotersList();
         List<Room> rooms = Stream.concat(
                         Stream.of(own),
@@ -110,14 +110,22 @@ final class Followers {
                                 .filter(each -> voters.contains(each.getKey()) && !isSilent(each.getKey()))
                                 .map(each -> each.getValue().room))
                 .toList();
+        boolean majorityHasRoom = 2 * Collections.frequency(rooms, Room.ROOM_ENOUGH) > voters.size();
+        if (own == Room.ROOM_ENOUGH && majorityHasRoom && !leaderIsShort && nodes().stream().noneMatch(this::isWorthWaitingFor)) {
+            return own;
+        }
         if (rooms.contains(Room.ROOM_LOG_WAITS)) {
             return Room.ROOM_LOG_WAITS;
         }
         if (rooms.contains(Room.ROOM_BEING_MADE)) {
             return Room.ROOM_BEING_MADE;
         }
-        boolean majorityHasRoom = 2 * Collections.frequency(rooms, Room.ROOM_ENOUGH) > voters.size();
         return rooms.contains(Room.ROOM_NONE) && !majorityHasRoom ? Room.ROOM_NONE : own;
+    }
+
+    private boolean isWorthWaitingFor(int node) {
+        Follower follower = followers.get(node);
+        return follower != null && follower.room != Room.ROOM_ENOUGH && !LeaderPenalty.isOfFullDisk(follower.penaltyMillis);
     }
 
     /** Also true in a term's first moments, when none has spoken yet. */

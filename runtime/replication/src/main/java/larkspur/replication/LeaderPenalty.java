@@ -29,6 +29,15 @@ final class LeaderPenalty {
         return millis > SLOW_MILLIS / 2 && millis > TIMES_SLOWER / 2 * leadersMillis;
     }
 
+    /** Whether it is that of a node which has no room, or has taken too long to make some. */
+    static boolean isOfFullDisk(int millis) {
+        return millis >= FULL_DISK_MILLIS;
+    }
+
+    void noteFullDisk() {
+        diskMillis = FULL_DISK_MILLIS;
+    }
+
     /**
      * @param diskFull whether work that can wait would, for as long as this node led
      * @param rowsFull the longest that any replica has been unable to apply, since its last checkpoint is still being written
@@ -44,6 +53,6 @@ final class LeaderPenalty {
     }
 
     int millis() {
-        return warmingUp ? WARMING_UP_MILLIS : (int) diskMillis;
+        return warmingUp && !isOfFullDisk((int) diskMillis) ? WARMING_UP_MILLIS : (int) diskMillis;
     }
 }

@@ -100,7 +100,7 @@ final class LeaderTerm {
     /** Tells the store what room its replicas have, given that on this node's disk. */
     void noteRoom(DiskPressure own) {
         if (store != null) {
-            store.setRoom(followers.room(own.room()), own);
+            store.setRoom(followers.room(own.room(), own.isShort()), own);
         }
     }
 

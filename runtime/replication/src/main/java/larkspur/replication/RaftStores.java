@@ -484,7 +484,10 @@ public final class RaftStores implements Stores {
     }
 
     private void onPulse() {
-        host.pressure.update(replicas.values());
+        host.pressure.onPulse(replicas.values());
+        if (host.pressure.isOverdue()) {
+            host.penalty.noteFullDisk();
+        }
         changeLogIdOnce(replicas.values());
         host.contacts.onPulse(_ -> wakeAll());
         if (host.pressure.stallsWrites()) {
@@ -505,7 +508,7 @@ public final class RaftStores implements Stores {
         upkeep.onPulse(replicas.values());
         beginMostUrgentCheckpoint(awake);
         if (host.pulse.isSecond()) {
-            host.penalty.onSecond(host.pressure.room() == Room.ROOM_NONE, rowsFullFor());
+            host.penalty.onSecond(host.pressure.isBetterLeft(), rowsFullFor());
             host.log.shrink(this::isStalled);
         }
         host.commit.onPulse();

@@ -91,7 +91,7 @@ final class Replica {
     /** Its lost rows are being read through, and must stay where they are. */
     private boolean inspecting;
 
-    /** Its rows are lost, and the entries that wait for new ones are as many as the log can carry forward. */
+    /** Its rows are lost, and the entries that wait for new ones are as many as the log can carry forward. Or the disk has no room for more. */
     private boolean takesNoEntries;
 
     private State state = new Gated();
@@ -439,7 +439,7 @@ final class Replica {
             readyASecondAgo = leadership() != null && isReady();
             indexASecondAgo = log.lastIndex();
         }
-        takesNoEntries = rows.areLost() && log.pinnedBytes() > host.limits.segmentBytes() / 2;
+        takesNoEntries = (rows.areLost() && log.pinnedBytes() > host.limits.segmentBytes() / 2) || host.pressure.refusesEntries();
         checkpointer.onPulse();
         giveUpCloggedLeader();
         if (state instanceof Leading leading) {

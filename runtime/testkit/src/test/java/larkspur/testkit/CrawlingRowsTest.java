@@ -10,6 +10,8 @@ import java.util.Set;
 import java.util.concurrent.Executor;
 import larkspur.replication.Machine;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The disk of a node's rows takes seconds for each piece of work, while its log is fast. */
 class CrawlingRowsTest {
@@ -28,6 +30,27 @@ class CrawlingRowsTest {
 
         crawling.clear();
         office.run(120);
+        office.checkEveryReplica();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void theyDoSoThoughThatDiskIsAlsoNearlyFull(int node) {
+        office.awaitLeader(0);
+        office.run(5);
+        crawling.add(node);
+        SimulatedDisk disk = office.cluster.disk(node);
+        disk.setCapacity(disk.usedBytes() * 3 / 2);
+
+        for (int second = 0; second < 15; second++) {
+            office.run(1);
+            assertThat(office.awaitAnswer(office.histories.getFirst())).isLessThan(Duration.ofSeconds(2));
+        }
+        assertThat(office.isReady(node)).as("it has stayed behind to spare its log").isFalse();
+
+        crawling.clear();
+        disk.setCapacity(Long.MAX_VALUE);
+        office.run(240);
         office.checkEveryReplica();
     }
 
