@@ -67,7 +67,7 @@ So the build fails if the test passes, or fails in another way. Whoever fixes a 
 | K39: bad orders with nothing in common | `GateLimitsTest.hangingOrdersWithNothingInCommonLeaveConnectionsForTheOthers` |
 | K40: bad orders on a full disk | `FullDiskTest.badOrdersThatTakeAllTheRoomHoldUpNoOtherWithoutAHealthCheck` |
 | K42, in part: [a drained founder on an empty disk](bugs/bug-drained-founder-on-an-empty-disk.md) | `IdentityTest.aDrainedFounderOnAnEmptyDiskLearnsItsClusterWhileNoOtherFounderRuns` |
-| K43, in part: [a burst leaves a joiner short of disk](bugs/bug-joiner-ends-just-short.md) | None yet. No fix was tried |
+| K43, in part: [a burst leaves a joiner short of disk](bugs/bug-joiner-ends-just-short.md) | `FullDiskTest.aJoinerTakesNoRecentBurstThatLeavesItShort` |
 | K44: a power cut during an outage | `CostOfAnOutageTest.aCaptureGoesAheadAfterAPowerCutWhileTheWarehouseIsDown` |
 | K46: [a dead shard keeps its loans](bugs/bug-borrowed-allowance-stays.md) | `BacklogLimitTest.aBorrowerThatGoesDownInTheOutageLeavesTheOtherShardsTheirShares` |
 | K89: a silent OAuth server, and dead brokers | None yet. It needs a real Kafka producer |

@@ -9,7 +9,10 @@ its segments and not their bytes, so it went on to its full number, and reused t
 
 **Fix.** A segment counts for its size, both toward the log's and toward the checkpoint that frees it. One that has outgrown its size by half is deleted and not reused.
 
-**Not covered.** A burst can still leave a node short until its next checkpoint. A store with fewer than 2,048 entries comes from the leader's log, and is taken without a look at its size.
+**A short history (K43).** A store with fewer than 2,048 entries came from the leader's log, and was taken without a look at its size. It now comes as a snapshot, which is measured, if its checkpoint covers over 1 MiB of entries.
+`FullDiskTest.aJoinerTakesNoShortHistoryOfLargeOrdersThatLeavesItShort` fails without that.
+
+**Not covered.** A burst since the leader's last checkpoint still comes from the log, unmeasured. `aJoinerTakesNoRecentBurstThatLeavesItShort` is expected to fail. The leader could write a checkpoint before it serves a blank replica, which was not tried.
 
 **Tests.** `FullDiskTest.aJoinerTakesNoStoreThatLeavesItShortOfTheRoomToMerge` and `SharedLogTest.aSegmentThatHasOutgrownItsSizeCountsForThatAndIsNotReused`.
 

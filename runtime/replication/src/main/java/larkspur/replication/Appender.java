@@ -18,6 +18,8 @@ final class Appender {
     static final int MOST_ENTRIES = 256;
     private static final int ENOUGH_BYTES = 512 << 10;
     private static final int LONG_HISTORY_ENTRIES = 2048;
+    /** Only a snapshot is measured against the room that a joiner has. */
+    private static final int LONG_HISTORY_BYTES = 1 << 20;
     /** A follower that owes a reply for this many entries gets no more, so a dead node costs no reads. */
     private static final int MOST_UNANSWERED = 8;
     /** Or for as many appends, within this size. With one append a round trip, a slow follower would never catch up. */
@@ -69,7 +71,8 @@ final class Appender {
 
     /** The entry after which a follower is served from the log. A blank one gets rows instead of a long history, and at a set rate. */
     long oldestFor(long nextIndex) {
-        boolean rows = nextIndex == 1 && log.checkpointIndex() > LONG_HISTORY_ENTRIES;
+        boolean rows = nextIndex == 1
+                && (log.checkpointIndex() > LONG_HISTORY_ENTRIES || log.checkpointedBytes() > LONG_HISTORY_BYTES);
         return Math.max(log.base().index(), rows ? log.checkpointIndex() : 0);
     }
 

@@ -98,7 +98,8 @@ final class DiskPressure {
         stalledPulses = stallsWrites() ? stalledPulses + 1 : 0;
         logWaitPulses = stallsWrites() ? logWaitPulses + (room == Room.ROOM_LOG_WAITS ? 1 : 0) : 0;
         if (isOverdue() && !wasOverdue && room != Room.ROOM_NONE) {
-            LOG.warn("The disk is nearly full, and slow to make room. Peers that have room go on without this node. Grow the disk");
+            LOG.warn(
+                    "The disk is nearly full, and slow to make room. Peers that have room go on without this node. Grow the disk");
         }
     }
 

@@ -111,7 +111,10 @@ final class Followers {
                                 .map(each -> each.getValue().room))
                 .toList();
         boolean majorityHasRoom = 2 * Collections.frequency(rooms, Room.ROOM_ENOUGH) > voters.size();
-        if (own == Room.ROOM_ENOUGH && majorityHasRoom && !leaderIsShort && nodes().stream().noneMatch(this::isWorthWaitingFor)) {
+        if (own == Room.ROOM_ENOUGH
+                && majorityHasRoom
+                && !leaderIsShort
+                && nodes().stream().noneMatch(this::isWorthWaitingFor)) {
             return own;
         }
         if (rooms.contains(Room.ROOM_LOG_WAITS)) {
@@ -125,7 +128,9 @@ final class Followers {
 
     private boolean isWorthWaitingFor(int node) {
         Follower follower = followers.get(node);
-        return follower != null && follower.room != Room.ROOM_ENOUGH && !LeaderPenalty.isOfFullDisk(follower.penaltyMillis);
+        return follower != null
+                && follower.room != Room.ROOM_ENOUGH
+                && !LeaderPenalty.isOfFullDisk(follower.penaltyMillis);
     }
 
     /** Also true in a term's first moments, when none has spoken yet. */

@@ -29,7 +29,6 @@ import larkspur.replication.v1.Endorsement;
 import larkspur.replication.v1.Envelope;
 import larkspur.replication.v1.LogPosition;
 import larkspur.replication.v1.Membership;
-import larkspur.replication.v1.Room;
 import larkspur.storage.Corruption;
 import larkspur.storage.LogId;
 import larkspur.storage.Position;

@@ -439,7 +439,8 @@ final class Replica {
             readyASecondAgo = leadership() != null && isReady();
             indexASecondAgo = log.lastIndex();
         }
-        takesNoEntries = (rows.areLost() && log.pinnedBytes() > host.limits.segmentBytes() / 2) || host.pressure.refusesEntries();
+        takesNoEntries = (rows.areLost() && log.pinnedBytes() > host.limits.segmentBytes() / 2)
+                || host.pressure.refusesEntries();
         checkpointer.onPulse();
         giveUpCloggedLeader();
         if (state instanceof Leading leading) {

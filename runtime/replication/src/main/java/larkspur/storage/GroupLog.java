@@ -237,6 +237,11 @@ public final class GroupLog {
         trim(Math.min(index, lastIndex() - MOST_KEPT_ENTRIES));
     }
 
+    /** The size of the entries that it still holds although the checkpoint covers them. */
+    public long checkpointedBytes() {
+        return bytesOf(base.index() + 1, Math.min(checkpointIndex, lastIndex()));
+    }
+
     public long checkpointIndex() {
         return checkpointIndex;
     }
@@ -248,7 +253,11 @@ public final class GroupLog {
 
     /** The size of the entries that no checkpoint covers. */
     public long pinnedBytes() {
-        return LongStream.rangeClosed(firstPinned(), lastIndex())
+        return bytesOf(firstPinned(), lastIndex());
+    }
+
+    private long bytesOf(long first, long last) {
+        return LongStream.rangeClosed(first, last)
                 .map(index -> handle(index).length)
                 .sum();
     }

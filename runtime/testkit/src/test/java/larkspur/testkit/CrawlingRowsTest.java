@@ -46,7 +46,9 @@ class CrawlingRowsTest {
             office.run(1);
             assertThat(office.awaitAnswer(office.histories.getFirst())).isLessThan(Duration.ofSeconds(2));
         }
-        assertThat(office.isReady(node)).as("it has stayed behind to spare its log").isFalse();
+        assertThat(office.isReady(node))
+                .as("it has stayed behind to spare its log")
+                .isFalse();
 
         crawling.clear();
         disk.setCapacity(Long.MAX_VALUE);

@@ -344,18 +344,62 @@ class FullDiskTest {
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
     void whatALogHasYetToTakeCountsOnlyIfItIsOnTheSameDisk(boolean logIsApart) {
-        Limits longLog = new Limits(512 << 10, 96, 128 << 20, Duration.ofSeconds(2), 64 << 10, 8 << 20, logIsApart);
         Duration patience = Duration.ofSeconds(10);
-        Shop.run(Plan.scripted(List.of("", "", ""), 3, 10_000, patience, patience, longLog, 4000), realEngine, shop -> {
-            // A shorter history would come from the log, and not as a snapshot.
-            shop.sell(15);
-            disk(shop, JOINER).setCapacity(64 * MIB);
-            shop.world.caretaker.addLike(shop.world.fleet.profile(0));
-            shop.idle(30);
-            assertThat(shop.world.fleet.cluster().stores(JOINER).refusesNewStores())
-                    .isEqualTo(!logIsApart);
-            disk(shop, JOINER).setCapacity(Long.MAX_VALUE);
-        });
+        Shop.run(
+                Plan.scripted(
+                        List.of("", "", ""),
+                        3,
+                        10_000,
+                        patience,
+                        patience,
+                        longLog(Duration.ofSeconds(2), logIsApart),
+                        4000),
+                realEngine,
+                shop -> {
+                    // A shorter history would come from the log, and not as a snapshot.
+                    shop.sell(15);
+                    disk(shop, JOINER).setCapacity(64 * MIB);
+                    shop.world.caretaker.addLike(shop.world.fleet.profile(0));
+                    shop.idle(30);
+                    assertThat(shop.world.fleet.cluster().stores(JOINER).refusesNewStores())
+                            .isEqualTo(!logIsApart);
+                    disk(shop, JOINER).setCapacity(Long.MAX_VALUE);
+                });
+    }
+
+    @Test
+    void aJoinerTakesNoShortHistoryOfLargeOrdersThatLeavesItShort() {
+        assertThat(joinersRoomAfterLargeOrders(Duration.ofSeconds(2))).isGreaterThan(SHORT_BYTES);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Entries after the leader's checkpoint are sent unmeasured",
+            withExceptions = KnownFailure.class)
+    void aJoinerTakesNoRecentBurstThatLeavesItShort() {
+        long roomBytes = joinersRoomAfterLargeOrders(Duration.ofMinutes(10));
+        KnownFailure.of(() -> assertThat(roomBytes).isGreaterThan(SHORT_BYTES));
+    }
+
+    private long joinersRoomAfterLargeOrders(Duration checkpointAge) {
+        Duration patience = Duration.ofSeconds(10);
+        return Shop.outcome(
+                Plan.scripted(
+                        List.of("", "", ""), 3, 10_000, patience, patience, longLog(checkpointAge, false), ORDERS),
+                realEngine,
+                shop -> {
+                    placeBacklog(shop, _ -> {});
+                    disk(shop, JOINER).setCapacity(24 * MIB);
+                    shop.world.caretaker.addLike(shop.world.fleet.profile(0));
+                    shop.idle(30);
+                    long roomBytes = freeBytes(shop, JOINER);
+                    disk(shop, JOINER).setCapacity(Long.MAX_VALUE);
+                    return roomBytes;
+                });
+    }
+
+    private static Limits longLog(Duration checkpointAge, boolean isApart) {
+        return new Limits(512 << 10, 96, 128 << 20, checkpointAge, 64 << 10, 8 << 20, isApart);
     }
 
     /** Only a new offer shows that a store has shrunk. */
