@@ -155,6 +155,10 @@ class Client:
         path = f"/v1/customers/{quote(customer, safe='')}/orders{path}"
         reply = await self._nodes[node].send(method, path, headers, body, 3 + facts.get("wait_s", 0))
         while _code(reply) == "stale_token" and headers.get("Fencing-Token") != reply.headers["fencing-token"]:
+            if "Fencing-Token" not in headers:
+                self._recorder.add(
+                    Call("challenged", node, start, time.time(), 409, "stale_token", customer, [], **facts)
+                )
             headers = headers | {"Fencing-Token": reply.headers["fencing-token"]}
             reply = await self._nodes[node].send(method, path, headers, body, start + 3 - time.time())
         end = time.time()

@@ -101,7 +101,10 @@ class View(NamedTuple):
 
 
 class Call(NamedTuple):
-    """One request and its answer. `status` is 0 if none came."""
+    """One request and its answer. `status` is 0 if none came.
+
+    One that had to come back with a token is also recorded up to that answer, under the kind `challenged`.
+    """
 
     kind: str  # place, read, wait, foreign, forbidden, list, audit, replay, cancel, refund, ship, erase or replay_all
     node: int

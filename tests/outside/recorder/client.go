@@ -112,6 +112,11 @@ func (client *Client) send(call *Call, method, path string, header http.Header, 
 	target, deadline := "/v1/customers/"+call.customer+"/orders"+path, time.Now().Add(timeout)
 	reply := link.send(method, target, header, body, timeout)
 	for reply.status == http.StatusConflict && reply.header.Get(fencingToken) != "" && reply.header.Get(fencingToken) != header.Get(fencingToken) {
+		if header.Get(fencingToken) == "" {
+			challenged := *call
+			challenged.kind, challenged.end, challenged.status, challenged.code = "challenged", now(), reply.status, "stale_token"
+			client.record.addCall(client.routes.shardOf([]byte(call.customer)), &challenged)
+		}
 		header = header.Clone()
 		header.Set(fencingToken, reply.header.Get(fencingToken))
 		reply = link.send(method, target, header, body, time.Until(deadline))

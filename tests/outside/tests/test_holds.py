@@ -17,7 +17,36 @@ def renewed_record(*more: Entry) -> Record:
     return record
 
 
+def paid_unasked(expires: float, *more: Entry) -> Record:
+    """The capture of `good` finds no hold at 7, and the cluster pays for it again before anybody asks for a replay."""
+    record = honest_record()
+    record.calls = [each for each in record.calls if (each.kind, each.order) != ("read", "good")]
+    record.faults = [fault for fault in record.faults if fault.name != "poison"]
+    record.calls[-1].views[2] = record.calls[-1].views[2]._replace(replays=1)
+    record.ledger[0] = record.ledger[0]._replace(expires=expires)
+    of_the_hold = {"executed": False, "contents": {"of": "key-20"}}
+    record.ledger[3:4] = [
+        entry("good", "capture", 7, result="no_hold", **of_the_hold),
+        entry("good", "void", 7.5, result="nothing", **of_the_hold),
+        entry("good", "authorize", 8),
+        entry("good", "capture", 9),
+        *more,
+    ]
+    record.ledger.sort(key=lambda line: line.at)
+    return record
+
+
 class HoldsTest(unittest.TestCase):
+    def test_only_an_expired_hold_is_replaced_unasked(self) -> None:
+        self.assertEqual({}, judge(paid_unasked(6)).stories)
+        for expires in (6, 600):
+            taken_away = paid_unasked(expires, entry("good", "void", 5, undone=[20]))
+            self.assertEqual({"P3", "P13"}, {*judge(taken_away).broken})
+
+    def test_that_replay_reserves_nothing_again(self) -> None:
+        again = entry("good", "release", 8.2, undone=[21]), entry("good", "reserve", 8.5)
+        self.assertEqual({"P4"}, {*judge(paid_unasked(6, *again)).broken})
+
     def test_a_second_hold_needs_the_void_of_the_expired_one(self) -> None:
         void = entry("slow", "void", 41.5, executed=False, result="nothing", contents={"of": "key-115"})
         self.assertEqual({}, judge(renewed_record(void)).stories)

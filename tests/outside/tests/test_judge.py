@@ -125,6 +125,31 @@ class JudgeTest(unittest.TestCase):
                 record.calls.append(unavailable(4.05, end=4.2)._replace(intent=key))
                 self.assertEqual(excused, "D11" not in judge(record).stories)
 
+    def test_an_absent_archive_explains_no_503_about_an_order_that_it_cannot_have(self) -> None:
+        def failed_read(order: str) -> Call:
+            return call("read", 20, order=order, status=503, code="unavailable")
+
+        cases = {
+            "a finished order": (failed_read("good"), True),
+            "its key": (unavailable(20)._replace(intent=0), True),
+            "an open order": (failed_read("slow"), False),
+            "the key of an open order": (unavailable(20)._replace(intent=2), False),
+            "a new key": (unavailable(20), False),
+        }
+        for name, (failed, excused) in cases.items():
+            with self.subTest(name):
+                record = honest_record()
+                record.faults.append(Fault("archive away", 19, 25, False))
+                record.calls.append(failed)
+                self.assertEqual(excused, "D5" not in judge(record).broken)
+
+    def test_only_a_refused_key_is_asked_for_a_token(self) -> None:
+        for number, at, needed in ((3, 13, True), (3, 11.5, False), (2, 11, False)):
+            with self.subTest(number=number, at=at):
+                record = honest_record()
+                record.calls.append(call("challenged", at, intent=number, status=409, code="stale_token"))
+                self.assertEqual(needed, "D5" not in judge(record).broken)
+
     def test_no_restart_excuses_an_unknown_charge(self) -> None:
         record = honest_record()
         record.faults.append(Fault("SIGKILL of all nodes", 1.2, 3, True, leaves_majority=False))

@@ -8,7 +8,7 @@ import unittest
 from outside.judge import examine_the_forgotten
 from outside.judge.restores import without_the_forgotten
 from outside.judge.verdicts import Verdicts
-from outside.record import NO_INTENT, Call, Entry, Fault, Intent, Record, Restore, after_erasure, digest
+from outside.record import NO_INTENT, Call, Entry, Fault, Intent, Record, Refund, Restore, after_erasure, digest
 
 from .story import CONFIRMED, REJECTED, STUCK, call, entry, honest_record, intent, read, view
 from .test_judge import judge
@@ -216,3 +216,10 @@ class RestoreTest(unittest.TestCase):
         stories = judge(without_the_forgotten(restored_record())).stories["C2"]
         self.assertTrue(any("'unbooked'" in story for story in stories))
         self.assertFalse(any("'captured'" in story for story in stories))
+
+    def test_a_refund_that_only_a_forgotten_read_showed_must_come_back(self) -> None:
+        record = restored_record()
+        self.assertNotIn("D19", judge(without_the_forgotten(record)).broken)
+        refunding = CONFIRMED | {"version": 10, "replays": 1, "refunds": (Refund("ref_1", 1, "pending"),)}
+        record.calls.append(read(48, "slow", **refunding))
+        self.assertIn("D19", judge(without_the_forgotten(record)).broken)

@@ -17,6 +17,7 @@ PROVIDERS = ("payment", "warehouse")
 REFUSALS = ("backlog_full", "storage_full")
 DOCUMENTED = {
     "place": {(202, None), (422, "key_reused"), (503, "backlog_full"), (503, "storage_full")},
+    "challenged": {(409, "stale_token")},
     "foreign": {(404, "not_found")},
     "forbidden": {(403, "forbidden")},
     "replay": {(202, None)},
@@ -167,6 +168,21 @@ def one_key_makes_one_order(evidence: Evidence, verdicts: Verdicts) -> None:
                 verdicts.expect("P9", not known, "refused although its key has an order", intent, call)
 
 
+def only_refused_keys_need_a_token(evidence: Evidence, verdicts: Verdicts) -> None:
+    """A try that got no decision may have been refused. So may this very one, by a leader that then lost its place."""
+
+    def key(call: Call) -> tuple[str | None, ...]:
+        placing = None if call.intent is None else evidence.intents[call.intent].key
+        return call.customer, placing, call.order, call.refund_key, call.shipment
+
+    tries = (call for kind in ("place", "refund", "ship") for call in evidence.calls[kind])
+    refused = group((call for call in tries if call.status in (0, 409, 503)), key)
+    for call in evidence.calls["challenged"]:
+        needed = any(each.start < call.end and each.start != call.start for each in refused[key(call)])
+        needed = needed or not evidence.calm(call.start, call.end)
+        verdicts.expect("D5", needed, "stale_token for a key that was never refused", call)
+
+
 def orders_are_as_sent(evidence: Evidence, verdicts: Verdicts) -> None:
     for order in evidence.orders.values():
         if not (order.sightings or evidence.calls["audit"] or any(order.effects.values())):
@@ -266,7 +282,8 @@ def unavailable_has_a_cause(evidence: Evidence, verdicts: Verdicts) -> None:
     for call in evidence.record.calls:
         if call.code == "unavailable":
             since = call.start - STALL_LIMIT_S
-            caused = any(fault.start < call.end and since < fault.end for fault in causes)
+            recent = (fault for fault in causes if fault.start < call.end and since < fault.end)
+            caused = any(fault.on_nodes or evidence.may_need_the_archive(call, fault) for fault in recent)
             needed = _providers_needed(evidence, call, times["payment", False])
             troubled = any(_any_between(times[provider, True], call.start - RETURN_S, call.end) for provider in needed)
             caused = caused or ((troubled or _note_was_slow(evidence, call)) and _awaits_a_note(evidence, call))
@@ -312,6 +329,7 @@ CHECKS = (
     lists_are_whole,
     only_the_owner_sees,
     one_key_makes_one_order,
+    only_refused_keys_need_a_token,
     orders_are_as_sent,
     operators_are_obeyed,
     restored_shards_stay_closed,

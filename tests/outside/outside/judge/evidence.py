@@ -4,6 +4,7 @@ import math
 from collections import defaultdict
 from collections.abc import Callable, Hashable, Iterable
 from dataclasses import dataclass, field
+from functools import cached_property
 from typing import NamedTuple, TypeVar
 
 from ..record import Call, Entry, Fault, Intent, Record, View, after_erasure, digest, mark, total
@@ -57,8 +58,12 @@ class Order:
         return min((entry.at for entry in self.entries if entry.result in results), default=math.inf)
 
     def own_replays(self, until: float) -> int:
-        """The cluster replays an order once by itself, after a capture has found its hold gone."""
-        return int(self.first("no_hold") < until)
+        """The cluster replays an order once by itself, after a capture has found its hold expired, and not voided."""
+        expiries = {
+            hold.entry.key: hold.entry.expires for hold in self.effects["authorize"] if hold.entry.expires <= hold.until
+        }
+        refused = (entry for entry in self.entries if entry.result == "no_hold" and entry.at < until)
+        return int(any(expiries.get(entry.contents.get("of"), math.inf) <= entry.at for entry in refused))
 
     def decided(self) -> float:
         """When a provider decided its fate. A `check` is only advice, and an order goes on without a slow one."""
@@ -135,6 +140,22 @@ class Evidence:
         """The replays or cancellations of this order that a restore may have taken back."""
         calls = self._requests.get((verb, order.id), [])
         return [call for call in calls if forgotten(self.record.restores, call.start, call.end)]
+
+    def may_need_the_archive(self, call: Call, away: Fault) -> bool:
+        """A request about one order needs it only if that order's fate was decided before the archive went away."""
+        if call.kind == "place":
+            key = self.intents[call.intent].customer, self.intents[call.intent].key
+            orders = self._orders_by_key.get(key, [])
+        elif call.order and call.kind != "foreign":
+            orders = [self.orders[call.order]]
+        else:
+            return True
+        return any(min([order.decided(), *(note.at for note in order.notes())]) < away.start for order in orders)
+
+    @cached_property
+    def _orders_by_key(self) -> dict[tuple[str, str], list[Order]]:
+        real = (order for order in self.orders.values() if order.intent)
+        return group(real, lambda order: (order.intent.customer, order.intent.key))
 
     def _first_sent(self, intent: int) -> float:
         return min((placing.start for placing in self.placings.get(intent, [])), default=math.inf)

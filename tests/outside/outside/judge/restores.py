@@ -73,6 +73,9 @@ def _judge_the_forgotten(restores: list[Restore], calls: list[Call], lost: set[s
             yield Probe("P6", rose, f"its version went back across a restore: {was}, then {later[0]}")
             same = all((view.total, view.accepted_at) == (was.total, was.accepted_at) for view in later)
             yield Probe("P19", same, f"it came back with another total or time: {was}, then {later[0]}")
+            if was.refunds:
+                kept = all({each[:2] for each in was.refunds} <= {each[:2] for each in view.refunds} for view in later)
+                yield Probe("D19", kept, f"a restore lost a refund: {was}, then {later[0]}")
             if was.shipments:
                 kept = all(set(was.shipments) <= set(view.shipments) for view in later)
                 yield Probe("D20", kept, f"a restore lost a shipment: {was}, then {later[0]}")

@@ -109,7 +109,8 @@ def _needed_the_absent_archive(evidence: Evidence, call: Call) -> bool:
     """A repeated key's order may be archived. The archive can go away while an earlier fault's call is open."""
     repeated = any(earlier.views and earlier.end < call.start for earlier in evidence.placings[call.intent])
     periods = evidence.record.periods("archive away")
-    return repeated and call.status == 503 and any(away.start < call.end and call.start < away.end for away in periods)
+    overlapping = (away for away in periods if away.start < call.end and call.start < away.end)
+    return repeated and call.status == 503 and any(evidence.may_need_the_archive(call, away) for away in overlapping)
 
 
 def plans_fail_no_order(evidence: Evidence, verdicts: Verdicts) -> None:
