@@ -117,7 +117,8 @@ public record Verifier(
                                 backlog.path("accepted").asLong(0))
                         : null,
                 replays,
-                gatherer.stock());
+                gatherer.stock(),
+                gatherer.returnedRefunds());
     }
 
     /** Each shard has its own share of the backlog limit, so 90% of the whole is promised only of a load like flash. */
@@ -152,6 +153,10 @@ public record Verifier(
         if (terms.recoveries().any()) {
             notes.add("Shards have been recovered. An order that is newer than the backup could lose its basket, and be"
                     + " lost_in_restore if no provider had heard of it");
+        }
+        if (terms.recoveries().any() && terms.recoveries().hasArchive()) {
+            notes.add(
+                    "A whole order may have come back from the archive, so a basket that was lost from the backup's last moments could pass");
         }
         notes.addAll(gatherer.clockNotes());
         long untraced = gatherer.untraced();

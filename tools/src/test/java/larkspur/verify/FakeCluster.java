@@ -33,6 +33,9 @@ final class FakeCluster implements AutoCloseable {
     /** Runs once, after the first request whose target has the text. */
     final Map<String, Runnable> after = new ConcurrentHashMap<>();
 
+    /** The refunds of order o1 that payment lists as sent back, one to a page. With none it has no such list. */
+    final List<String> returned = new CopyOnWriteArrayList<>();
+
     /** Of teapots. */
     volatile int stock = 1_000;
 
@@ -121,10 +124,20 @@ final class FakeCluster implements AutoCloseable {
     private HttpResponse simulator(HttpRequest request, boolean money) {
         return switch (request.path()) {
             case "/sim/regions" -> json(200, "{\"own\":0,\"urls\":[]}");
+            case "/v1/returned-refunds" ->
+                returnedRefunds(Integer.parseInt(request.query().replace("cursor=", "0")));
             case "/sim/stats" -> json(200, "{\"calls\":0,\"collapses\":0}");
             case "/sim/own/stock-ledger" -> json(200, "{\"v\":1,\"seq\":1,\"sku\":\"TEAPOT\",\"units\":" + stock + "}");
             default -> HttpResponse.of(200, "application/octet-stream", ledger(request.query(), money));
         };
+    }
+
+    private HttpResponse returnedRefunds(int at) {
+        if (returned.isEmpty()) {
+            return json(404, "{}");
+        }
+        String entry = at < returned.size() ? "{\"order\":\"o1\",\"refund\":\"" + returned.get(at) + "\"}" : "";
+        return json(200, "{\"refunds\":[%s],\"cursor\":\"%d\"}".formatted(entry, at + 1));
     }
 
     private byte[] ledger(String query, boolean money) {
@@ -146,7 +159,8 @@ final class FakeCluster implements AutoCloseable {
     private static String order(SeenOrder order) {
         return """
                 {"id":"%s","customer":"%s","version":%d,"status":"%s","step":"%s","replays":%d,"attempt":%d,"reason":"%s",\
-                "hold":"%s","charge":"%s","tracking_number":"%s","total":3998,"currency":"USD","accepted_at":"%s",%s}""".formatted(
+                "hold":"%s","charge":"%s","tracking_number":"%s","total":3998,"currency":"USD","accepted_at":"%s",%s,\
+                "amount_refunded":%d,"refunds":%s}""".formatted(
                         order.getId(),
                         order.getCustomer(),
                         order.getVersion(),
@@ -159,7 +173,12 @@ final class FakeCluster implements AutoCloseable {
                         order.getCharge(),
                         order.getTrackingNumber(),
                         time(order.getAcceptedMicros()),
-                        LINES);
+                        LINES,
+                        order.getAmountRefunded(),
+                        order.getRefundsList().stream()
+                                .map(refund -> "{\"id\":\"%s\",\"amount\":%d,\"status\":\"%s\"}"
+                                        .formatted(refund.getId(), refund.getAmount(), refund.getStatus()))
+                                .toList());
     }
 
     private static Instant time(long micros) {

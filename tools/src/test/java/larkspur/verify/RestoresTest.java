@@ -9,6 +9,7 @@ import static larkspur.verify.Story.happy;
 import static larkspur.verify.Story.pending;
 import static larkspur.verify.Story.rejected;
 import static larkspur.verify.Story.stuck;
+import static larkspur.verify.checks.Promise.CONTRACT;
 import static larkspur.verify.checks.Promise.P1;
 import static larkspur.verify.checks.Promise.P15;
 import static larkspur.verify.checks.Promise.P16;
@@ -63,6 +64,25 @@ class RestoresTest {
                         "it awaited its note",
                         showsARefund(true).end(anew(confirmed())).recovered()),
                 breaks(
+                        "it got its 202, though the order said that it awaited its note",
+                        showsARefund(true)
+                                .acceptRefund(900, pendingRefund())
+                                .end(anew(confirmed()))
+                                .recovered(),
+                        P29),
+                breaks(
+                        "it was paid, though the order said that it awaited its note",
+                        showsARefund(true)
+                                .did(
+                                        1_100,
+                                        "refund",
+                                        call -> call.setRefund("ref_1")
+                                                .setAmount(1)
+                                                .setCurrency("USD"))
+                                .end(anew(confirmed()))
+                                .recovered(),
+                        P29),
+                breaks(
                         "it had its note",
                         showsARefund(false).end(anew(confirmed())).recovered(),
                         P29),
@@ -72,12 +92,12 @@ class RestoresTest {
                         P29));
     }
 
+    private static SeenRefund.Builder pendingRefund() {
+        return SeenRefund.newBuilder().setId("ref_1").setAmount(1).setStatus("pending");
+    }
+
     private static Story showsARefund(boolean awaitsNote) {
-        SeenRefund.Builder refund = SeenRefund.newBuilder()
-                .setId("ref_1")
-                .setAmount(1)
-                .setStatus("pending")
-                .setAwaitsNote(awaitsNote);
+        SeenRefund.Builder refund = pendingRefund().setAwaitsNote(awaitsNote);
         return accepted().served(100).read(1_000, confirmed().setVersion(51).addRefunds(refund));
     }
 
@@ -129,11 +149,33 @@ class RestoresTest {
                                 .recoveredWithAnArchive(),
                         P2),
                 breaks(
+                        "it read as open after the restore, so the backup had it",
+                        withALaterOrderVoided(POSITION)
+                                .read(4_500, anew(pending()).setId("o2").setAcceptedMicros(1_005_000))
+                                .endInstead(anew(rejected("out_of_stock"))
+                                        .setId("o2")
+                                        .setAcceptedMicros(1_005_000)),
+                        P2),
+                breaks("it had been sold out and voided", withALaterOrderVoided(POSITION)),
+                breaks("its void was still owed, so the backup had it", withALaterOrderVoided(LATER_POSITION), P2),
+                breaks(
                         "an order with a hold is lost all the same",
                         withALaterOrderLookedUp(accepted().did(100, "authorize"))
                                 .recoveredWithAnArchive(),
                         P1,
                         P2));
+    }
+
+    private static Story withALaterOrderVoided(String position) {
+        Story story = withALaterOrderLookedUp(cameBack(accepted()));
+        story.calls.removeIf(call -> call.getOrder().equals("o2")
+                && call.getExecuted()
+                && !call.getOperation().equals("authorize"));
+        return story.stocked(0, 2)
+                .got(1_200, "reserve", "out_of_stock")
+                .did(4_000, "void", call -> call.setPosition(position))
+                .endInstead(rejected("out_of_stock").setId("o2").setAcceptedMicros(1_005_000))
+                .recoveredWithAnArchive();
     }
 
     private static Story withALaterOrderLookedUp(Story story) {
@@ -190,6 +232,12 @@ class RestoresTest {
         return Stream.of(
                 breaks("cancelled after its note", noted(cancelledAt(70_000), 69_000, "cancelled")),
                 breaks("cancelled before its note", noted(cancelledAt(70_000), 71_000, "cancelled"), P15),
+                breaks("cancelled as a duplicate of an order from before the history", blockedFor("o0")),
+                breaks("cancelled as a duplicate of no order", blockedFor(""), CONTRACT),
+                breaks(
+                        "cancelled as a duplicate of another key's order",
+                        withALaterOrderWhole(blockedFor("o2")),
+                        CONTRACT),
                 breaks("cancelled with no note", cancelledAt(70_000), P15),
                 breaks(
                         "a failed capture is dismissed",
@@ -304,6 +352,12 @@ class RestoresTest {
                 .doctor("authorize", call -> call.setCaller("shard"))
                 .read(at, cancelled)
                 .end(cancelled);
+    }
+
+    private static Story blockedFor(String other) {
+        Story blocked =
+                accepted().got(100, "authorize", "blocked").doctor("authorize", call -> call.setDuplicateOf(other));
+        return noted(blocked, 200, "cancelled").end(rejected("duplicate").setStatus("cancelled"));
     }
 
     private static Story shipped(String captureResult) {

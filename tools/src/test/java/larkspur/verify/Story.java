@@ -20,6 +20,7 @@ import larkspur.load.v1.ListPage;
 import larkspur.load.v1.Place;
 import larkspur.load.v1.Read;
 import larkspur.load.v1.SeenOrder;
+import larkspur.load.v1.SeenRefund;
 import larkspur.simulators.v1.Call;
 import larkspur.verify.checks.Budgets;
 import larkspur.verify.checks.Faults;
@@ -30,6 +31,7 @@ import larkspur.verify.checks.Tally;
 import larkspur.verify.checks.Terms;
 import larkspur.verify.evidence.CustomerEvidence;
 import larkspur.verify.evidence.Requests;
+import larkspur.verify.evidence.ReturnedRefunds;
 import larkspur.verify.evidence.StockSetting;
 
 /** One customer's evidence, told event by event. Times are milliseconds, and an exchange takes ten. */
@@ -51,6 +53,7 @@ final class Story {
             "authorize", "authorized",
             "capture", "captured",
             "void", "voided",
+            "refund", "refunded",
             "check", "in_stock",
             "reserve", "reserved",
             "release", "released",
@@ -66,6 +69,7 @@ final class Story {
     Budgets budgets = new Budgets.Given(Duration.ofMinutes(1));
     Faults faults = Faults.UNRECORDED;
     Recoveries recoveries = Recoveries.NONE;
+    ReturnedRefunds returnedRefunds = ReturnedRefunds.NONE;
     Terms.BacklogLimit limit;
     boolean allowStuck;
 
@@ -172,6 +176,11 @@ final class Story {
         return this;
     }
 
+    Story endInstead(SeenOrder.Builder order) {
+        audit.removeIf(read -> read.getRead().getOrderId().equals(order.getId()));
+        return end(order);
+    }
+
     Story served(long at) {
         return did(at, "authorize")
                 .did(at + 100, "reserve")
@@ -258,6 +267,17 @@ final class Story {
         return this;
     }
 
+    Story acceptRefund(long at, SeenRefund.Builder refund) {
+        Exchange.Builder request = reading(at, 202, id).setRefund(refund);
+        request.getReadBuilder().getRefundBuilder().setKey(refund.getId());
+        return add(request);
+    }
+
+    Story sentBack(String refund) {
+        returnedRefunds = new ReturnedRefunds(Set.of(new ReturnedRefunds.Entry(id, refund)));
+        return this;
+    }
+
     Story erase(long at, int status) {
         return add(exchange(at, status).setErase(true).setProblem(status == 409 ? "not_erasable" : ""));
     }
@@ -282,7 +302,8 @@ final class Story {
     }
 
     Judge judge(CustomerEvidence evidence) {
-        Terms terms = new Terms(clockError, allowStuck, budgets, faults, recoveries, limit, replays, List.of(stock));
+        Terms terms = new Terms(
+                clockError, allowStuck, budgets, faults, recoveries, limit, replays, List.of(stock), returnedRefunds);
         Judge part = new Judge(terms);
         part.judge(evidence);
         Judge whole = new Judge(terms);

@@ -99,6 +99,20 @@ class VerifyCommandTest {
     }
 
     @Test
+    void waitsForAnOrderToShowThatTheBankHasSentItsRefundBack() throws IOException {
+        record(ReturnedRefundsTest.refunded());
+        cluster.returned.addAll(List.of("ref_of_another_cluster", "ref_1"));
+        cluster.orders.add(ReturnedRefundsTest.showing(51, "refunded").build());
+        cluster.after.put(
+                "?order=o1",
+                () -> cluster.orders.set(
+                        0, ReturnedRefundsTest.showing(52, "failed").build()));
+
+        assertThat(verify()).as("%s%s", out, err).isZero();
+        assertThat(cluster.after).isEmpty();
+    }
+
+    @Test
     void reportsADoubleChargeToAScript() throws IOException {
         record(Story.happy().did(500, "capture"));
         cluster.orders.add(confirmed().build());

@@ -48,6 +48,7 @@ final class Clients {
     private final Fleet fleet;
     private final int shards;
     private final FencingTokens tokens = new FencingTokens();
+    private final Challenges challenges = new Challenges();
     private final Function<Address, HttpClient> dial;
     private final Map<Address, HttpClient> connections = new HashMap<>();
     private final List<Exchange> history = new ArrayList<>();
@@ -240,7 +241,9 @@ final class Clients {
 
     private void send(Address to, HttpRequest request, Consumer<HttpClient.Result> then) {
         Duration timeout = dice.chance(0.1) ? dice.millis(1, 1000) : PATIENT;
+        Consumer<HttpClient.Result> judge = challenges.watch(request, to.fleet.leaders()::termsBegun);
         connections.computeIfAbsent(to, dial).send(request, timeout, result -> {
+            judge.accept(result);
             if (result instanceof HttpResponse response && !EXPECTED_STATUSES.contains(response.status())) {
                 throw new AssertionError(request.target() + " was answered " + response.text());
             }

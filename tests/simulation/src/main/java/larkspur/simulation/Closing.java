@@ -59,6 +59,7 @@ final class Closing {
             dismissWhatCannotBePaid();
         }
         failures.addAll(world.fleet.leaders().leftIn(Leaders.UNFINISHED));
+        world.splits.judge().ifPresent(failures::add);
     }
 
     /** With no call under way, a power cut must cost no look-up and move no stuck order. {@link Closures} sees to it that no shard closes. */

@@ -94,6 +94,7 @@ final class Leaders {
     private final SortedSet<Long> leaderlessMicros = new TreeSet<>();
     private final Map<Integer, Long> firstForkMicros = new HashMap<>();
     private final Map<GroupId, IntConsumer> awaitedWrites = new HashMap<>();
+    private long termsBegun;
 
     Leaders(
             Plan plan,
@@ -163,6 +164,7 @@ final class Leaders {
                 newest.merge(id, term, (known, _) -> known.number > number ? known : term);
                 story.tell(story.micros(), () -> "node " + process.node() + " leads " + id + " in term " + number);
                 story.count("terms served", 1);
+                termsBegun++;
                 cues.happened(Cues.Moment.BEGAN_TO_LEAD, process.node());
                 return term;
             }
@@ -231,6 +233,11 @@ final class Leaders {
         newest.entrySet()
                 .removeIf(led -> led.getKey().shard() >= plan.shards()
                         && !led.getValue().process.isAlive());
+    }
+
+    /** In all groups together. */
+    long termsBegun() {
+        return termsBegun;
     }
 
     boolean leads(int node, GroupId group) {

@@ -12,8 +12,10 @@ import java.util.EnumMap;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -53,7 +55,7 @@ final class Providers {
     private Set<String> invalidPaths = Set.of();
     private boolean decliningEveryCard;
     private boolean overstatingHolds;
-    private long relistedMicros = Long.MIN_VALUE;
+    private final NavigableSet<Long> relistedMicros = new TreeSet<>();
 
     Providers(Simulation simulation, Story story, Plan.Regions regions) {
         this.simulation = simulation;
@@ -133,7 +135,7 @@ final class Providers {
     /** Nodes that start from now on list these regions of each provider, in this order. A new number starts a new region. */
     void list(Integer... regions) {
         story.tell("the nodes' options list the regions " + List.of(regions));
-        relistedMicros = story.micros();
+        relistedMicros.add(story.micros());
         servers.replaceAll((provider, known) -> Stream.concat(known.stream(), Stream.generate(() -> start(provider)))
                 .limit(Math.max(known.size(), 1 + Collections.max(List.of(regions))))
                 .toList());
@@ -141,8 +143,9 @@ final class Providers {
                 listed.put(provider, Stream.of(regions).map(all::get).toList()));
     }
 
-    boolean isFromAnEarlierList(Call call) {
-        return call.getReceivedMicros() < relistedMicros;
+    boolean wereRelistedBetween(Call earlier, Call later) {
+        Long next = relistedMicros.higher(earlier.getReceivedMicros());
+        return next != null && next <= later.getReceivedMicros();
     }
 
     /** As when the region's adapter has been restored, and its rows rebuilt from the provider's records. */

@@ -5,7 +5,9 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import larkspur.platform.Loop;
+import larkspur.platform.ShardMap;
 
 /** The operator who asks for more shards in a storm, and the faults that hit the steps of those splits. */
 final class SplitRequests {
@@ -21,6 +23,7 @@ final class SplitRequests {
     private final List<Integer> crashed = new ArrayList<>();
     private final Map<Integer, Runnable> atStep = new HashMap<>();
     private int wanted;
+    private long grantedMicros;
     private int steps;
     private double crashChance;
     private boolean ended;
@@ -57,10 +60,29 @@ final class SplitRequests {
         crashed.stream().filter(world.fleet::isInService).forEach(world.fleet::startIfDead);
     }
 
+    /** Goes by the answer, since a directory that forgot the request would show none in its map. A restore to before the answer may forget it. */
+    Optional<String> judge() {
+        ShardMap shards =
+                new ShardMap(world.plan.shards(), world.fleet.leaders().shards());
+        boolean stands = grantedMicros > 0
+                && world.backups.forks().all().stream()
+                        .noneMatch(fork -> fork.kind() != Fork.Kind.TWIN && fork.copyMicros() <= grantedMicros);
+        return stands && shards.count() < wanted && shards.nextToSplit().partOf(world.fleet.backlogLimit()) > 1
+                ? Optional.of("The shards were to split to " + wanted + ", but there are " + shards.count())
+                : Optional.empty();
+    }
+
+    /** Asks until it is answered. */
+    void askFor(int shards) {
+        wanted = shards;
+        ask();
+    }
+
     private void ask() {
         world.clients.operate("POST", "/v1/shards/split", "{\"to\":" + wanted + "}", answer -> {
             if (answer != null) {
                 world.story.tell("the shards are to split to " + wanted);
+                grantedMicros = world.story.micros();
             } else if (!ended) {
                 timers.add(loop.schedule(RETRY, this::ask));
             }

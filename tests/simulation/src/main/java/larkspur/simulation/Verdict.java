@@ -10,7 +10,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import larkspur.events.v1.Address;
 import larkspur.load.history.OrderJson;
@@ -24,6 +23,7 @@ import larkspur.verify.checks.Finding;
 import larkspur.verify.checks.Promise;
 import larkspur.verify.checks.Terms;
 import larkspur.verify.evidence.ErasedContents;
+import larkspur.verify.evidence.ReturnedRefunds;
 import org.jspecify.annotations.Nullable;
 
 /** Judges a run that has come to rest: each of its histories by the checks of {@code verify}, and then all of them together. */
@@ -62,7 +62,7 @@ final class Verdict {
         checkChargesByKey(history, calls);
         checkCrowding(kept);
         checkKeys(ordersIn(audit) - ordersIn(kept.audit()));
-        checkLookUps(calls);
+        world.lookUps.judge(calls).ifPresent(failures::add);
         checkErasedRows(history, audit);
         new Evidence(history, audit, calls).tellFirst(failures, world.story);
         return failures;
@@ -175,23 +175,6 @@ final class Verdict {
         }
     }
 
-    /** Outside a recovery, the only look-up is the one that closes the key of a call in doubt, or seeks an order's region after the list has changed. */
-    private void checkLookUps(List<Call> calls) {
-        Set<String> mayHaveMoved = calls.stream()
-                .filter(world.providers::isFromAnEarlierList)
-                .map(Call::getOrder)
-                .collect(Collectors.toSet());
-        calls.stream()
-                .filter(call -> !mayHaveMoved.contains(call.getOrder()))
-                .filter(call ->
-                        call.getOperation().equals("lookup") && call.getClose().isEmpty())
-                .filter(call -> !forks.closures().mayBeRecovering(call.getCustomer(), call.getReceivedMicros()))
-                .filter(call -> forks.all().stream()
-                        .noneMatch(fork -> fork.kind() == Fork.Kind.TWIN && fork.mayHaveSent(call.getReceivedMicros())))
-                .findFirst()
-                .ifPresent(call -> failures.add("Order " + call.getOrder() + " was looked up with no call in doubt"));
-    }
-
     /** Restores are judged here, where the time of each copy is known, so {@code verify} is told of none. */
     private Terms terms(Terms.@Nullable BacklogLimit floor) {
         return new Terms(
@@ -202,6 +185,7 @@ final class Verdict {
                 larkspur.verify.checks.Recoveries.NONE,
                 floor,
                 replaysOfEverything,
-                world.providers.stock());
+                world.providers.stock(),
+                ReturnedRefunds.NONE);
     }
 }

@@ -27,6 +27,7 @@ final class World {
     final Shoppers shoppers;
     final Recoveries recoveries;
     final SplitRequests splits;
+    final LookUps lookUps = new LookUps(this);
 
     /** Whether all nodes lose power once more before the closing replay. */
     boolean restartsAtRest;

@@ -58,7 +58,7 @@ class ArchiveRestoreTest {
 
     @Test
     void withoutTheProvidersListsNoOrderIsRefundedAgain() {
-        ArchiveTest.withLookUpWhileOpen((shop, old) -> {
+        withArchivedOrder((shop, old) -> {
             SeenOrder refundedTwice = placeOrders(shop, 1).getFirst().getOrders(0);
             SeenOrder refundedLast = placeOrders(shop, 1).getFirst().getOrders(0);
             awaitOrdersOnNodes(shop, 0);
@@ -82,9 +82,11 @@ class ArchiveRestoreTest {
             shop.idle(30);
 
             assertThat(shop.read(placed)).map(SeenOrder::getRefundsList).isEqualTo(refunds);
-            assertThat(inNoFile)
-                    .map(order -> shop.refund(order, "other", 0).getProblem())
-                    .containsOnly("refund_too_large");
+            shop.world.lookUps.expect(
+                    inNoFile,
+                    () -> assertThat(inNoFile)
+                            .map(order -> shop.refund(order, "other", 0).getProblem())
+                            .containsOnly("refund_too_large"));
         });
     }
 
@@ -178,19 +180,20 @@ class ArchiveRestoreTest {
 
     @Test
     void anOrderThatRecoveryHasYetToDecideIsNotArchived() {
-        ArchiveTest.withLookUpWhileOpen((shop, placed) -> {
+        withArchivedOrder((shop, placed) -> {
             SeenOrder order = placed.getOrders(0);
             Backups.Copy backup = shop.world.backups.take();
             shop.refund(order, "return", 0);
             shop.awaitRest();
 
             shop.world.backups.restore(backup, () -> shop.fail("garbage lookup"));
-            shop.idle(60);
-
-            assertThat(shop.readOnce(order).getHttpStatus()).isEqualTo(503);
-            shop.heal();
-            shop.awaitRecovery();
-            assertThat(shop.read(order).getAmountRefunded()).isEqualTo(order.getTotal());
+            shop.world.lookUps.expect(List.of(order), () -> {
+                shop.idle(60);
+                assertThat(shop.readOnce(order).getHttpStatus()).isEqualTo(503);
+                shop.heal();
+                shop.awaitRecovery();
+                assertThat(shop.read(order).getAmountRefunded()).isEqualTo(order.getTotal());
+            });
         });
     }
 }

@@ -671,16 +671,6 @@ class ArchiveTest {
         Shop.run(shop -> script.play(shop, archiveAnOrder(shop)));
     }
 
-    /** The same for a script in which an open shard must ask the providers about an order. The judge expects that only of a closed one. */
-    static void withLookUpWhileOpen(Script script) {
-        Run run = Run.of(1, Shop.small(Duration.ofSeconds(5), Duration.ofSeconds(1), 12_000), Plant.NONE, world -> {
-            Shop shop = new Shop(world);
-            shop.awaitNodes();
-            script.play(shop, archiveAnOrder(shop));
-        });
-        assertThat(run.failures()).singleElement().asString().endsWith("was looked up with no call in doubt");
-    }
-
     static Exchange archiveAnOrder(Shop shop) {
         archiveAfter(shop, Optional.of(AGE));
         Exchange old = placeOrders(shop, 1).getFirst();

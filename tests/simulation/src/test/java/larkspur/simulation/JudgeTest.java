@@ -5,17 +5,26 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import java.util.function.UnaryOperator;
+import larkspur.engine.transactions.TableByte;
 import larkspur.engine.v1.StoredFence;
 import larkspur.load.v1.Exchange;
 import larkspur.load.v1.SeenOrder;
 import larkspur.platform.Loop;
 import larkspur.replication.Store;
+import larkspur.simulators.Provider;
+import larkspur.simulators.v1.Call;
+import larkspur.spi.Bytes;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -167,6 +176,94 @@ class JudgeTest {
                     shop.idle(5);
                 }))
                 .hasMessageContaining(half + " closed, though nothing had been rolled back: planted");
+    }
+
+    @Test
+    void aKeyThatWasNeverRefusedMayNotBeAskedForAToken() {
+        ByteString refusedKeys = intakeTable('z').concat(Bytes.ofByte('k'));
+        Plant findingEveryKey = plant(store -> new SameStore(store) {
+            @Override
+            public @Nullable ByteString get(ByteString key) {
+                List<ByteString> any = new ArrayList<>();
+                if (key.startsWith(refusedKeys)) {
+                    scan(refusedKeys, Bytes.after(refusedKeys), (_, row) -> !any.add(row));
+                }
+                return any.isEmpty() ? super.get(key) : any.getFirst();
+            }
+        });
+        Plan plan = Shop.small(Duration.ofSeconds(5), Duration.ofSeconds(1), 10);
+        Consumer<Shop> script = shop -> {
+            assertThat(shop.refund(shop.placeHeldUpBy("refuse authorize"), "early", 1)
+                            .getProblem())
+                    .isEqualTo("not_charged");
+            shop.heal();
+            shop.place(8);
+        };
+
+        Shop.run(plan, Plant.NONE, script);
+        assertThatThrownBy(() -> Shop.run(plan, findingEveryKey, script))
+                .hasMessageContaining("got stale_token, though it was never refused");
+    }
+
+    @Test
+    void aChangeOfRegionsExplainsOnlyALookUpThatFollowsItAndLeadsToACall() {
+        Shop.run(SMALL, Plant.NONE, shop -> {
+            long change = shop.world.story.micros();
+            shop.world.providers.list(0);
+            BiFunction<String, Integer, Call> call = (operation, after) -> Call.newBuilder()
+                    .setOrder("o1")
+                    .setOperation(operation)
+                    .setReceivedMicros(change + after)
+                    .build();
+            IntFunction<Optional<String>> lookedUp = at -> shop.world.lookUps.judge(
+                    List.of(call.apply("capture", -2), call.apply("refund", 2), call.apply("lookup", at)));
+
+            assertThat(lookedUp.apply(1)).isEmpty();
+            assertThat(lookedUp.apply(-1)).isPresent();
+            assertThat(lookedUp.apply(3)).isPresent();
+        });
+    }
+
+    @Test
+    void aPowerCutMayLoseNoDeadLetter() {
+        Plant losingLetters = plant(store -> {
+            if (store.isColdStart()) {
+                store.deleteRange(intakeTable('d'), Bytes.after(intakeTable('d')));
+            }
+            return store;
+        });
+
+        assertThatThrownBy(() -> Shop.run(SMALL, losingLetters, shop -> {
+                    shop.placeHeldUpBy("refuse authorize");
+                    shop.idle(30);
+                    shop.heal();
+                    shop.world.restartsAtRest = true;
+                }))
+                .hasMessageContaining("A power cut changed the dead letters");
+    }
+
+    @Test
+    void aSplitThatWasGrantedMustHappen() {
+        Shop.run(SMALL, Plant.NONE, shop -> {
+            shop.takeDown(Provider.values());
+            shop.world.splits.askFor(2);
+            shop.idle(5);
+            assertThat(shop.world.splits.judge()).contains("The shards were to split to 2, but there are 1");
+            shop.heal();
+        });
+    }
+
+    private static ByteString intakeTable(char table) {
+        return Bytes.ofByte(TableByte.of(Plan.SERVICES.indexOf("intake"), table));
+    }
+
+    private static Plant plant(UnaryOperator<Store> wrap) {
+        return new Plant() {
+            @Override
+            public Store store(Store store, Loop loop) {
+                return wrap.apply(store);
+            }
+        };
     }
 
     private static void forgetAnAnswer(Shop shop, UnaryOperator<SeenOrder.Builder> change) {

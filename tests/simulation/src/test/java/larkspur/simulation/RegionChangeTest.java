@@ -153,7 +153,8 @@ class RegionChangeTest {
                 .filter(placing -> !placing.getPlace().getPaymentToken().startsWith("tok_norefund"))
                 .toList();
         shop.read(refundable).forEach(order -> shop.refund(order, "refund", 1));
-        shop.idle(10);
+        // The backlog counts no refund, so the cluster is at rest before the last one is paid.
+        shop.world.simulation.runFor(Duration.ofMillis(100));
         assertThat(shop.read(refundable))
                 .extracting(order -> order.getRefunds(0).getStatus())
                 .containsOnly("refunded");

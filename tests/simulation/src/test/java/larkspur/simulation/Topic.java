@@ -7,12 +7,14 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import larkspur.events.OrderRef;
+import larkspur.events.PackedBasket;
 import larkspur.feed.Destination;
 import larkspur.feed.FeedSettings;
 import larkspur.feed.Sink;
@@ -245,16 +247,33 @@ final class Topic implements Plant {
     /** As a consumer does that skips the ids which it has had. */
     private void consume(FeedEvent event) {
         List<FeedEvent> had = firstCopies.computeIfAbsent(new OrderRef(event.getOrder()).id(), _ -> new ArrayList<>());
-        if ((RECURRING.contains(event.getKind()) && event.getOccasion().isEmpty())
-                || had.stream()
-                        .noneMatch(each -> each.getKind() == event.getKind()
-                                && each.getOccasion().equals(event.getOccasion())
-                                && each.getRefund().equals(event.getRefund())
-                                && each.getShipment().equals(event.getShipment()))) {
+        Optional<FeedEvent> first = had.stream()
+                .filter(each -> each.getKind() == event.getKind()
+                        && each.getOccasion().equals(event.getOccasion())
+                        && each.getRefund().getId().equals(event.getRefund().getId())
+                        && each.getShipment().getKeyDigest()
+                                == event.getShipment().getKeyDigest())
+                .findFirst();
+        if (first.isEmpty()
+                || (RECURRING.contains(event.getKind()) && event.getOccasion().isEmpty())) {
             had.add(event);
-        } else if (!allowsJumps) {
+        } else if (!allowsJumps || !tellsTheSame(first.get(), event)) {
             flaws.add("After " + had + " came another " + event);
         }
+    }
+
+    /** A consumer that skips the repeat must miss nothing. An order that the backup lacked has lost its basket. */
+    private static boolean tellsTheSame(FeedEvent first, FeedEvent repeat) {
+        FeedEvent.Builder retold = repeat.toBuilder()
+                .setSequence(first.getSequence())
+                .setAt(first.getAt())
+                .setVersion(first.getVersion())
+                .setTraceparent(first.getTraceparent())
+                .setPartitions(first.getPartitions());
+        if (!PackedBasket.hasLines(repeat.getBasket())) {
+            retold.setBasket(first.getBasket());
+        }
+        return retold.build().equals(first);
     }
 
     private final class Connection implements Sink {

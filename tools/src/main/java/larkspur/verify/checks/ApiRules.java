@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Set;
 import larkspur.load.v1.Exchange;
 import larkspur.load.v1.SeenOrder;
+import larkspur.simulators.v1.Call;
 import larkspur.verify.evidence.CustomerEvidence;
 import larkspur.verify.evidence.OrderEvidence;
 import larkspur.verify.evidence.Origin;
@@ -38,6 +39,10 @@ final class ApiRules {
             if (malformed != null) {
                 findings.flag(CONTRACT, order, malformed + ": " + Words.of(state.first()));
             }
+            if (state.order().getReason().equals("duplicate") && blockers(order).isEmpty()) {
+                findings.flag(
+                        CONTRACT, order, "no provider had blocked it for another order: " + Words.of(state.first()));
+            }
             State twin = byVersion.putIfAbsent(state.order().getVersion(), state);
             if (twin != null) {
                 findings.flag(
@@ -55,6 +60,7 @@ final class ApiRules {
     static void check(CustomerEvidence customer, List<Walk> walks, Terms terms, Findings findings) {
         Map<String, OrderEvidence> byId = new HashMap<>();
         customer.orders().forEach(order -> byId.put(order.id(), order));
+        customer.orders().forEach(order -> checkBlockers(order, byId, findings));
         for (Walk walk : walks) {
             for (Exchange page : walk.pages()) {
                 if (page.getList().getLimit() > 0
@@ -76,6 +82,28 @@ final class ApiRules {
                             "listed above the newer %s, in the pages that began with %s"
                                     .formatted(below.id(), Words.of(walk.pages().getFirst())));
                 }
+            }
+        }
+    }
+
+    private static List<String> blockers(OrderEvidence order) {
+        return order.calls().stream()
+                .map(Call::getDuplicateOf)
+                .filter(other -> !other.isEmpty() && !other.equals(order.id()))
+                .distinct()
+                .toList();
+    }
+
+    /** A provider knows a key only by the digest that the nodes send it. */
+    private static void checkBlockers(OrderEvidence order, Map<String, OrderEvidence> byId, Findings findings) {
+        Origin own = order.origin();
+        for (String id : blockers(order)) {
+            OrderEvidence blocker = byId.get(id);
+            Origin other = blocker == null ? null : blocker.origin();
+            if (own != null
+                    && other != null
+                    && !own.intent().key().equals(other.intent().key())) {
+                findings.flag(CONTRACT, order, "it was blocked as a duplicate of " + id + ", which has another key");
             }
         }
     }

@@ -123,7 +123,7 @@ final class Refunds {
             flag("a refund was paid twice: " + Words.of(paid));
         }
         List<Call> captures = order.executed("capture");
-        if (paid.stream().mapToLong(Call::getAmount).sum()
+        if (paidForGood().mapToLong(Call::getAmount).sum()
                 > captures.stream().mapToLong(Call::getAmount).sum()) {
             flag("more was refunded than captured: " + Words.of(paid));
         }
@@ -164,7 +164,8 @@ final class Refunds {
 
     private void checkTruth(Told claim) {
         SeenRefund refund = claim.refund();
-        String verdict = refund.getStatus().equals("failed") ? "not_refunded" : refund.getStatus();
+        String behindAFailure = cameBack(refund.getId()) ? "refunded" : "not_refunded";
+        String verdict = refund.getStatus().equals("failed") ? behindAFailure : refund.getStatus();
         if (!verdict.equals("pending")
                 && order.calls("refund").stream()
                         .noneMatch(call -> isOf(call, refund)
@@ -183,13 +184,26 @@ final class Refunds {
                 .filter(later -> later.order().getRefundsList().stream()
                         .noneMatch(is -> is.getId().equals(was.getId())
                                 && is.getAmount() == was.getAmount()
-                                && (was.getStatus().equals("pending")
-                                        || was.getStatus().equals(is.getStatus()))))
+                                && mayFollow(was, is)))
                 .findFirst()
                 .ifPresent(later -> flag(describe(earlier) + ", and then " + Words.of(later) + " without that"));
     }
 
-    /** Only its note makes a refund outlast a restore. */
+    private boolean mayFollow(SeenRefund was, SeenRefund is) {
+        return was.getStatus().equals("pending")
+                || was.getStatus().equals(is.getStatus())
+                || (is.getStatus().equals("failed") && cameBack(is.getId()));
+    }
+
+    private boolean cameBack(String refund) {
+        return terms.returnedRefunds().has(order.id(), refund);
+    }
+
+    private Stream<Call> paidForGood() {
+        return paid.stream().filter(call -> !cameBack(call.getRefund()));
+    }
+
+    /** Only its note makes a refund outlast a restore. A 202 says that it has one, whatever the order shows. */
     private boolean mayBeLostInRestore(Told earlier, Sighting later) {
         return earlier.refund().getAwaitsNote()
                 && earlier.with() != null
@@ -205,7 +219,11 @@ final class Refunds {
         shown.stream()
                 .filter(refund -> refund.getStatus().equals("pending"))
                 .forEach(refund -> flag("refund " + refund.getId() + " was still pending when the wait ran out"));
-        paid.stream()
+        terms.returnedRefunds()
+                .unnoticedBy(end.order())
+                .forEach(refund -> flag("refund " + refund
+                        + " still read refunded when the wait ran out, though the bank had sent it back"));
+        paidForGood()
                 .filter(call -> shown.stream()
                         .noneMatch(refund ->
                                 isOf(call, refund) && !refund.getStatus().equals("failed")))

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import larkspur.load.history.OrderJson;
 import larkspur.load.v1.SeenOrder;
 import larkspur.simulators.v1.Call;
@@ -108,6 +109,10 @@ record Restores(Recoveries recoveries, Backups backups) {
         return recoveries.hasArchive()
                 && !order.calls("lookup").isEmpty()
                 && order.sightings().stream().anyMatch(Sighting::isFinal)
+                && order.sightings().stream().allMatch(seen -> seen.isFinal() || recoveries.timelineOf(seen) <= origin)
+                && order.effects().stream()
+                        .flatMap(effect -> Stream.ofNullable(effect.undo()))
+                        .noneMatch(undo -> Recoveries.timelineOf(undo).orElse(origin) > origin)
                 && order.calls().stream()
                         .filter(call -> FORWARD.contains(call.getOperation()))
                         .noneMatch(call -> Recoveries.timelineOf(call).orElse(origin) > origin);

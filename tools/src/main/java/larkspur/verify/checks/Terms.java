@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
 import larkspur.verify.evidence.OrderEvidence;
+import larkspur.verify.evidence.ReturnedRefunds;
 import larkspur.verify.evidence.StockSetting;
 import org.jspecify.annotations.Nullable;
 
@@ -15,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param backlogLimit null if unknown, and then P8 is not judged
  * @param replayAllMicros when each acknowledged replay of everything was sent
  * @param stock the stock ledger of each of the warehouse's regions
+ * @param returnedRefunds the paid refunds that banks have sent back
  */
 public record Terms(
         Duration clockError,
@@ -24,7 +26,8 @@ public record Terms(
         Recoveries recoveries,
         @Nullable BacklogLimit backlogLimit,
         List<Long> replayAllMicros,
-        List<List<StockSetting>> stock) {
+        List<List<StockSetting>> stock,
+        ReturnedRefunds returnedRefunds) {
 
     /** The limit, and the cluster's own count of orders, which includes those that the evidence doesn't have. */
     public record BacklogLimit(long orders, long everAccepted) {}
@@ -39,7 +42,8 @@ public record Terms(
                 recoveries,
                 backlogLimit,
                 replayAllMicros,
-                stock);
+                stock,
+                returnedRefunds);
     }
 
     /** Whether the first instant was certainly before the second, whichever clocks told them. */

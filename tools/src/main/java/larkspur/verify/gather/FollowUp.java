@@ -7,6 +7,7 @@ import larkspur.load.v1.Exchange;
 import larkspur.simulators.v1.Call;
 import larkspur.verify.evidence.CustomerEvidence;
 import larkspur.verify.evidence.OrderEvidence;
+import larkspur.verify.evidence.ReturnedRefunds;
 import larkspur.verify.evidence.Sighting;
 
 /**
@@ -20,7 +21,7 @@ final class FollowUp {
     private record Dossier(
             String customer, List<Exchange> history, List<Exchange> audit, List<Owed> owed, List<Call> otherCalls) {}
 
-    private static final class Owed {
+    private final class Owed {
         final String customer;
         final String id;
         List<Call> calls;
@@ -38,7 +39,7 @@ final class FollowUp {
                 return true;
             }
             Sighting end = Audit.sighting(read);
-            return OrderEvidence.of(customer, id, List.of(end), end, calls, 0).isAtRest();
+            return isAtRest(OrderEvidence.of(customer, id, List.of(end), end, calls, 0), end);
         }
     }
 
@@ -46,9 +47,16 @@ final class FollowUp {
     private final List<Ledger> ledgers;
     private final Patience patience;
     private final Timeline timeline;
+    private final ReturnedRefunds returnedRefunds;
     private final List<Dossier> dossiers = new ArrayList<>();
 
-    FollowUp(Storefront storefront, List<Ledger> ledgers, Patience patience, Timeline timeline) {
+    FollowUp(
+            Storefront storefront,
+            List<Ledger> ledgers,
+            Patience patience,
+            Timeline timeline,
+            ReturnedRefunds returnedRefunds) {
+        this.returnedRefunds = returnedRefunds;
         this.timeline = timeline;
         this.storefront = storefront;
         this.ledgers = ledgers;
@@ -57,7 +65,7 @@ final class FollowUp {
 
     /** Keeps the customer for {@link #run} if any of their orders is owed a look. */
     boolean takes(CustomerEvidence evidence, List<Exchange> history, List<Exchange> audit) {
-        if (evidence.orders().stream().noneMatch(FollowUp::isOwed)) {
+        if (evidence.orders().stream().noneMatch(this::isOwed)) {
             return false;
         }
         Dossier dossier = new Dossier(evidence.customer(), history, audit, new ArrayList<>(), new ArrayList<>());
@@ -90,9 +98,14 @@ final class FollowUp {
     }
 
     /** An order that the audit left open has had all the waiting that it gets. One without an id can't be asked for. */
-    private static boolean isOwed(OrderEvidence order) {
+    private boolean isOwed(OrderEvidence order) {
         Sighting end = order.end();
-        return !order.id().isEmpty() && (end == null || (end.isFinal() && !order.isAtRest()));
+        return !order.id().isEmpty() && (end == null || (end.isFinal() && !isAtRest(order, end)));
+    }
+
+    /** The nodes look for returned refunds only once a minute. */
+    private boolean isAtRest(OrderEvidence order, Sighting end) {
+        return order.isAtRest() && returnedRefunds.unnoticedBy(end.order()).isEmpty();
     }
 
     private void fetchCalls(Owed order) throws IOException {

@@ -39,6 +39,7 @@ import larkspur.verify.checks.Recoveries;
 import larkspur.verify.checks.Tally;
 import larkspur.verify.checks.Terms;
 import larkspur.verify.evidence.CustomerEvidence;
+import larkspur.verify.evidence.ReturnedRefunds;
 import larkspur.verify.evidence.StockSetting;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
@@ -149,6 +150,10 @@ public final class Gatherer implements AutoCloseable {
         return warehouse.stock();
     }
 
+    public ReturnedRefunds returnedRefunds() throws IOException {
+        return payment.returnedRefunds();
+    }
+
     /** The earliest that a load can have sent it, on the clock that all evidence is judged by. */
     public long sentMicros(History run, Event event) {
         return timeline.earliest(numberOf(run), event.getSentMicros());
@@ -202,7 +207,7 @@ public final class Gatherer implements AutoCloseable {
                     history.take(slice),
                     audit.take(slice),
                     calls.take(slice),
-                    new FollowUp(storefront, ledgers, patience, timeline),
+                    new FollowUp(storefront, ledgers, patience, timeline, terms.returnedRefunds()),
                     judge);
             synchronized (all) {
                 all.tally().add(judge.tally());

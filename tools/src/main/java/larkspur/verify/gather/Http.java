@@ -2,6 +2,7 @@ package larkspur.verify.gather;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.HttpURLConnection;
@@ -21,7 +22,7 @@ final class Http {
 
     private Http() {}
 
-    /** The body of a 200. Reading it fails if it is cut short. */
+    /** The body of a 200. Reading it fails if it is cut short. A 404 throws {@link FileNotFoundException}. */
     static InputStream open(URI url, Trust trust, Map<String, String> headers) throws IOException {
         HttpURLConnection connection = (HttpURLConnection) url.toURL().openConnection(Proxy.NO_PROXY);
         if (connection instanceof HttpsURLConnection secure) {
@@ -39,8 +40,11 @@ final class Http {
         }
         if (status != HttpURLConnection.HTTP_OK) {
             try (InputStream why = connection.getErrorStream()) {
-                throw new IOException("it answered " + status
-                        + (why == null ? "" : " " + new String(why.readNBytes(QUOTED_BYTES), UTF_8)));
+                String answer = "it answered " + status
+                        + (why == null ? "" : " " + new String(why.readNBytes(QUOTED_BYTES), UTF_8));
+                throw status == HttpURLConnection.HTTP_NOT_FOUND
+                        ? new FileNotFoundException(answer)
+                        : new IOException(answer);
             }
         }
         return connection.getInputStream();

@@ -2,23 +2,28 @@ package larkspur.verify.gather;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.URI;
 import java.net.URLEncoder;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import larkspur.load.Part;
 import larkspur.simulators.CallStream;
 import larkspur.simulators.Regions;
 import larkspur.simulators.v1.Call;
 import larkspur.transport.Trust;
+import larkspur.verify.evidence.ReturnedRefunds;
 import larkspur.verify.evidence.StockSetting;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.MissingNode;
 
 /** One provider's books, as far as they concern one part of the customers. Any thread may call it. */
 final class Ledger {
@@ -65,6 +70,38 @@ final class Ledger {
                             : List.of());
         }
         return byRegion;
+    }
+
+    ReturnedRefunds returnedRefunds() throws IOException {
+        Set<ReturnedRefunds.Entry> entries = new HashSet<>();
+        for (int region : regionsOfPart()) {
+            Set<String> cursors = new HashSet<>();
+            for (String cursor = ""; cursors.add(cursor); ) {
+                JsonNode page = returnedRefunds(region, cursor);
+                for (JsonNode entry : page.path("refunds")) {
+                    entries.add(new ReturnedRefunds.Entry(
+                            entry.path("order").asString(""),
+                            entry.path("refund").asString("")));
+                    cursor = page.path("cursor").asString("");
+                }
+            }
+        }
+        return new ReturnedRefunds(entries);
+    }
+
+    /** A provider that sends no refund back need not have the list. */
+    private JsonNode returnedRefunds(int region, String cursor) throws IOException {
+        try {
+            return get(
+                    url(region),
+                    "/v1/returned-refunds?cursor=" + URLEncoder.encode(cursor, UTF_8),
+                    JsonMapper.shared()::readTree);
+        } catch (IOException e) {
+            if (e.getCause() instanceof FileNotFoundException) {
+                return MissingNode.getInstance();
+            }
+            throw e;
+        }
     }
 
     List<Call> callsOf(String customer, String order) throws IOException {
