@@ -47,6 +47,11 @@ def mark(body: dict[str, Any]) -> str | None:
     return body.get("metadata", {}).get("cart") or body.get("payment_token")
 
 
+def goods(customer: str | None, amount: int | None, body: dict[str, Any]) -> tuple[object, ...]:
+    """What leads there from a stock check, which names no card, and has a cart only if its order has."""
+    return customer, amount, *((line["sku"], line["quantity"]) for line in body.get("lines", ()))
+
+
 def digest(body: dict[str, Any]) -> int:
     return zlib.crc32(_canonical([body["lines"], body["currency"], body["ship_to"], *details(body).values()]).encode())
 

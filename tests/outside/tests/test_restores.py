@@ -223,3 +223,16 @@ class RestoreTest(unittest.TestCase):
         refunding = CONFIRMED | {"version": 10, "replays": 1, "refunds": (Refund("ref_1", 1, "pending"),)}
         record.calls.append(read(48, "slow", **refunding))
         self.assertIn("D19", judge(without_the_forgotten(record)).broken)
+
+    def test_an_order_that_only_its_stock_check_saved_needs_a_request_for_those_goods(self) -> None:
+        bare = LATE._replace(intent=NO_INTENT, digest=0, **REJECTED | {"reason": "out_of_stock"})
+        for tries, amount, phantom in (([UNANSWERED], 5, False), ([UNANSWERED], 6, True), ([], 5, True)):
+            with self.subTest(tries=tries, amount=amount):
+                record = restored_record()
+                asked = {"customer": "ada", "amount": amount, "lines": late("book", 0).contents["lines"]}
+                record.ledger.append(
+                    late("check", 46, executed=False, result="out_of_stock", contents=asked, position="1")
+                )
+                next(each for each in record.calls if each.kind == "audit").views.insert(0, bare)
+                record.calls += tries
+                self.assertEqual({"P7", "P18"} if phantom else set(), broken(record))

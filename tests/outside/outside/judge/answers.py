@@ -300,10 +300,10 @@ def _providers_needed(evidence: Evidence, call: Call, payment_served: list[float
 
 
 def _note_was_slow(evidence: Evidence, call: Call) -> bool:
-    """A sound provider's latency has a long tail too."""
+    """A sound provider's latency has a long tail too. The note's answer may come while the 503 is on its way."""
     entries = evidence.orders[call.order].entries if call.order in evidence.orders else []
     slow = (entry for entry in entries if "reason" in entry.contents and entry.took_s >= NOTE_WAIT_S)
-    return any(note.received < call.end < note.received + note.took_s for note in slow)
+    return any(note.received < call.end and call.start + NOTE_WAIT_S < note.received + note.took_s for note in slow)
 
 
 def _any_between(times: list[float], start: float, end: float) -> bool:

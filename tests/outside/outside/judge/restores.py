@@ -10,7 +10,7 @@ from collections import defaultdict
 from collections.abc import Iterator
 from dataclasses import replace
 
-from ..record import FINAL, NO_INTENT, Call, Intent, Probe, Record, Restore, View, digest, mark
+from ..record import FINAL, NO_INTENT, Call, Intent, Probe, Record, Restore, View, digest, goods, mark, total
 
 
 def forgotten(restores: list[Restore], start: float, end: float) -> bool:
@@ -126,14 +126,31 @@ def _lost_unheard(record: Record, newer: set[str]) -> set[str]:
 
 
 def _returned(record: Record, newer: set[str]) -> dict[str, Intent]:
-    """The orders that may be and are without a basket. An earlier answer or the card tells what was sent."""
+    """The orders that may be and are without a basket. An earlier answer or a call tells what was sent."""
     views = [view for call in record.calls for view in call.views]
     bare = newer & {view.id for view in views if view.intent == NO_INTENT and not view.erased}
     by_number = {intent.number: intent for intent in record.intents}
     by_card = {mark(intent.body): intent for intent in record.intents}
-    traces = [(entry.order, by_card.get(mark(entry.contents))) for entry in record.ledger]
+    traces = [*_sources_of_checks(record, bare)]
+    traces += [(entry.order, by_card.get(mark(entry.contents))) for entry in record.ledger]
     traces += [(view.id, by_number.get(view.intent)) for view in views]
     return {order: intent for order, intent in traces if intent and order in bare}
+
+
+def _sources_of_checks(record: Record, orders: set[str]) -> Iterator[tuple[str, Intent]]:
+    """An order that was sold out before its 202 got through has left only a check. It is of a try with no decision."""
+    checks = {
+        goods(entry.contents.get("customer"), entry.contents.get("amount"), entry.contents): entry
+        for entry in record.ledger
+        if entry.operation == "check" and entry.order in orders
+    }
+    intents = {intent.number: intent for intent in record.intents}
+    for call in record.calls:
+        if call.kind == "place" and (not call.status or call.code in ("unavailable", "overloaded")):
+            intent = intents[call.intent]
+            check = checks.get(goods(intent.customer, total(intent.body), intent.body))
+            if check and call.start < check.received:
+                yield check.order, intent
 
 
 def _number_the_erased(calls: list[Call]) -> None:

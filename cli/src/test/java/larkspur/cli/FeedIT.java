@@ -13,6 +13,7 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -362,12 +363,28 @@ class FeedIT {
                 assertThat(jumps || sequence == last + 1)
                         .as("%s after %d", event, last)
                         .isTrue();
+                if (name.equals("order_stuck")) {
+                    assertNamesItsReplay(event, story);
+                }
                 story.add(event);
             } else {
                 assertThat(event).isEqualTo(first);
             }
         }
         return stories;
+    }
+
+    /** By its count and the order's age at it. The orders here get stuck only at payment, which is step 0. */
+    private static void assertNamesItsReplay(CloudEvent stuck, List<CloudEvent> before) {
+        List<CloudEvent> replays = before.stream()
+                .filter(event -> event.getType().contains(".replayed."))
+                .toList();
+        long age = replays.isEmpty()
+                ? 0
+                : Duration.between(
+                                before.getFirst().getTime(), replays.getLast().getTime())
+                        .toMillis();
+        assertThat(stuck.getId()).endsWith(".order_stuck." + replays.size() + "." + age + ".0");
     }
 
     private static void compare(List<CloudEvent> story, Api api) throws InterruptedException {
