@@ -164,6 +164,15 @@ class JudgeTest(unittest.TestCase):
                 record.calls.append(call(kind, 33, order="slow", status=503, code="unavailable", end=33 + took_s))
                 self.assertEqual(excused, "D5" not in judge(record).broken)
 
+    def test_a_slow_note_explains_a_503_only_if_it_outlasted_the_wait(self) -> None:
+        for received, took_s, excused in ((50.1, 2.2, True), (50.1, 1.5, False), (49, 2.2, False)):
+            with self.subTest(received=received, took_s=took_s):
+                record = honest_record()
+                note = entry("good", "void", received, executed=False, contents={"reason": "refund"}, took_s=took_s)
+                record.ledger.append(note)
+                record.calls.append(call("refund", 50, order="good", status=503, code="unavailable", end=52.4))
+                self.assertEqual(excused, "D5" not in judge(record).broken)
+
     def test_added_lines_are_caught(self) -> None:
         for number, (promise, words, lines) in enumerate(ADDED):
             with self.subTest(number=number, promise=promise):
