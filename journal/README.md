@@ -182,6 +182,7 @@ Each bug that was fixed has its story in [bugs](bugs/).
 - [Following the manual, and keeping old data](following-the-manual.md)
 - [A manual of a third of the length](short-manual.md)
 - [Tests that changed with the system](changed-tests.md)
+- [Making the checks strict again](strict-again.md)
 - [Where the manual contradicted itself](contradictions.md)
 - [Open bugs, and their tests](open-bugs.md)
 - [Running CI in lanes](ci.md)

@@ -503,3 +503,22 @@ Nobody else has read these changes.
 - `BeyondARestoreTest.aRollbackIsSeenOnlyIfAProviderHasHeardACallSinceTheCopy` demanded the 404 that was K5's bug. It now demands 503.
 - `ErasureTest.newsOfAnUndoThatOutlastedTheErasureBringsNothingBack` needed its one `release` to lose its key, and left that to a coin. One more request to a provider turned the coin. Every `release` now loses its key, and the assertions are the same.
 - `verify` and `load` take `order_unknown` as they take a 404.
+
+## The rest of c294639e to 557b391d
+
+A model that wrote none of them read the hunks that lost a line in the files below. [What it tightened](strict-again.md) settles the objections above that it names.
+
+| Change | Verdict | Why |
+|---|---|---|
+| `ErasureIT` searches again | As strict | It asks that a file stays, and a wrongly erased one would not come back. The read after it is not repeated |
+| `ObjectStores` and `BackupStore` can hang and be mounted anew | Stricter | The delays and sizes are the same. A hung task has not begun, so no call hangs halfway |
+| Two tests of `ErasureTest`, `PurgeTest`'s clock and `anErasureOutlastsARestore` lost their marks | As strict | Their scripts and assertions are the same |
+| `ArchiveLossTest`, `ClientKeysTest`, `CostOfAnOutageTest`, `OperatorActionsTest` and `UnwitnessedTest` lost marks | As strict | The same |
+| `DivisionTest`, `FeedPartitionsTest`, `CheckProviderTest` | Stricter | They keep their old cases beside new ones |
+| `ArchiveTest` waits for late news of an unsettled order | As strict | Only the wait for its fault changed |
+| `ChoreographyTest` ends with each step's upkeep, and `RulesBench` marks a retried event | As strict | A node does both, and no row may be left |
+| The fake of Stripe lists newest first, and has events | As strict | No assertion changed with it |
+| `SagaTest`, `ClusterVersionTest`, `TestAdapter`, the generated client's `Calls` | As strict | They follow signatures |
+
+That model loosened two rules of the outside check, which had [failed a sound run](strict-again.md#the-outside-checks-failures), and let `verify` accept a returned refund.
+The outside check also takes `order_unknown` for another customer's id, and counts it as a loss for any other. Nobody else has read those changes.

@@ -11,7 +11,7 @@ So the build fails if the test passes, or fails in another way. Whoever fixes a 
 | K2, in part: [a restored adapter that does not ask its provider](bugs/bug-restored-adapter-charges-twice.md) | `BeyondARestoreTest.noCallIsRepeatedAtAnAdapterThatWasRestoredWithItsFences`. A planted bug stands for the lost rows |
 | K3, in part: [two nodes that both go back to one moment](sole-witness.md#what-is-left) | `TwinsTest.twoVotersLoseNothingIfAReplacedProcessAnswersAPeerThatWentBackToItsFreeze` |
 | K4: an upgrade on an old log | `UpgradedLogTest.anOldLogThatIsLaterThanEveryCheckpointIsRefused`, `anOldLogBesideStoresThatAreAsOldIsRefused` |
-| K5, in part: [old folders that no witness can expose](bugs/bug-folders-under-mount-points.md) | `SilentWitnessTest.noExportLeavesOutAnOrderThatNoWitnessKnows`, `anOrderOfTheCopyDoesNotGoBackWhileTheProvidersAreDown`, `noListLeavesOutAnOrderThatOnlyPaymentKnowsWhilePaymentIsDown` |
+| K5, in part: [old folders that no witness can expose](bugs/bug-folders-under-mount-points.md) | `SilentWitnessTest.noExportLeavesOutAnOrderThatNoWitnessKnows`, `anOrderOfTheCopyDoesNotGoBackWhileTheProvidersAreDown`, `noListLeavesOutAnOrderThatOnlyPaymentKnowsWhilePaymentIsDown`, `noListLeavesOutAnOrderThatOnlyTheBackupKnowsWhileItsStoreIsDown` |
 | K6: two clusters after a restore | `IdentityTest.restoredNodesServeNothingWhileTheLaterNodesAreOutOfReach` |
 | K8, in part: [a try without a token that is held for days](refusals-that-stand.md#what-is-left) | `RefusalsTest.aTryWithoutATokenThatIsHeldUpForDaysMakesNoOrder` |
 | K12, in part: [a store that is rolled back as a whole](bugs/bug-backup-lacks-its-newest-files.md) | `BackupTest.aBackupThatWasRolledBackAsAWholeIsRefused`. The copy from a leader's last seconds has none |
@@ -43,7 +43,6 @@ So the build fails if the test passes, or fails in another way. Whoever fixes a 
 | [A frozen node's own all-clear](bugs/bug-console-all-clear-again.md) | None. A test of those seconds would be timed |
 | Founders whose options differ, and an edit of `feed-properties` | None yet, for want of time |
 | K2, in part: [a lost hold that Stripe's search does not show](bugs/bug-restored-adapter-charges-twice.md#long-lists-and-voids) | `LastGuardTest.aLostHoldIsVoidedInAnAccountWithoutSearch` |
-| `verify` blames a returned refund | None yet. It was read in the code |
 | A dismissal of an outdated letter leaves an undo under way | None yet |
 
 ## Keys and erased data that stay

@@ -173,6 +173,12 @@ class JudgeTest(unittest.TestCase):
                 record.calls.append(call("refund", 50, order="good", status=503, code="unavailable", end=52.4))
                 self.assertEqual(excused, "D5" not in judge(record).broken)
 
+    def test_order_unknown_is_a_denial_too(self) -> None:
+        for kind, expected in (("foreign", set()), ("read", {"P2", "D5"})):
+            record = honest_record()
+            record.calls.append(call(kind, 50, order="good", status=503, code="order_unknown"))
+            self.assertEqual(expected, {*judge(record).broken})
+
     def test_added_lines_are_caught(self) -> None:
         for number, (promise, words, lines) in enumerate(ADDED):
             with self.subTest(number=number, promise=promise):

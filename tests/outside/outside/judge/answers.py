@@ -18,7 +18,7 @@ REFUSALS = ("backlog_full", "storage_full")
 DOCUMENTED = {
     "place": {(202, None), (422, "key_reused"), (503, "backlog_full"), (503, "storage_full")},
     "challenged": {(409, "stale_token")},
-    "foreign": {(404, "not_found")},
+    "foreign": {(404, "not_found"), (503, "order_unknown")},
     "forbidden": {(403, "forbidden")},
     "replay": {(202, None)},
     "replay_all": {(202, None)},
@@ -45,8 +45,9 @@ def nothing_is_lost(evidence: Evidence, verdicts: Verdicts) -> None:
 
 def no_read_denies_an_order(evidence: Evidence, verdicts: Verdicts) -> None:
     for call in evidence.record.calls:
-        if call.order and call.kind != "foreign" and call.status in (200, 202, 404):
-            verdicts.expect("P2", call.status != 404, "404 for an order that had been shown", call)
+        denied = call.status == 404 or call.code == "order_unknown"
+        if call.order and call.kind != "foreign" and (denied or call.status in (200, 202)):
+            verdicts.expect("P2", not denied, f"{call.status} for an order that had been shown", call)
 
 
 def status_moves_forward(evidence: Evidence, verdicts: Verdicts) -> None:

@@ -57,15 +57,7 @@ class SilentWitnessTest {
     @Test
     void anOrderThatOnlyTheBackupKnowsIsNotDeniedWhileItsStoreIsDown() {
         Shop shop = new Shop(new World(1, SMALL, Plant.NONE));
-        shop.awaitNodes();
-        BackupTest.turnOn(shop, Duration.ofDays(7), false);
-        Backups.Copy copy = shop.world.backups.take();
-        SeenOrder lost = shop.placeHeldUpBy("refuse authorize");
-        shop.idle(3);
-        shop.world.recoveries.stayAway();
-        shop.world.backups.rollBack(copy, () -> shop.world.backupStore.setTrouble(BackupStore.Trouble.DOWN));
-        shop.awaitNodes();
-        shop.idle(30);
+        SeenOrder lost = loseAnOrderThatOnlyASilentBackupKnows(shop);
 
         assertThat(shop.readOnce(lost).getHttpStatus()).isEqualTo(503);
 
@@ -185,6 +177,28 @@ class SilentWitnessTest {
         });
 
         KnownFailure.of(() -> assertThat(statuses).containsOnly(503));
+    }
+
+    @Test
+    @ExpectedToFail(value = "Lists must be served after a power cut in an outage", withExceptions = KnownFailure.class)
+    void noListLeavesOutAnOrderThatOnlyTheBackupKnowsWhileItsStoreIsDown() {
+        Shop shop = new Shop(new World(1, SMALL, Plant.NONE));
+        List<Integer> statuses = readAndList(shop, loseAnOrderThatOnlyASilentBackupKnows(shop));
+
+        KnownFailure.of(() -> assertThat(statuses).containsOnly(503));
+    }
+
+    private static SeenOrder loseAnOrderThatOnlyASilentBackupKnows(Shop shop) {
+        shop.awaitNodes();
+        BackupTest.turnOn(shop, Duration.ofDays(7), false);
+        Backups.Copy copy = shop.world.backups.take();
+        SeenOrder lost = shop.placeHeldUpBy("refuse authorize");
+        shop.idle(3);
+        shop.world.recoveries.stayAway();
+        shop.world.backups.rollBack(copy, () -> shop.world.backupStore.setTrouble(BackupStore.Trouble.DOWN));
+        shop.awaitNodes();
+        shop.idle(30);
+        return lost;
     }
 
     private static SeenOrder madeUpBefore(SeenOrder order) {
