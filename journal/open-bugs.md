@@ -49,7 +49,7 @@ So the build fails if the test passes, or fails in another way. Whoever fixes a 
 
 | Bug | Its test, or why it has none |
 |---|---|
-| K28, in part: [where erased data returns or stays](bugs/bug-restore-undoes-an-erasure.md) | `ErasureTest.anErasureOutlastsARecoveryWithoutTheProvidersLists`, `metadataLeavesTheRowsWhileTheFeedIsDown`. The backup, a bucket's versions and free blocks have none |
+| K28, in part: [where erased data returns or stays](bugs/bug-restore-undoes-an-erasure.md) | `ErasureTest.anErasureOutlastsARecoveryWithoutTheProvidersLists`. An unanswered undo, the backup, a bucket's versions and free blocks have none |
 | A restore brings back earlier keys and settings | None yet, for want of time |
 | A founder of 0.4.0 undoes a setting | None yet. It needs that release's processes |
 

@@ -24,6 +24,7 @@ import larkspur.intake.backlog.Loans;
 import larkspur.intake.backlog.PendingAges;
 import larkspur.intake.feed.FeedMode;
 import larkspur.intake.feed.FeedOutbox;
+import larkspur.intake.feed.UnsentMetadata;
 import larkspur.intake.operator.ActionLog;
 import larkspur.intake.operator.BulkJobs;
 import larkspur.intake.operator.Erasures;
@@ -237,7 +238,8 @@ public final class Intake implements RequestHandler<Request, Reply> {
         boolean upgrading =
                 store.attempt(tx -> RecoveryRow.read(tx).getUpgrading()).orElse(false);
         boolean moreOverdue = checks.stopWaiting(store);
-        return (!upgrading && jobs.advance(store)) || moreOverdue;
+        boolean sweeping = store.attempt(UnsentMetadata::sweep).orElse(false);
+        return (!upgrading && jobs.advance(store)) || moreOverdue || sweeping;
     }
 
     @Override

@@ -14,7 +14,7 @@ import larkspur.spi.Transaction;
 
 /** Events that the topic has refused, and the later ones of their orders. They wait here, in order, so that other orders' go on. */
 final class SetAside {
-    private static final ByteString PREFIX = Bytes.ofByte('a');
+    static final ByteString PREFIX = Bytes.ofByte('a');
 
     private SetAside() {}
 

@@ -54,7 +54,7 @@ public final class PersonalData {
                         .toByteString();
     }
 
-    static ByteString removedFrom(ByteString basket) {
+    public static ByteString removedFrom(ByteString basket) {
         Basket.Builder rest =
                 Bytes.decode(Basket.parser(), basket).toBuilder().clearShipTo().clearMetadata();
         rest.getLinesBuilderList().forEach(Line.Builder::clearMetadata);

@@ -566,7 +566,6 @@ class ErasureTest {
     }
 
     @Test
-    @ExpectedToFail(value = "The unsent events keep it", withExceptions = KnownFailure.class)
     void metadataLeavesTheRowsWhileTheFeedIsDown() {
         Topic topic = new Topic(1);
         boolean kept = Shop.outcome(PLAN, topic, shop -> {
@@ -579,7 +578,40 @@ class ErasureTest {
             return !shop.world.fleet.leaders().rowsWith(secretOf(ERASED)).isEmpty();
         });
 
-        KnownFailure.of(() -> assertThat(kept).isFalse());
+        assertThat(kept).isFalse();
+    }
+
+    @Test
+    void itAlsoLeavesRefusedEventsAndLaterPagesAndTheFeedLosesNothingElse() {
+        Topic topic = new Topic(1);
+        Shop.run(PLAN, topic, shop -> {
+            topic.standIn(shop.world);
+            topic.failingShare = 1;
+            List<Exchange> placed = new ArrayList<>(place(shop, ERASED, 1));
+            topic.refusedOrder = placed.getFirst().getOrders(0).getId();
+            topic.failingShare = 0;
+            shop.idle(10);
+            topic.failingShare = 1;
+            List<Exchange> others = place(shop, KEPT, 120);
+            placed.addAll(others);
+            placed.addAll(place(shop, ERASED, 1));
+            shop.idle(5);
+
+            assertThat(erase(shop, ERASED).getHttpStatus()).isEqualTo(202);
+            shop.idle(5);
+            assertThat(shop.world.fleet.leaders().rowsWith(secretOf(ERASED))).isEmpty();
+
+            topic.refusedOrder = "";
+            topic.failingShare = 0;
+            shop.idle(90);
+            assertThat(topic.differences(shop.read(placed))).isEmpty();
+            assertThat(others)
+                    .allMatch(order -> topic.eventsOf(order.getOrders(0))
+                            .getFirst()
+                            .getBasket()
+                            .toStringUtf8()
+                            .contains(secretOf(KEPT)));
+        });
     }
 
     private static void putBackUnannounced(Shop shop, Map<String, byte[]> originals) {
