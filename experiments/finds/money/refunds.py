@@ -1,12 +1,14 @@
 #!/usr/bin/env python3
-"""`late` (K16): Stripe holds a refund's request until it has forgotten the key. `returned` (K19): the bank sends a paid refund back."""
+"""`late` (K16): Stripe holds a refund's request until it has forgotten the key. `returned` (K19): the bank sends a paid refund back.
+With `restored`, the nodes are then put back to before that, and the order is read at once."""
+import shutil
 import sys
 import time
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parent.parent / "connectors"))
 from fake_stripe import FakeStripe
-from parts import refund
+from parts import operate, refund
 from rig import CONTROL, PORT, basket, main, until, within
 
 
@@ -22,6 +24,20 @@ class Stripe(FakeStripe):
             self.hold_next, self.held = False, (method, target, headers, body)
             return None
         return super().serve(method, target, headers, body)
+
+
+def restart(rig, change):
+    for number in range(3):
+        rig.kill(f"node-{number}")
+    for number in range(3):
+        change(rig.dir / f"node-{number}")
+        rig.start_again(f"node-{number}")
+    rig.ready()
+
+
+def put_back(folder):
+    shutil.rmtree(folder)
+    shutil.move(f"{folder}.copy", folder)
 
 
 def story(rig):
@@ -44,8 +60,13 @@ def story(rig):
         stripe.serve(*stripe.held)
     until(lambda: status() == "refunded", "its payment")
     if not late and not CONTROL:
+        if "restored" in sys.argv:
+            restart(rig, lambda folder: rig.run("cp", "-a", folder, f"{folder}.copy"))
         stripe.refunds[0]["status"] = "failed"
         within(130, lambda: status() == "failed")
+        if "restored" in sys.argv:
+            restart(rig, put_back)
+            until(lambda: operate(rig, "recover")[0] == 0, "recovery")
     paid, shown = sum(each["amount"] for each in stripe.refunds if each["status"] == "succeeded"), rig.read(order)["amount_refunded"]
     return paid != shown, f"Stripe has paid {paid}, and the order shows {shown} and a refund that reads {status()}"
 

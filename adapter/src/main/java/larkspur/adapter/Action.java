@@ -1,5 +1,6 @@
 package larkspur.adapter;
 
+import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 
@@ -36,6 +37,11 @@ public interface Action {
      * @return empty if it has had no effect so far, and {@link #callOff} can make that final
      */
     Optional<Verdict> settle(Plan plan) throws ProviderFailure;
+
+    /** When the warehouse made the booking that {@link #settle} has found, if it tells. One from after its hold's end is called off. */
+    default Optional<Instant> executedAt(Plan plan) throws ProviderFailure {
+        return Optional.empty();
+    }
 
     /** Like {@link #settle}, for a plan that is about to be undone. Its work need not be finished. */
     default Optional<Verdict> settleBeforeUndo(Plan plan) throws ProviderFailure {

@@ -2,6 +2,7 @@ package larkspur.adapter;
 
 import static java.util.Objects.requireNonNull;
 
+import java.time.Instant;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.Map;
@@ -49,6 +50,9 @@ record KeyProtocol(KeyTable keys, Map<Operation, Action> actions, InstantSource 
             prepared = actionOf(call.operation()).prepare(call, earlierCalls(call));
         } catch (ProviderFailure failure) {
             return free(open.get(), failure);
+        }
+        if (call.operation() == Operation.BOOK && prepared instanceof Plan plan) {
+            prepared = call.executeBefore().map(plan::withDeadline).orElse(plan);
         }
         KeyTable.Admission admission = keys.admit(open.get(), call, prepared);
         if (admission.duplicateOf().isPresent()) {
@@ -137,8 +141,22 @@ record KeyProtocol(KeyTable keys, Map<Operation, Action> actions, InstantSource 
     /** The plan is called off only after "closing" has won. Otherwise one look-up could cancel the hold that another has just reported. */
     private void settle(Row row, Settling settling) throws ProviderFailure {
         Attempt call = row.call().orElseThrow();
-        settling.settle(actionOf(call.operation()), call.plan().orElseThrow())
-                .ifPresentOrElse(verdict -> keys.store(row, verdict), () -> keys.move(row, State.CLOSING));
+        Action action = actionOf(call.operation());
+        Plan plan = call.plan().orElseThrow();
+        Optional<Verdict> verdict = settling.settle(action, plan);
+        if (verdict.isEmpty() || wasLate(action, plan)) {
+            keys.move(row, State.CLOSING);
+        } else {
+            keys.store(row, verdict.get());
+        }
+    }
+
+    private static boolean wasLate(Action action, Plan plan) throws ProviderFailure {
+        Optional<Instant> deadline = plan.deadline();
+        return deadline.isPresent()
+                && action.executedAt(plan)
+                        .filter(at -> !at.isBefore(deadline.get()))
+                        .isPresent();
     }
 
     private void callOff(Row row) throws ProviderFailure {

@@ -21,11 +21,11 @@ final class ReturnedRefunds {
         this.database = database;
     }
 
-    /** The provider is asked for more only when the caller has read all that is stored. */
-    Map<String, Object> after(String cursor) throws ProviderFailure {
+    /** The provider is asked for more only when the caller has read all that is stored. A recovery doesn't wait for the provider. */
+    Map<String, Object> after(String cursor, boolean storedOnly) throws ProviderFailure {
         Input.require(cursor.matches("\\d{0,18}"), "cursor must be that of an earlier page");
         List<Listed> page = stored(cursor);
-        if (page.isEmpty() && asking.tryLock()) {
+        if (page.isEmpty() && !storedOnly && asking.tryLock()) {
             try {
                 backend.findReturnedRefunds(this::add);
             } finally {

@@ -48,7 +48,11 @@ final class Routes {
         routes.put("GET /v1/calls", this::listCalls);
         ReturnedRefunds returned = new ReturnedRefunds(backend, database);
         routes.put(
-                "GET /v1/returned-refunds", request -> Answers.json(200, returned.after(parameter(request, "cursor"))));
+                "GET /v1/returned-refunds",
+                request -> Answers.json(
+                        200,
+                        returned.after(
+                                parameter(request, "cursor"), request.headers().get("stored-only") != null)));
     }
 
     HttpResponse answer(HttpRequest request) {

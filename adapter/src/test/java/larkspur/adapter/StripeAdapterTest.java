@@ -530,6 +530,8 @@ class StripeAdapterTest {
         stripe.account.failRefunds();
         stripe.beforeNextAnswer("events", () -> stripe.refuse("events", 403));
         assertThat(adapter.get("returned-refunds").field("detail")).contains("read events");
+        assertThat(adapter.get("returned-refunds?cursor=999", "Stored-Only").status())
+                .isEqualTo(200);
         stripe.heal();
 
         Reply first = adapter.get("returned-refunds?cursor=");

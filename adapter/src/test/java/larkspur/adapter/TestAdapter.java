@@ -74,6 +74,10 @@ final class TestAdapter implements AutoCloseable {
         return send(route, HttpRequest.newBuilder());
     }
 
+    Reply get(String route, String header) {
+        return send(route, HttpRequest.newBuilder().header(header, "true"));
+    }
+
     private Reply send(String route, HttpRequest.Builder builder) {
         HttpRequest request = builder.uri(URI.create(url() + "/v1/" + route))
                 .header("Authorization", "Bearer " + KEY)

@@ -1,6 +1,7 @@
 package larkspur.adapter;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.time.Instant;
@@ -10,6 +11,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import tools.jackson.databind.json.JsonMapper;
 
 /** Shows that another provider needs only its own calls. */
@@ -17,6 +20,7 @@ class WarehouseBackendTest {
     /** A warehouse whose jobs are drafted, started and cancelled. */
     private static final class Warehouse implements Backend {
         private final Map<String, String> jobs = new ConcurrentHashMap<>();
+        Optional<Instant> losesAnswersAt = Optional.empty();
 
         @Override
         public Map<Operation, Action> actions() {
@@ -54,7 +58,15 @@ class WarehouseBackendTest {
                 if (!jobs.replace(plan.get("job"), "draft", "started")) {
                     throw new ProviderFailure(ProviderFailure.Kind.UNAVAILABLE, "the job is cancelled");
                 }
+                if (losesAnswersAt.isPresent()) {
+                    throw new ProviderFailure(ProviderFailure.Kind.UNAVAILABLE, "the answer was lost");
+                }
                 return done;
+            }
+
+            @Override
+            public Optional<Instant> executedAt(Plan plan) {
+                return losesAnswersAt;
             }
 
             @Override
@@ -113,14 +125,7 @@ class WarehouseBackendTest {
         Warehouse warehouse = new Warehouse();
         Instant end = Instant.parse("2030-01-01T00:00:00Z");
         InstantSource clock = () -> end.plusSeconds(warehouse.jobs.containsValue("started") ? 1 : -1);
-        Call late = new Call(
-                Operation.BOOK,
-                "late",
-                JsonMapper.shared()
-                        .createObjectNode()
-                        .put("order", TestAdapter.ORDER)
-                        .put("customer", "ada"),
-                Optional.of(end));
+        Call late = bookingUntil(end);
         try (var postgres = new Postgres();
                 var adapter = new TestAdapter(warehouse, postgres.createDatabase())) {
             var outcome = new KeyProtocol(new KeyTable(adapter.database), warehouse.actions(), clock).execute(late);
@@ -129,5 +134,34 @@ class WarehouseBackendTest {
             assertThat(outcome).isEqualTo(KeyProtocol.Rejected.BLOCKED);
             assertThat(adapter.closeKey("late")).isEqualTo("closed");
         }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"-1, DECIDED, started", "0, CLOSED, cancelled"})
+    void aBookingWhoseAnswerWasLostStandsOnlyIfItWasMadeInTime(int secondsLate, KeyTable.State outcome, String job)
+            throws IOException, ProviderFailure {
+        Warehouse warehouse = new Warehouse();
+        Instant end = Instant.parse("2020-01-01T00:00:00Z");
+        warehouse.losesAnswersAt = Optional.of(end.plusSeconds(secondsLate));
+        try (var postgres = new Postgres();
+                var adapter = new TestAdapter(warehouse, postgres.createDatabase())) {
+            var protocol =
+                    new KeyProtocol(new KeyTable(adapter.database), warehouse.actions(), () -> end.minusSeconds(9));
+            assertThatThrownBy(() -> protocol.execute(bookingUntil(end))).isInstanceOf(ProviderFailure.class);
+
+            assertThat(protocol.close("late", TestAdapter.ORDER).state()).isEqualTo(outcome);
+            assertThat(warehouse.jobs).containsEntry("late", job);
+        }
+    }
+
+    private static Call bookingUntil(Instant end) {
+        return new Call(
+                Operation.BOOK,
+                "late",
+                JsonMapper.shared()
+                        .createObjectNode()
+                        .put("order", TestAdapter.ORDER)
+                        .put("customer", "ada"),
+                Optional.of(end));
     }
 }

@@ -2,6 +2,7 @@ package larkspur.events;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.regex.Matcher;
@@ -61,6 +62,18 @@ public final class RefundKeys {
             return Refund.Status.REFUNDED;
         }
         return Operation.Result.NOT_REFUNDED.isIn(verdict) ? Refund.Status.FAILED : Refund.Status.PENDING;
+    }
+
+    /** These calls, with the verdicts of the refunds that a bank has sent back put right. */
+    public static List<Verdict> withReturns(List<Verdict> calls, List<String> returned) {
+        return calls.stream()
+                .map(call -> Operation.Result.REFUNDED.isIn(call)
+                                && refundIn(call.getKey())
+                                        .filter(refund -> returned.contains(refund.getId()))
+                                        .isPresent()
+                        ? call.toBuilder().setResult("not_refunded").build()
+                        : call)
+                .toList();
     }
 
     private static String nameOf(Refund refund) {

@@ -136,7 +136,7 @@ final class StepRecovery implements Recoverable {
             case FORGET -> step.remove();
             case KEEP -> step.enterDone(made, kept);
             case CALL -> {
-                step.submit(step.newCall(forward, request));
+                submit(step, step.newCall(forward, request), plan);
                 step.enter(new Calling());
             }
             case PARK ->

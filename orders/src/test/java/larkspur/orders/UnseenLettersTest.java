@@ -18,7 +18,9 @@ import larkspur.intake.v1.StartJob;
 import larkspur.intake.v1.Verb;
 import larkspur.spi.Message;
 import larkspur.spi.v1.Verdict;
+import larkspur.testkit.KnownFailure;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An operator's command meets a dead letter that it, or an earlier command, was not about. */
 class UnseenLettersTest {
@@ -90,6 +92,24 @@ class UnseenLettersTest {
 
         Stream.of("no_hold", "nothing", "authorized", "no_hold").forEach(bench.payment::answer);
         assertThat(bench.read(order).getCharge()).isEqualTo(Charge.FAILED);
+    }
+
+    @Test
+    @ExpectedToFail(value = "A refusal doesn't say which replay it follows", withExceptions = KnownFailure.class)
+    void aReleaseThatAReplayHasSentAgainCannotBeDismissed() {
+        Order order = bench.place("key");
+        bench.payment.answer("authorized");
+        bench.stock.answer("reserved");
+        bench.shipping.answer("undeliverable");
+        announceParked(bench.stock, order, Step.STOCK, Reason.PROCESSING_ERROR);
+        bench.stock.refuse("400");
+        bench.decide(Request.newBuilder().setReplay(RulesBench.nameOf(order)));
+        bench.deliverAll();
+        assertThat(bench.stock.calls).map(RulesBench.Sent::operation).containsExactly("release");
+
+        Refusal refusal = bench.decide(dismissal(order)).getRefusal();
+
+        KnownFailure.of(() -> assertThat(refusal).isEqualTo(Refusal.NOT_DISMISSIBLE));
     }
 
     private Order refuseCapture() {

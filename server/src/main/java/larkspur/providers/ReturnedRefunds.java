@@ -12,6 +12,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import larkspur.engine.fence.Witness.Reversals;
 import larkspur.events.JsonScanner;
 import larkspur.events.v1.Refund;
 import larkspur.intake.orders.Withholding;
@@ -19,6 +20,7 @@ import larkspur.intake.v1.OrderName;
 import larkspur.intake.v1.Reply;
 import larkspur.intake.v1.ReturnedRefund;
 import larkspur.platform.Loop;
+import larkspur.spi.RecoveryRules.Reversal;
 import larkspur.transport.HttpClient;
 import larkspur.transport.HttpRequest;
 import larkspur.transport.HttpResponse;
@@ -31,7 +33,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class ReturnedRefunds {
     private static final Logger LOG = LoggerFactory.getLogger(ReturnedRefunds.class);
-    private static final String PATH = "/v1/returned-refunds";
+    static final String PATH = "/v1/returned-refunds";
     private static final Duration PERIOD = Duration.ofMinutes(1);
     private static final Duration TIMEOUT = Duration.ofSeconds(30);
 
@@ -42,10 +44,6 @@ public final class ReturnedRefunds {
     public interface Shards {
         /** The reply is empty if the shard gave none. */
         void tell(ReturnedRefund news, Consumer<Optional<Reply>> replied);
-    }
-
-    private record Page(List<ReturnedRefund> refunds, String cursor) {
-        static final Page NONE = new Page(List.of(), "");
     }
 
     private final Loop loop;
@@ -105,46 +103,51 @@ public final class ReturnedRefunds {
     private void readPage() {
         String target = PATH + "?cursor=" + HttpWitness.encode(cursor);
         region.send(HttpRequest.get(target, HttpWitness.UNCACHED), TIMEOUT, result -> {
-            Page page = result instanceof HttpResponse response ? pageOf(response) : Page.NONE;
-            if (page.refunds.isEmpty() || page.cursor.equals(cursor)) {
+            Reversals page = result instanceof HttpResponse response ? pageOf(response) : Reversals.NONE;
+            if (page.reversals().isEmpty() || page.cursor().equals(cursor)) {
                 awaitRound();
             } else {
-                cursor = page.cursor;
-                tell(page.refunds.iterator());
+                cursor = page.cursor();
+                tell(page.reversals().stream().map(ReturnedRefunds::newsOf).iterator());
             }
         });
     }
 
     /** An adapter whose provider sends no refund back need not have the list. */
-    private static Page pageOf(HttpResponse response) {
+    static Reversals pageOf(HttpResponse response) {
         return switch (response.status()) {
             case 200 ->
                 new AnswerReader().read(response.body(), ReturnedRefunds::pageIn, error -> unread(PATH + ": " + error));
-            case 404, 405 -> Page.NONE;
+            case 404, 405 -> Reversals.NONE;
             default -> unread(HttpProvider.describe(PATH, response));
         };
     }
 
-    private static Page unread(String error) {
+    private static Reversals unread(String error) {
         LOG.warn("Refunds that have come back may still read as refunded: {}", error);
-        return Page.NONE;
+        return Reversals.NONE;
     }
 
-    private static Page pageIn(JsonScanner in) {
-        List<List<ReturnedRefund>> lists = new ArrayList<>();
+    private static Reversals pageIn(JsonScanner in) {
+        List<List<Reversal>> lists = new ArrayList<>();
         Map<String, String> texts = AnswerReader.texts(
                 in, Set.of("cursor"), HttpWitness.listNamed("refunds", in, () -> refundIn(in), lists));
-        List<ReturnedRefund> refunds = HttpWitness.only(lists, "refunds");
-        return refunds.isEmpty() ? Page.NONE : new Page(refunds, required(texts.get("cursor"), "cursor"));
+        List<Reversal> refunds = HttpWitness.only(lists, "refunds");
+        return refunds.isEmpty() ? Reversals.NONE : new Reversals(refunds, required(texts.get("cursor"), "cursor"));
     }
 
-    private static ReturnedRefund refundIn(JsonScanner in) {
+    private static Reversal refundIn(JsonScanner in) {
         Map<String, String> texts = AnswerReader.texts(in, Set.of("order", "customer", "refund"));
+        return new Reversal(
+                required(texts.get("order"), "order"),
+                required(texts.get("customer"), "customer"),
+                required(texts.get("refund"), "refund"));
+    }
+
+    private static ReturnedRefund newsOf(Reversal refund) {
         return ReturnedRefund.newBuilder()
-                .setOrder(OrderName.newBuilder()
-                        .setId(required(texts.get("order"), "order"))
-                        .setCustomer(required(texts.get("customer"), "customer")))
-                .setId(required(texts.get("refund"), "refund"))
+                .setOrder(OrderName.newBuilder().setId(refund.reference()).setCustomer(refund.customer()))
+                .setId(refund.effect())
                 .build();
     }
 }

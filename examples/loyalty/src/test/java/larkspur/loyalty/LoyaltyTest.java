@@ -290,6 +290,11 @@ class LoyaltyTest {
     }
 
     private record YesToAll(Loop loop) implements Provider, Witness {
+        @Override
+        public void reversals(String cursor, Consumer<ReversalsAnswer> callback) {
+            loop.execute(() -> callback.accept(Reversals.NONE));
+        }
+
         private static final Map<String, String> RESULTS =
                 Map.of("authorize", "authorized", "capture", "captured", "reserve", "reserved", "book", "booked");
 

@@ -21,6 +21,7 @@ import larkspur.events.OrderRef;
 import larkspur.events.OrderWork;
 import larkspur.events.PackedBasket;
 import larkspur.events.RefundKeys;
+import larkspur.events.Steps;
 import larkspur.events.v1.Reason;
 import larkspur.events.v1.Step;
 import larkspur.intake.backlog.Backlogs;
@@ -103,6 +104,17 @@ public final class OrderRecovery implements RecoveryRules {
         OrderRef.parse(call.customer(), call.reference()).ifPresent(order -> take(tx, order, call));
     }
 
+    @Override
+    public void take(Transaction tx, Reversal refund) {
+        OrderRef.parse(refund.customer(), refund.reference())
+                // The list also has the refunds of other clusters.
+                .filter(order -> isStored(tx, order) || mayBeArchived(tx, order))
+                .ifPresent(order -> {
+                    UndecidedOrders.take(tx, order, note -> note.addReturnedRefunds(refund.effect()));
+                    takeForLostChanges(tx, order);
+                });
+    }
+
     private static void take(Transaction tx, OrderRef order, ListedCall call) {
         boolean forward = Stream.of(Effect.values())
                 .anyMatch(effect -> effect.operation.word().equals(call.operation()));
@@ -112,10 +124,7 @@ public final class OrderRecovery implements RecoveryRules {
         UndecidedOrders.take(tx, order, note -> note.setWentOn(note.getWentOn() || wentOn));
         if (Stream.of(Operation.REFUND, Operation.VOID, Operation.UNBOOK)
                 .anyMatch(operation -> operation.word().equals(call.operation()))) {
-            UndecidedOrders.take(tx, order, note -> note.setMayLackChanges(true));
-            if (!isStored(tx, order) && mayBeArchived(tx, order)) {
-                ArchivedChanges.keep(tx, order, List.of(), List.of(), false);
-            }
+            takeForLostChanges(tx, order);
         }
         String digest = call.clientKeyDigest();
         boolean hasKey = digest.length() == KEY_DIGEST_DIGITS && digest.chars().allMatch(HexFormat::isHexDigit);
@@ -133,6 +142,18 @@ public final class OrderRecovery implements RecoveryRules {
                 bringBack(tx, order, call.amount(), call.currency(), key);
             }
             claimKey(tx, order, key);
+        }
+    }
+
+    @Override
+    public Set<String> reversingProviders(Transaction tx) {
+        return tx.clusterVersion() < Releases.VERSION_5 ? Set.of() : Set.of(Steps.service(Step.PAYMENT));
+    }
+
+    private static void takeForLostChanges(Transaction tx, OrderRef order) {
+        UndecidedOrders.take(tx, order, note -> note.setMayLackChanges(true));
+        if (!isStored(tx, order) && mayBeArchived(tx, order)) {
+            ArchivedChanges.keep(tx, order, List.of(), List.of(), false);
         }
     }
 
@@ -264,10 +285,9 @@ public final class OrderRecovery implements RecoveryRules {
 
     @Override
     public boolean mayStayInDoubt(List<Verdict> calls, boolean lasting) {
-        // No ruling depends on how a refund, a capture or a void ends. Each refund remembers one key, and payment one
-        // more.
-        boolean hasFollowUp = lasting && calls.stream().anyMatch(Ledger::isCaptureOrVoid);
-        return calls.size() - (hasFollowUp ? 1 : 0)
+        // Each refund remembers one key, and a step may take over one more.
+        boolean hasStepsCall = lasting && calls.stream().anyMatch(Ledger::mayGoToItsStep);
+        return calls.size() - (hasStepsCall ? 1 : 0)
                 == calls.stream()
                         .filter(call -> call.getOperation().equals(Operation.REFUND.word()))
                         .flatMap(call -> RefundKeys.refundIn(call.getKey()).stream())
@@ -283,7 +303,7 @@ public final class OrderRecovery implements RecoveryRules {
         if (note == null) {
             return true;
         }
-        Ledger ledger = new Ledger(ref.id(), calls, inDoubt);
+        Ledger ledger = new Ledger(ref.id(), RefundKeys.withReturns(calls, note.getReturnedRefundsList()), inDoubt);
         Optional<StoredOrder> order = StoredOrder.find(tx, subject);
         // No list has named its key or its total, as when payment has deleted its calls.
         if (order.isEmpty() && !mayBeArchived(tx, ref) && ledger.hasAnyEffect()) {

@@ -105,7 +105,9 @@ public final class Refunds {
      */
     public static void recover(StoredOrder order, List<Refund> atProvider) {
         for (Refund found : atProvider) {
-            if (find(order.state().refunds, found.getId()).map(Refunds::isOpen).orElse(true)) {
+            if (find(order.state().refunds, found.getId())
+                    .map(stored -> isOpen(stored) || found.getStatus() == Refund.Status.FAILED)
+                    .orElse(true)) {
                 put(order, found);
             }
         }

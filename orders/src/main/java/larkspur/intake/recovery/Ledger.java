@@ -58,14 +58,23 @@ public record Ledger(String order, List<Verdict> calls, Set<String> inDoubt) {
         this(order, calls, Set.of());
     }
 
-    public static boolean isCaptureOrVoid(Verdict call) {
-        return CAPTURE_OR_VOID.matcher(call.getKey()).matches();
+    /** Whether a step could close this call's key by itself. */
+    public static boolean mayGoToItsStep(Verdict call) {
+        return effectOf(call).isPresent()
+                || CAPTURE_OR_VOID.matcher(call.getKey()).matches();
     }
 
-    /** The capture or void that may yet execute. */
-    Optional<Verdict> openFollowUp() {
+    /** Empty unless it is a forward call. */
+    static Optional<Effect> effectOf(Verdict call) {
+        return Stream.of(Effect.values())
+                .filter(effect -> effect.operation.word().equals(call.getOperation()))
+                .findFirst();
+    }
+
+    /** Such a call that may yet execute. */
+    Optional<Verdict> openCall() {
         return latest(call -> inDoubt.contains(call.getKey())
-                && isCaptureOrVoid(call)
+                && mayGoToItsStep(call)
                 && call.getResult().isEmpty());
     }
 

@@ -80,15 +80,18 @@ public final class StepPlans {
         for (Effect effect : Effect.values()) {
             outcome.addPlans(plans.getOrDefault(effect, StepPlan.getDefaultInstance()));
         }
-        ledger.openFollowUp().ifPresent(open -> handOver(tx, open, outcome.getPlansBuilder(Step.PAYMENT_VALUE)));
+        ledger.openCall().ifPresent(open -> handOver(tx, open, outcome));
         return outcome;
     }
 
-    /** Throws, and so leaves the order undecided, unless payment is to make that very call whatever has become of its key. */
-    private static void handOver(Transaction tx, Verdict open, StepPlan.Builder plan) {
-        Action needed = open.getOperation().equals(Operation.CAPTURE.word()) ? Action.CAPTURE : Action.UNDO;
+    /** Throws, and so leaves the order undecided, unless the step is to make that very call whatever has become of its key. */
+    private static void handOver(Transaction tx, Verdict open, RecoveryOutcome.Builder outcome) {
+        Optional<Effect> forward = Ledger.effectOf(open);
+        StepPlan.Builder plan = outcome.getPlansBuilder(List.of(Effect.values()).indexOf(forward.orElse(Effect.HOLD)));
+        Action followUp = open.getOperation().equals(Operation.CAPTURE.word()) ? Action.CAPTURE : Action.UNDO;
+        Action needed = forward.isPresent() ? Action.CALL : followUp;
         if (plan.getAction() != needed || tx.clusterVersion() < Releases.VERSION_5) {
-            throw new IllegalStateException("payment gives no outcome of the key " + open.getKey());
+            throw new IllegalStateException("a provider gives no outcome of the key " + open.getKey());
         }
         plan.setOpenKey(open.getKey());
     }

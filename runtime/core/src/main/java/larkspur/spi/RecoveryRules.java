@@ -23,6 +23,9 @@ public interface RecoveryRules extends Recoverable {
             String currency,
             String clientKeyDigest) {}
 
+    /** An effect that a provider has taken back after its verdict. No call shows that. */
+    record Reversal(String reference, String customer, String effect) {}
+
     /** Takes over the rows of a release before fences. It runs before the shard serves any request. */
     void beginUpgrade(Transaction tx);
 
@@ -31,6 +34,12 @@ public interface RecoveryRules extends Recoverable {
 
     /** Takes a listed call's subject.  The providers' lists are interleaved. */
     void take(Transaction tx, ListedCall call);
+
+    /** Takes a reversal's subject. */
+    void take(Transaction tx, Reversal reversal);
+
+    /** The providers whose reversals are to be taken. */
+    Set<String> reversingProviders(Transaction tx);
 
     /**
      * Goes through some of the subjects that wait for an operator, and returns where to go on.

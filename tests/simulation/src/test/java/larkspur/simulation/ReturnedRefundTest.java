@@ -8,12 +8,10 @@ import java.util.ArrayList;
 import java.util.List;
 import larkspur.load.v1.SeenOrder;
 import larkspur.platform.Loop;
-import larkspur.testkit.KnownFailure;
 import larkspur.transport.HttpClient;
 import larkspur.transport.HttpResponse;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The simulated provider sends no refund back, so a stand-in serves its list of them, one to a page. */
 class ReturnedRefundTest {
@@ -59,11 +57,26 @@ class ReturnedRefundTest {
     }
 
     @Test
-    @ExpectedToFail(value = "Recovery doesn't read the list", withExceptions = KnownFailure.class)
     void itReadsFailedRightAfterARestore() {
         String status = statusOf(restoredToBeforeItsReturn());
 
-        KnownFailure.of(() -> assertThat(status).isEqualTo("failed"));
+        assertThat(status).isEqualTo("failed");
+    }
+
+    @Test
+    void soDoesThatOfAnOrderWhichTheBackupHadArchived() {
+        SeenOrder order = ArchiveTest.archiveAnOrder(shop).getOrders(0);
+        String id = shop.refund(order, "first", 0).getRefund().getId();
+        ArchiveTest.awaitOrdersOnNodes(shop, 0);
+        Backups.Copy copy = shop.world.backups.take();
+        sendBack(order, id);
+        shop.idle(ROUND_SECONDS);
+        long version = shop.read(order).getVersion();
+
+        shop.restore(copy);
+
+        assertThat(statusOf(order)).isEqualTo("failed");
+        assertThat(shop.read(order).getVersion()).isGreaterThanOrEqualTo(version);
     }
 
     @Test

@@ -136,7 +136,6 @@ class UnclosedKeyTest {
     }
 
     @Test
-    @ExpectedToFail(value = "The ruling depends on an authorization's outcome", withExceptions = KnownFailure.class)
     void aRefusedAuthorizationDoesNotHideItsOrder() {
         Undecided adapter = new Undecided(409);
         AtomicInteger status = new AtomicInteger();
@@ -151,7 +150,69 @@ class UnclosedKeyTest {
             shop.idle(70);
         });
 
-        KnownFailure.of(() -> assertThat(status).hasValue(200));
+        assertThat(status).hasValue(200);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "PAYMENT, authorize, false",
+        "PAYMENT, authorize, true",
+        "WAREHOUSE, book, false",
+        "WAREHOUSE, book, true"
+    })
+    void aForwardCallThatRecoveryLeftOpenTakesEffectOnce(Provider provider, String operation, boolean executed) {
+        Undecided adapter = new Undecided(409);
+        Plant hiding = new Plant() {
+            @Override
+            public HttpClient providerClient(HttpClient client, Loop loop) {
+                HttpClient undecided = adapter.providerClient(client, loop);
+                HttpClient unsure = RecoveryBugs.changingAnswers(
+                        undecided,
+                        ",?\\{[^{}]*\"key\":\"([^\"]*-" + operation + "-try1)\"[^{}]*}],\"unanswered\":\\[]",
+                        "],\"unanswered\":[{\"key\":\"$1\",\"operation\":\"" + operation + "\"}]");
+                return (request, timeout, then) -> (adapter.decided ? client : unsure).send(request, timeout, then);
+            }
+        };
+        Shop.run(PLAN, hiding, shop -> {
+            shop.world.providers.put(
+                    provider,
+                    "faults",
+                    "[{'fault':'saved_error','effect':%s,'operation':'%s'}]".formatted(executed, operation));
+            SeenOrder order = shop.place(1).getFirst().getOrders(0);
+            shop.idle(1);
+            shop.restore(shop.world.backups.take());
+            shop.idle(420);
+            assertThat(shop.read(order).getStatus()).isEqualTo("stuck");
+
+            adapter.decided = true;
+            shop.intervene("replay", order);
+            shop.awaitRest();
+
+            assertThat(shop.executed()).containsOnlyOnce("reserve", "book", "capture");
+        });
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Whether a lost order is confirmed depends on its booking",
+            withExceptions = KnownFailure.class)
+    void aLostOrderIsShownThoughItsBookingHasNoOutcome() {
+        Undecided adapter = new Undecided(409);
+        int status = Shop.outcome(PLAN, adapter, shop -> {
+            Backups.Copy empty = shop.world.backups.take();
+            shop.world.providers.put(
+                    Provider.WAREHOUSE, "faults", "[{'fault':'saved_error','effect':false,'operation':'book'}]");
+            SeenOrder order = shop.place(1).getFirst().getOrders(0);
+            shop.idle(1);
+            shop.restore(empty);
+            shop.idle(10);
+            int seen = shop.readOnce(order).getHttpStatus();
+            adapter.decided = true;
+            shop.idle(70);
+            return seen;
+        });
+
+        KnownFailure.of(() -> assertThat(status).isEqualTo(200));
     }
 
     @Test

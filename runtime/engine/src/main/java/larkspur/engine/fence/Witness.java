@@ -5,6 +5,7 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import larkspur.spi.Fence;
 import larkspur.spi.Position;
+import larkspur.spi.RecoveryRules.Reversal;
 import larkspur.spi.v1.Verdict;
 
 /**
@@ -26,6 +27,9 @@ public interface Witness {
     /** Gives the fence of each caller whose name begins with the prefix. */
     void fences(String prefix, Consumer<FencesAnswer> callback);
 
+    /** Lists a page of the effects that the provider has taken back after its verdict, from the first if the cursor is "". */
+    void reversals(String cursor, Consumer<ReversalsAnswer> callback);
+
     /**
      * A request for a fence.
      *
@@ -41,6 +45,13 @@ public interface Witness {
     sealed interface CallsAnswer {}
 
     sealed interface FencesAnswer {}
+
+    sealed interface ReversalsAnswer {}
+
+    /** The list has ended if there are none. */
+    record Reversals(List<Reversal> reversals, String cursor) implements ReversalsAnswer {
+        public static final Reversals NONE = new Reversals(List.of(), "");
+    }
 
     record Installed() implements InstallAnswer {}
 
@@ -61,7 +72,7 @@ public interface Witness {
     }
 
     /** There was no answer, or none that can be used. A fence may have been installed all the same. */
-    record Failed(String error) implements InstallAnswer, CallsAnswer, FencesAnswer {}
+    record Failed(String error) implements InstallAnswer, CallsAnswer, FencesAnswer, ReversalsAnswer {}
 
     record CallerFence(String caller, Fence fence, Optional<Position> highest) {}
 

@@ -8,6 +8,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import larkspur.engine.fence.Region;
 import larkspur.engine.fence.Witness;
 import larkspur.engine.fence.Witness.HeardCall;
 import larkspur.engine.transactions.StoreId;
@@ -42,10 +43,47 @@ final class Listing {
             list(caller, "", () -> {
                 unfinished.remove(caller);
                 if (unfinished.isEmpty()) {
-                    then.run();
+                    takeReversals(callers, then);
                 }
             });
         }
+    }
+
+    private void takeReversals(List<Fencing.Caller> callers, Runnable then) {
+        run.write(
+                run.rules::reversingProviders,
+                providers -> Run.<Region, Boolean>inTurn(
+                        callers.stream()
+                                .map(Fencing.Caller::region)
+                                .filter(region -> providers.contains(region.provider()))
+                                .distinct()
+                                .toList(),
+                        (region, next) -> takeReversals(region, "", () -> next.accept(true)),
+                        _ -> then.run()));
+    }
+
+    private void takeReversals(Region region, String cursor, Runnable then) {
+        region.witness().reversals(cursor, run.whileLive(answer -> {
+            run.waitFor("");
+            switch (answer) {
+                case Witness.Reversals page
+                when page.reversals().isEmpty() || page.cursor().equals(cursor) -> then.run();
+                case Witness.Reversals page ->
+                    run.write(
+                            tx -> {
+                                page.reversals().stream()
+                                        .filter(reversal -> tx.range().contains(Buckets.of(reversal.customer())))
+                                        .forEach(reversal -> run.rules.take(tx, reversal));
+                                return page.cursor();
+                            },
+                            next -> takeReversals(region, next, then));
+                case Witness.Failed _ when run.row().getAsked().getForgetLostOrders() -> then.run();
+                case Witness.Failed(String error) -> {
+                    run.waitFor(region.name() + " gives no list of what it has taken back: " + error);
+                    run.after(Run.RETRY, () -> takeReversals(region, cursor, then));
+                }
+            }
+        }));
     }
 
     /**
