@@ -30,7 +30,6 @@ So the build fails if the test passes, or fails in another way. Whoever fixes a 
 
 | Bug | Its test, or why it has none |
 |---|---|
-| K19, in part: [a returned refund just after a restore](bugs/bug-returned-refund-reads-refunded.md) | `ReturnedRefundTest.itReadsFailedRightAfterARestore` |
 | K7, in part: [a dropped key gets a second order](bugs/bug-forgotten-charge-is-repeated.md) | `ClientKeysTest.aKeyLastsForAsLongAsItsOrderCanBeRead` |
 | [A slow clock takes a forgotten UUIDv7](bugs/bug-slow-clock-takes-a-forgotten-key.md) | `ClientKeysTest.aForgottenDatedKeyIsRefusedThoughTheClockFallsBehind` |
 | K23, in part: [a hash that looks dated](bugs/bug-hash-looks-dated.md) | `ClientKeysTest.aShardWithOrdersOfAnEarlierVersionTakesAHashThatLooksLikeAnOldDatedKey` |
@@ -43,7 +42,7 @@ So the build fails if the test passes, or fails in another way. Whoever fixes a 
 | [A frozen node's own all-clear](bugs/bug-console-all-clear-again.md) | None. A test of those seconds would be timed |
 | Founders whose options differ, and an edit of `feed-properties` | None yet, for want of time |
 | K2, in part: [a lost hold that Stripe's search does not show](bugs/bug-restored-adapter-charges-twice.md#long-lists-and-voids) | `LastGuardTest.aLostHoldIsVoidedInAnAccountWithoutSearch` |
-| A dismissal of an outdated letter leaves an undo under way | None yet |
+| [A dismissal of an outdated letter leaves an undo under way](bugs/outdated-letter-is-dismissed.md) | `UnseenLettersTest.aReleaseThatAReplayHasSentAgainCannotBeDismissed` |
 
 ## Keys and erased data that stay
 
@@ -59,7 +58,7 @@ So the build fails if the test passes, or fails in another way. Whoever fixes a 
 |---|---|
 | K34, in part: [an action without a key gets 503 in a split](bugs/bug-refusals-fail-other-keys.md) | `LateRequestTest.noReplayWithoutAKeyFailsInASplit` |
 | The price of K16: [a lost refund waits for an operator](bugs/bug-late-refund-is-paid-twice.md) | `StripeAdapterTest.aRefundIsPaidOnceIfStripeExecutesItsFirstRequestADayLate` |
-| K91, in part: [calls of unknown outcome](bugs/refused-refund-is-never-parked.md#what-that-fix-left) | `UnclosedKeyTest.aCaptureOfUnknownOutcomeCanBeDismissed`, `aRefusedAuthorizationDoesNotHideItsOrder` |
+| K91, in part: [calls of unknown outcome](bugs/refused-refund-is-never-parked.md#what-that-fix-left) | `UnclosedKeyTest.aCaptureOfUnknownOutcomeCanBeDismissed`, `aLostOrderIsShownThoughItsBookingHasNoOutcome` |
 | K35: a collapse behind nginx | None. It needs a real nginx at 3,000 orders a second |
 | K36: a flood of handshakes | `HandshakesTest.aFloodDoesNotShutOutACallerAtTheSameAddress` |
 | K37: a restart beside a dead peer | `LostDiskTest.aRestartOnASoundDiskWhileAPeerIsDownStopsNothing`, `ThirdMemberTest.theOtherTwoCanCrashInTurn` |

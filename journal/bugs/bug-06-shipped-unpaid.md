@@ -41,4 +41,6 @@ The goods still stayed unpaid until somebody replayed the order.
 Tests that used an expired hold to reach `charge: failed` [now get there otherwise](../changed-tests.md).
 
 **What is left.** The card may be declined by then. Money that is taken after the booking can always be refused, and money that is taken before it charges stuck orders, so no design has both (`goodsThatHaveShippedArePaidForThoughTheCardIsNowDeclined`).
+In full: the booking and the capture are calls to two providers, so one takes effect first, and the other's provider can then be down for longer than any hold or retry budget. If the booking was first, the hold lapses, and no call can make a bank pay.
+If the capture was first, the order gets stuck while it is charged. Renewing the hold in good time needs the provider that is down. Only an `unbook` is left, which takes a final status back, and the parcel may have gone. This is an argument, and nothing was built for it.
 An operator is also needed if the hold went early, if the renewal spends its retry budget, if the second hold ends too, or if it is `recover` that finds the refused capture.

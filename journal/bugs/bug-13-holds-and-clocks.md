@@ -79,6 +79,11 @@ The contract now asks the same of other adapters. A late reservation ships nothi
 
 **Cost.** A booking that was made just in time, and answered late, is taken back too.
 
-**What is left.** A booking whose answer is lost is found by a look-up, which can't tell when it was made, and keeps it. And the nodes can't stand in for an adapter that ignores the header and answers no look-up.
+**A lost answer.** The adapter stores a booking's deadline with its plan. A look-up that finds the booking asks the warehouse when it was made, and calls a late one off (`aBookingWhoseAnswerWasLostStandsOnlyIfItWasMadeInTime`).
+Calling off every booking that is found late would need no such time. But after a long outage nearly all of those were made in time, and their parcels may have left.
+
+**What is left.** A warehouse that tells no time keeps such a booking. And the nodes can't stand in for an adapter that ignores the header and answers no look-up.
 Besides a look-up, only an `unbook` closes a booking's key. A node that has had no answer can't tell a booking that is still to come from one that was made in time, so it would send the `unbook` in both cases.
-In the second, the order must then be booked again or never ship, and each breaks a promise. `RenewalTest` demands that such a booking is kept, with the origin `BOOKED_IN_DOUBT`. This was argued and not tried, and nobody else has read the argument.
+In the second, the order must then be booked again or never ship, and each breaks a promise. `RenewalTest` demands that such a booking is kept, with the origin `BOOKED_IN_DOUBT`. 
+It was then tried, in its simplest form: a node sent the `unbook` when its closing look-up at the deadline failed, and told the step nothing. The expected failure passed, and 33 of `RenewalTest`'s 255 cases failed, with breaches of "all or nothing" and of the safe sequence.
+A step that was told would still have to book twice or cancel unasked, so the change was undone. Renewing the hold beforehand does not help, since the card can be declined, and an `unbook` afterwards comes when the booking has been made.

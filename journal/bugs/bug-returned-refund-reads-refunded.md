@@ -23,5 +23,9 @@ The nodes store no cursor. Telling an order twice does nothing, so a node begins
 
 **Cost.** One read of Stripe a minute, and each hour one read of every order whose refund ever came back. It needs cluster version 5, and a Stripe key that may read events.
 
-**What is left.** After a restore to before the return, the refund reads `refunded` until the next reading of the list (`itReadsFailedRightAfterARestore`). Stripe keeps events for 30 days, so a return from longer before the upgrade is never found.
+**After a restore.** The refund first read `refunded` again until the next round, and an earlier round would only have shortened that. Recovery now reads the whole list, and decides each order in it with that refund's verdict put right.
+It asks only for what the adapter has stored, which is all that was ever shown, so it doesn't wait for Stripe. Each recovery takes all such orders back from the archive. With `--forget-lost-orders` it passes over a list that fails, and leaves it to the next round.
+The tests are `itReadsFailedRightAfterARestore`, its twin for an archived order, and `refunds.py returned restored`.
+
+**What is left.** Stripe keeps events for 30 days, so a return from longer before the upgrade is never found.
 The simulated provider sends no refund back, so no seed has one, and `check-provider` doesn't try the list.
