@@ -2,6 +2,7 @@
 import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { after, afterEach, before, test } from "node:test";
+import { alarms } from "../../server/src/main/resources/larkspur/pages/console/readings.js";
 import {
   Browser,
   button,
@@ -24,8 +25,16 @@ const cluster = new Cluster(800);
 const browser = new Browser();
 const jobRow = (page, name) => page.getByRole("row", { name }).first();
 let customers = 0;
+/** The cluster's state before any test has broken something. */
+let healthy;
 
-before(() => Promise.all([cluster.start("--retry-budget=1s"), browser.start()]));
+before(async () => {
+  await Promise.all([cluster.start("--retry-budget=1s"), browser.start()]);
+  await until(async () => {
+    healthy = await cluster.status();
+    return alarms(healthy, 0, 0).length === 0;
+  });
+});
 afterEach(async () => {
   await Promise.all([browser.closePages(), cluster.setFaults("payment", [])]);
   await cluster.run("dead-letters", "cancel", "--reason=payment_unavailable", "--yes");
@@ -409,4 +418,112 @@ test("an order whose capture is parked in doubt says so, and offers a replay", a
 
   await sees(page, "capture has no known outcome");
   assert.deepEqual([await button(page, "Replay…").count(), await button(page, "Dismiss…").count()], [1, 0]);
+});
+
+async function visit({ customer, id }, node = 0) {
+  const page = await openConsole(browser, cluster, node, DESKTOP);
+  await page.goto(`${cluster.url(node)}/console#/orders/${customer}/${id}`);
+  return page;
+}
+
+async function refund(page, amount) {
+  await button(page, "Refund…").click();
+  await page.getByLabel("Amount in USD").fill(amount);
+  await button(page, "Refund order").click();
+}
+
+/** Returns the request's route, which waits to be continued. */
+async function stallRefund(page, amount) {
+  let stalled;
+  await page.route("**/refunds", (route) => {
+    stalled ??= route;
+    return stalled === route || route.continue();
+  });
+  await refund(page, amount);
+  await until(() => stalled);
+  return stalled;
+}
+
+test("a refund on its way shows after Go back, and is paid once if it is entered again", async () => {
+  const page = await visit(await cluster.place("impatient"));
+  const stalled = await stallRefund(page, "10");
+  await button(page, "Go back").click();
+  await sees(page, "Sent, and not answered yet.");
+  await inspect(page, "console-under-way");
+  await refund(page, "10");
+  await sees(page, "$10.00 has been refunded");
+  await stalled.continue();
+  await sees(page, "A refund of this amount had already been accepted.");
+  assert.equal(await showing(page, "Sent, and not answered yet."), 0);
+
+  await button(page, "Go back").click();
+  await refund(page, "10");
+  await sees(page, "$20.00 has been refunded");
+});
+
+test("a refund that arrives late is not paid beside one entered after a reload, or on another node", async () => {
+  const order = await cluster.place("reloading");
+  const page = await visit(order);
+  const arrive = async (request) => (await page.request.fetch(request)).status();
+  const first = (await stallRefund(page, "10")).request();
+  await page.reload();
+  await refund(page, "10");
+  await sees(page, "$10.00 has been refunded");
+  await arrive(first);
+
+  const second = (await stallRefund(page, "5")).request();
+  await refund(await visit(order, 2), "6");
+  await until(async () => (await cluster.ask(`/v1/orders/${order.id}`)).refunds.at(-1).amount === 600);
+  await arrive(second);
+
+  const { refunds } = await cluster.ask(`/v1/orders/${order.id}`);
+  assert.deepEqual(
+    refunds.map((each) => each.amount),
+    [1000, 600],
+  );
+});
+
+test("an order whose undo was refused can be dismissed, but not with a letter that its dialog lacks", async () => {
+  const order = await cluster.place("undone", { payment_token: "tok_decline" });
+  const page = await visit(order);
+  const file = (service, error) =>
+    page.route(`**/v1/dead-letters/${service}~undone~${order.id}`, (route) =>
+      route.fulfill({ json: { dead_letter: { reason: "provider_refused", error } } }),
+    );
+  await file("stock", "release was refused");
+  await sees(page, "release was refused");
+  assert.equal(await button(page, "Replay…").count(), 1);
+  await button(page, "Dismiss…").click();
+  await sees(page.locator("dialog"), "release was refused");
+
+  await file("payment", "void was refused");
+  await button(page, "Dismiss order").click();
+  await sees(page, "The order has a new dead letter");
+  assert.ok(!browser.requested.some((url) => url.endsWith(`${order.id}/dismiss`)));
+});
+
+test("a stopped job shows the orders that it has taken", async () => {
+  const page = await openConsole(browser, cluster, 0, DESKTOP);
+  await serveJobs(page, () => ({ jobs: [{ ...JOB, state: "stopped", awaiting: 3 }] }));
+  await link(page, "Dead letters").click();
+  assert.match(await jobRow(page, /4 of 9/).textContent(), /3 more taken/);
+});
+
+test("the all-clear goes once a reading is a second late", async () => {
+  const page = await openConsole(browser, cluster, 0, DESKTOP);
+  let frozen = false;
+  let unanswered = false;
+  await page.route("**/v1/cluster", (route) => {
+    unanswered = frozen;
+    return frozen || route.fulfill({ json: healthy });
+  });
+  await page.clock.install();
+  await page.clock.pauseAt(Date.now() + 60_000);
+  await page.reload();
+  await sees(page, "Nothing needs attention.");
+
+  frozen = true;
+  await until(async () => unanswered || (await page.clock.runFor(200)));
+  await page.clock.runFor(1000);
+  assert.deepEqual([await showing(page, "Nothing needs attention."), await showing(page, /^Live/)], [0, 0]);
 });

@@ -454,3 +454,25 @@ test("an order button that a notice has moved takes no click", async () => {
 
   assert.deepEqual(await orders(), []);
 });
+
+test("an order is not called unplaced while an earlier press may still reach the shop", async () => {
+  const { shop, orders } = await openShop();
+  const answerWith = async (code, detail) => {
+    await shop.route("**/api/orders", (route) => route.fulfill({ status: 503, json: { code, detail } }), { times: 1 });
+    await pressAgain(shop);
+    await shop.locator("#place[aria-disabled=false]").waitFor();
+    return shop.locator("form span[role=status]").textContent();
+  };
+  await answerWith("undecided", UNDECIDED);
+  assert.equal(await answerWith("refused", "Not placed."), "Not placed.");
+
+  await shop.route("**/api/orders", () => {}, { times: 1 });
+  const [stalled] = await Promise.all([shop.waitForRequest("**/api/orders"), button(shop, "Place order").click()]);
+  await shop.reload();
+  assert.match(await answerWith("refused", "Not placed."), new RegExp(UNDECIDED));
+
+  const headers = { "content-type": "application/json" };
+  await shop.evaluate((late) => fetch("/api/orders", late), { method: "POST", headers, body: stalled.postData() });
+  await place(shop);
+  assert.equal((await orders()).length, 1);
+});

@@ -1,6 +1,7 @@
 package larkspur.cli;
 
 import java.io.PrintWriter;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -109,7 +110,7 @@ final class DeadLettersCommand {
     void jobs(@Mixin OperatorOptions operator) throws InterruptedException {
         JsonNode jobs = Job.list(operator.api());
         operator.print(jobs, out -> {
-            Table.of(jobs.path("jobs"), "id", "state", "started_at", "matched", "done", "refused", "filter")
+            Table.of(jobs.path("jobs"), "id", "state", "started_at", "matched", "done", "awaiting", "refused", "filter")
                     .print(out);
             printUnanswered(jobs, out);
         });
@@ -142,17 +143,23 @@ final class DeadLettersCommand {
     }
 
     private static JsonNode withItsLetter(JsonNode order, Api api) throws InterruptedException {
+        return lettersOf(order, api).stream()
+                .findFirst()
+                .orElseGet(() ->
+                        Json.MAPPER.createObjectNode().putNull("dead_letter").set("order", order));
+    }
+
+    /** Each comes with the order, as it was just after the letter was read. */
+    static List<JsonNode> lettersOf(JsonNode order, Api api) throws InterruptedException {
+        List<JsonNode> letters = new ArrayList<>();
         for (String service : List.of("payment", "stock", "shipping", "intake")) {
             String id = String.join(
                     "~",
                     service,
                     order.path("customer").asString(),
                     order.path("id").asString());
-            var found = api.find(Selection.OneOrder.letterPath(id));
-            if (found.isPresent()) {
-                return found.get();
-            }
+            api.find(Selection.OneOrder.letterPath(id)).ifPresent(letters::add);
         }
-        return Json.MAPPER.createObjectNode().putNull("dead_letter").set("order", order);
+        return letters;
     }
 }

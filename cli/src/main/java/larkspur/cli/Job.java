@@ -50,12 +50,16 @@ record Job(JsonNode json) {
     }
 
     String describe() {
+        long awaiting = json.path("awaiting").asLong(0);
         return "%s %s: %,d of %,d done"
                         .formatted(
                                 id(),
                                 json.path("unanswered_shards").isEmpty() ? state() : "may be running",
                                 json.path("done").asLong(),
                                 json.path("matched").asLong())
+                + (awaiting == 0
+                        ? ""
+                        : ", %,d more taken, which will be done once a provider has a note of them".formatted(awaiting))
                 + (refused() == 0 ? "" : ", %,d refused".formatted(refused()))
                 + shards("unanswered_shards", "; no answer from shards ")
                 + shards("missing_shards", "; it never reached shards ");

@@ -6,6 +6,7 @@ import java.net.URI;
 import java.nio.charset.CharacterCodingException;
 import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.function.Supplier;
@@ -43,6 +44,10 @@ final class OptionSources implements IDefaultValueProvider {
         String variable = variable(option.longestName());
         String filed = filed(option);
         requireOneOwnUrl(option, variable, filed);
+        if (belongsToOneOrder(option)) {
+            requireNoVariable(option, variable);
+            return null;
+        }
         // Picocli expands ${...} and $$ in a default, and a secret may hold those characters.
         return Stream.of(variable, filed)
                 .filter(value -> !value.isEmpty() && !isForAnotherCommand(option, value))
@@ -68,6 +73,22 @@ final class OptionSources implements IDefaultValueProvider {
     private static boolean isForAnotherCommand(OptionSpec option, String value) {
         return option.longestName().equals("--nodes")
                 && (option.isMultiValue() ? value.matches("\\d+") : value.contains(":"));
+    }
+
+    /** {@code check-provider} has options of these names for its samples, and they must not leak into a real order. */
+    private static boolean belongsToOneOrder(OptionSpec option) {
+        return List.of("--payment-token", "--customer").contains(option.longestName())
+                && option.command().findOption("--order") != null;
+    }
+
+    /** The variable may be meant for this order or be left over, and either guess could act on the wrong card or orders. */
+    private static void requireNoVariable(OptionSpec option, String variable) {
+        if (!variable.isEmpty() && option.originalStringValues().isEmpty()) {
+            throw new ParameterException(
+                    option.command().commandLine(),
+                    "%s is set, perhaps for check-provider. Unset it, or give %s as a flag"
+                            .formatted(variableOf(option.longestName()), option.longestName()));
+        }
     }
 
     /** To an operator's command {@code --url} is any node. A node that took that for its own would take the other's place. */

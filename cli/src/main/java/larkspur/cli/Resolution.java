@@ -42,6 +42,14 @@ abstract sealed class Resolution implements Callable<Integer> {
                             .put("payment_token", paymentToken)
                             .toString();
         }
+
+        /** A failed capture may have been settled by other means. */
+        @Override
+        Optional<String> harmTo(JsonNode letter, JsonNode order) {
+            return Optional.of("charge the card for")
+                    .filter(_ -> letter.path("service").asString().equals("payment")
+                            && order.path("charge").asString().equals("failed"));
+        }
     }
 
     @Command(name = "cancel", description = "Cancel stuck orders and undo their work. This can't be taken back.")
@@ -63,6 +71,12 @@ abstract sealed class Resolution implements Callable<Integer> {
                     Job.DISMISSALS,
                     "only a final order's refused capture or undo can be dismissed, and only if all of the order's dead letters matched",
                     false);
+        }
+
+        @Override
+        Optional<String> harmTo(JsonNode letter, JsonNode order) {
+            return Optional.of("give up")
+                    .filter(_ -> letter.path("reason").asString().equals("provider_refused"));
         }
     }
 
@@ -116,7 +130,35 @@ abstract sealed class Resolution implements Callable<Integer> {
         return "";
     }
 
+    /** What this would do to a letter, if an operator must have asked for that. */
+    Optional<String> harmTo(JsonNode letter, JsonNode order) {
+        return Optional.empty();
+    }
+
+    /** The cluster acts on an order as a whole, and whoever names one letter may not know of the others. */
+    private void checkOtherLetters(String path) throws InterruptedException {
+        Api api = operator.api();
+        for (JsonNode found : DeadLettersCommand.lettersOf(api.get(path), api)) {
+            JsonNode letter = found.path("dead_letter");
+            if (letter.path("id").asString().equals(one.letter)) {
+                continue;
+            }
+            String other = "%s (%s)"
+                    .formatted(
+                            Table.text(letter.path("id")),
+                            Table.text(letter.path(letter.hasNonNull("error") ? "error" : "reason")));
+            Optional<String> harm = harmTo(letter, found.path("order"));
+            if (one.letter != null && harm.isPresent()) {
+                throw new Failure(
+                        "nothing was done, since that would also %s %s. To %s all of the order's dead letters, name it by --customer and --order"
+                                .formatted(harm.get(), other, verb));
+            }
+            operator.aside().printf("The order has the dead letter %s.%n", other);
+        }
+    }
+
     private int resolveOne(String path) throws InterruptedException {
+        checkOtherLetters(path);
         JsonNode order = dryRun ? operator.api().get(path) : operator.api().post(path + "/" + verb, body());
         operator.print(
                 order,

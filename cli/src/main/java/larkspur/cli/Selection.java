@@ -71,7 +71,7 @@ final class Selection {
         @Option(
                 names = "--customer",
                 paramLabel = "CUSTOMER",
-                converter = Word.class,
+                converter = Verbatim.class,
                 description = "With --order, instead of an ID.")
         @Nullable
         String customer;
@@ -103,13 +103,21 @@ final class Selection {
     }
 
     /** An empty value is most likely an unset shell variable, and must not widen a selection to everything. */
-    static final class Word implements ITypeConverter<String> {
+    static class Verbatim implements ITypeConverter<String> {
         @Override
         public String convert(String typed) {
             if (typed.isBlank()) {
                 throw new TypeConversionException("it is empty");
             }
-            return typed.strip();
+            return typed;
+        }
+    }
+
+    /** Unlike a customer's id, it has no space at either end. */
+    static final class Word extends Verbatim {
+        @Override
+        public String convert(String typed) {
+            return super.convert(typed).strip();
         }
     }
 }

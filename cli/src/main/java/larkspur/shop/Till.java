@@ -69,6 +69,7 @@ record Till(OrderClient orders) {
             case Placement.Undecided _ ->
                 Json.problem(
                         503,
+                        "undecided",
                         "We can't tell yet whether your order was placed. Press the button again: it won't be placed twice.");
         };
     }

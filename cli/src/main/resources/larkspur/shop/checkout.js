@@ -29,6 +29,18 @@ export class Checkout {
     }
   }
 
+  /** Before a request leaves, since the page may be reloaded before the answer comes. The form is locked until then. */
+  send() {
+    const { state, unanswered = 1 } = this.now;
+    this.change({ state: "sent", orphaned: false, unanswered: state === "sent" ? unanswered + 1 : 1 });
+  }
+
+  /** Notes that the shop has answered a request, and returns whether another may still reach it. */
+  hearAnswer(key) {
+    this.settle(key, { unanswered: this.now.unanswered - 1 });
+    return this.now.unanswered > 0;
+  }
+
   startNew() {
     if (this.now.state === "placed") {
       this.#empty({});

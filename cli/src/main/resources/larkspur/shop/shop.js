@@ -112,8 +112,7 @@ async function buy(event) {
   }
   const basket = { key, items, name, declinedCard: card === "declined", undeliverable: address === "nowhere" };
   [placing, answer] = [true, null];
-  // Saved before the request leaves, since the page may be reloaded before the answer comes. The form is locked until then.
-  checkout.change({ state: "sent", orphaned: false });
+  checkout.send();
   document.querySelector("#place").focus();
   draw();
   try {
@@ -121,13 +120,16 @@ async function buy(event) {
     checkout.settle(key, { state: "placed", quantities, name, card, address });
     showOrdersSoon();
   } catch (failure) {
+    // A refusal fences off only the tries that the shop has passed on. One that has yet to reach it would look like a new press.
+    const inDoubt =
+      failure.status === 0 || (["refused", "undecided"].includes(failure.code) && checkout.hearAnswer(key));
     if (failure.code === "key_reused" || failure.code === "key_expired") {
       // What was ordered is not known here, so no basket is shown for it.
       checkout.settle(key, { state: "placed", quantities: {} });
-    } else if (failure.code === "refused" || failure.status === INVALID) {
+    } else if ((failure.code === "refused" && !inDoubt) || failure.status === INVALID) {
       checkout.settle(key, { state: "open" });
     }
-    answer = failure.status === 0 ? null : { key, state: checkout.now.state, tone: "bad", text: failure.message };
+    answer = inDoubt ? null : { key, state: checkout.now.state, tone: "bad", text: failure.message };
   }
   placing = false;
   draw();

@@ -1,19 +1,14 @@
 package larkspur.cli;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
-import java.io.PrintWriter;
-import java.io.StringWriter;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -74,31 +69,9 @@ class RecoverCommandTest {
 
     private Run recover(List<String> script, String... options) throws IOException {
         Deque<String> reports = new ArrayDeque<>(script);
-        HttpServer node = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
-        node.createContext("/", exchange -> {
-            if (exchange.getRequestMethod().equals("POST")) {
-                starts.add(new String(exchange.getRequestBody().readAllBytes(), UTF_8));
-            }
-            String body = exchange.getRequestURI().getPath().equals("/v1/cluster")
-                    ? "{'nodes': []}"
-                    : reports.size() > 1 ? reports.remove() : reports.element();
-            exchange.sendResponseHeaders(200, 0);
-            exchange.getResponseBody().write(body.replace('\'', '"').getBytes(UTF_8));
-            exchange.close();
-        });
-        node.start();
-        try {
-            StringWriter out = new StringWriter();
-            StringWriter err = new StringWriter();
-            String url = "--url=127.0.0.1:" + node.getAddress().getPort();
-            int code = Larkspur.commandLine(Map.of())
-                    .setOut(new PrintWriter(out, true))
-                    .setErr(new PrintWriter(err, true))
-                    .execute(Stream.concat(Stream.of("recover", url, "--operator-key=key"), Stream.of(options))
-                            .toArray(String[]::new));
-            return new Run(code, out.toString(), err.toString());
-        } finally {
-            node.stop(0);
-        }
+        UnaryOperator<String> answers = path -> path.equals("/v1/cluster")
+                ? "{'nodes': []}"
+                : reports.size() > 1 ? reports.remove() : reports.element();
+        return new ScriptedNode(answers, starts).run(Map.of(), Stream.concat(Stream.of("recover"), Stream.of(options)));
     }
 }

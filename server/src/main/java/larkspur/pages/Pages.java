@@ -27,6 +27,7 @@ public final class Pages implements HttpHandler {
                     "console/dead-letters.js",
                     "console/jobs.js",
                     "console/confirm.js",
+                    "console/order-letters.js",
                     "console/order-search.js")
             .assets("META-INF/resources/webjars/uplot/1.6.30/dist", "uPlot.esm.js", "uPlot.min.css");
 

@@ -1,4 +1,5 @@
 // The operator's console: signing in, the frame around the views, and the polling that feeds them.
+import { actionsUnderWay } from "./console/confirm.js";
 import { deadLetters } from "./console/dead-letters.js";
 import { nodes } from "./console/nodes.js";
 import { orderSearch } from "./console/order-search.js";
@@ -20,6 +21,8 @@ const state = {
   cluster: null,
   readings: new Readings(),
   heardAt: null,
+  /** Whether a reading has taken longer than one does while all is well. */
+  late: false,
   silence: "",
   viewTrouble: "",
   signInTrouble: "",
@@ -67,6 +70,10 @@ async function poll() {
   let readingView = false;
   for (;;) {
     const interval = pollIntervalMs(state.cluster?.nodes.length ?? 0, shards ?? 0);
+    const late = setTimeout(() => {
+      state.late = true;
+      draw();
+    }, interval / 2);
     const overdue = setTimeout(() => {
       state.silence ||= "The server isn't answering.";
       draw();
@@ -82,7 +89,8 @@ async function poll() {
     } catch (failure) {
       state.silence = failure.message;
     }
-    clearTimeout(overdue);
+    [late, overdue].forEach(clearTimeout);
+    state.late = false;
     draw();
     // A view can wait long for shards that are down, and must not hold up the news of them.
     if (!readingView) {
@@ -147,6 +155,16 @@ function silence() {
   );
 }
 
+function contact() {
+  if (state.silence) {
+    return badge("bad", "Offline");
+  }
+  const [tone, word] = state.late ? ["warn", "Late"] : ["good", "Live"];
+  return (
+    state.cluster && badge(tone, html`${word}<span class="wide-only">from node ${state.cluster.answered_by}</span>`)
+  );
+}
+
 function consolePage() {
   const { view, address } = place();
   const backlog = state.cluster?.backlog;
@@ -158,14 +176,14 @@ function consolePage() {
       ${brand}
       <nav aria-label="Views">${[...VIEWS].map(link)}</nav>
       <div class="row">
-        ${state.silence ? badge("bad", "Offline") : state.cluster && badge("good", html`Live<span class="wide-only">from node ${state.cluster.answered_by}</span>`)}
+        ${contact()}
         <button class="subtle" @click=${signOut}>Sign out</button>
       </div>
     </header>
     <main class="console stack">
       <header>
         <h1 tabindex="-1">${view.title}</h1>
-        <div class="announcement" role="status">${state.silence ? silence() : state.viewTrouble && notice("warn", state.viewTrouble)}</div>
+        <div class="announcement" role="status">${state.silence ? silence() : state.viewTrouble && notice("warn", state.viewTrouble)}${actionsUnderWay()}</div>
       </header>
       <div class="stack ${state.silence ? "stale" : ""}">${state.cluster && view.draw(state, address)}</div>
     </main>`;

@@ -18,7 +18,7 @@ export class Failure extends Error {
 
 /** Returns the answer's JSON, or throws a Failure. An order that is `known` is returned itself if it has not changed. */
 export async function request(path, options = {}) {
-  const { method = "GET", bearer, body, key, known, fencingToken } = options;
+  const { method = "GET", bearer, body, key, known, fencingToken, onRepeat } = options;
   const headers = {
     ...(bearer && { authorization: `Bearer ${bearer}` }),
     ...(body && { "content-type": "application/json" }),
@@ -50,6 +50,9 @@ export async function request(path, options = {}) {
   }
   if (!response.ok && response.status !== NOT_MODIFIED) {
     throw new Failure(response.status, json.detail ?? `The server answered ${response.status}.`, json.code);
+  }
+  if (response.headers.has("idempotent-replayed")) {
+    onRepeat?.();
   }
   return json;
 }

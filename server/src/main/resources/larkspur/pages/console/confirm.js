@@ -2,7 +2,7 @@
 import "../deliberate.js";
 import { html, render } from "../lit-html.js";
 import { notice } from "./parts.js";
-import { acted } from "./session.js";
+import { acted, changed } from "./session.js";
 
 export const VERBS = {
   replay: {
@@ -46,9 +46,20 @@ export const VERBS = {
   },
 };
 
+/** What each dialog has sent and has had no answer to, in words. */
+const underWay = new Map();
+
+/** "Go back" can't take a request back, so every view shows it until it ends. */
+export function actionsUnderWay() {
+  return [...underWay]
+    .filter(([dialog]) => !dialog.open)
+    .map(([, words]) => notice("warn", "Sent, and not answered yet.", `${words}. It may still take effect.`));
+}
+
 /**
  * Opens a dialog. `prepare` gives what it shows, and the `button` and `act` that go ahead, if anything can. The dialog stays open
- * when that fails, so that the same action can be sent again. Only a 4xx says that it was not carried out.
+ * when that fails, so that the same action can be sent again. Only a 4xx says that it was not carried out. It also stays to show
+ * any notice that `act` returns.
  */
 export async function confirm(verb, title, prepare) {
   const dialog = document.body.appendChild(document.createElement("dialog"));
@@ -60,7 +71,7 @@ export async function confirm(verb, title, prepare) {
     [busy, trouble] = [true, ""];
     draw();
     try {
-      await work();
+      trouble = (await work()) ?? "";
     } catch (failure) {
       trouble =
         isAction && (failure.status === 0 || failure.status >= 500)
@@ -80,7 +91,15 @@ export async function confirm(verb, title, prepare) {
     }
   };
   const goAhead = async () => {
-    await offer.act().finally(acted);
+    underWay.set(dialog, [offer.button, offer.subject].filter(Boolean).join(": "));
+    const remark = await offer.act().finally(() => {
+      underWay.delete(dialog);
+      changed();
+      acted();
+    });
+    if (remark) {
+      return remark;
+    }
     dialog.close();
     // The button that opened the dialog may go with the action, and would take the focus with it.
     (document.querySelector("#jobs") ?? document.querySelector("h1")).focus();
@@ -107,7 +126,10 @@ export async function confirm(verb, title, prepare) {
     );
 
   dialog.setAttribute("aria-labelledby", "question");
-  dialog.addEventListener("close", () => dialog.remove());
+  dialog.addEventListener("close", () => {
+    dialog.remove();
+    changed();
+  });
   addEventListener("hashchange", () => dialog.close(), { once: true });
   draw();
   dialog.showModal();

@@ -42,7 +42,9 @@ export async function readJobs() {
     const before = jobs;
     const after = await Promise.all(
       before.map((job) =>
-        job.state === "running" ? api(VERBS[job.verb].jobs + url`/${job.id}`).catch(() => null) : job,
+        job.state === "running" || job.awaiting > 0
+          ? api(VERBS[job.verb].jobs + url`/${job.id}`).catch(() => null)
+          : job,
       ),
     );
     whole = after.every((job) => job && isKnown(job));
@@ -62,7 +64,9 @@ export async function readJobs() {
     .sort((a, b) => b.sequence - a.sequence)
     .filter(
       (job, index) =>
-        index < SHOWN || (job.state === "running" && (isKnown(job) || job.done + job.refused < job.matched)),
+        index < SHOWN ||
+        job.awaiting > 0 ||
+        (job.state === "running" && (isKnown(job) || job.done + job.refused < job.matched)),
     );
 }
 
@@ -81,6 +85,7 @@ function progress(job) {
   const gone = job.state === "finished" && unheard === 0 ? job.matched - job.done - job.refused : 0;
   const remarks = [
     `${isKnown(job) ? "" : "At least "}${number(job.done)} of ${number(job.matched)}`,
+    job.awaiting > 0 && `${number(job.awaiting)} more taken, and done once a provider has a note of them`,
     job.refused > 0 && `${number(job.refused)} refused: ${VERBS[job.verb].refusal}`,
     gone > 0 && `${number(gone)} left out: replayed, cancelled or dismissed since the count`,
     unheard > 0 && `${counted(unheard, "shard")} left out`,

@@ -3,10 +3,13 @@ import { label, moment, money, number, parseMoney } from "../format.js";
 import { Failure, newKey, url } from "../http.js";
 import { html } from "../lit-html.js";
 import { message, receipt, steps, timeline } from "../order-card.js";
-import { awaits, isFinal, mayChange, refundSum, standing } from "../wording.js";
+import { awaits, isFinal, refundSum, standing } from "../wording.js";
 import { confirm, VERBS } from "./confirm.js";
+import { isRefusal, letterNotices, readLetters, requireNoNewLetter } from "./order-letters.js";
 import { badge, empty, notice, orderLink, section, table } from "./parts.js";
 import { acted, api, changed } from "./session.js";
+
+const SEE_THE_ORDER = "Only that one is paid. Go back to see it, and to make any further one.";
 
 /** The last answer, with the path that it is for. */
 let found = {};
@@ -56,6 +59,7 @@ function proposeErasure(customer) {
   return confirm("erase", "Erase this customer?", () => ({
     content: html`<p><strong><bdi>${customer}</bdi></strong></p>`,
     button: "Erase for good",
+    subject: customer,
     act: async () => {
       await api(url`/v1/customers/${customer}/erase`, { method: "POST" });
       erased = customer;
@@ -63,9 +67,13 @@ function proposeErasure(customer) {
   }));
 }
 
-/** The dialog has one key, so an amount that is changed after a lost answer is refused, and not refunded as well. */
+/**
+ * The key names the refunds that the dialog shows. So of all that are entered without sight of each other, in whichever dialog, tab or
+ * node's console, at most one is paid. A restore can lose an earlier refund and keep a later one, so the count alone could recur.
+ */
 function proposeRefund(order) {
-  const key = newKey();
+  const key = `console-refund-${order.refunds.length}-after-${order.refunds.at(-1)?.id ?? "none"}`;
+  let sent = false;
   let typed = "";
   const onInput = (event) => {
     typed = event.target.value;
@@ -78,19 +86,29 @@ function proposeRefund(order) {
     if (amount === null || amount === 0) {
       throw new Failure(400, `Give an amount of ${order.currency} above zero, with a point before any decimals.`);
     }
-    await api(`${pathOf([order.customer, order.id])}/refunds`, { method: "POST", key, body: { amount } }).catch(
-      (failure) => {
-        throw failure.code === "key_reused"
-          ? new Failure(422, "The amount that you gave first was accepted.")
-          : failure;
-      },
-    );
+    const isFirstPress = !sent;
+    sent = true;
+    let remark;
+    const onRepeat = () => {
+      remark = isFirstPress && notice("warn", "A refund of this amount had already been accepted.", SEE_THE_ORDER);
+    };
+    const options = { method: "POST", key, body: { amount }, onRepeat };
+    await api(`${pathOf([order.customer, order.id])}/refunds`, options).catch((failure) => {
+      throw failure.code === "key_reused"
+        ? new Failure(
+            422,
+            `A refund of another amount was accepted in place of ${money(amount, order.currency)}. ${SEE_THE_ORDER}`,
+          )
+        : failure;
+    });
+    return remark;
   };
   return confirm("refund", "Refund this order?", () => ({
     content: html`${receipt(order)}<label class="field">
       <span>Amount in ${order.currency}, or empty for all ${money(refundable(order), order.currency)}</span>
       <input inputmode="decimal" autocomplete="off" @input=${onInput} @keydown=${onKeyDown}></label>`,
     button: "Refund order",
+    subject: order.id,
     act,
   }));
 }
@@ -104,25 +122,29 @@ function propose(verb, order) {
     return proposeRefund(order);
   }
   const { word } = VERBS[verb];
-  const { letter } = found;
   const key = newKey();
+  let letters = [];
   const act = async () => {
+    if (verb !== "cancel") {
+      await requireNoNewLetter(order, letters);
+    }
     const after = await api(`${pathOf([order.customer, order.id])}/${verb}`, { method: "POST", key });
     // The API takes a replay of an order that has nothing parked, and does nothing.
     if (
       verb === "replay" &&
-      (order.status === "stuck" ? after.replays === order.replays : after.version === order.version && !letter)
+      (order.status === "stuck"
+        ? after.replays === order.replays
+        : after.version === order.version && letters.length === 0)
     ) {
       throw new Failure(409, `Nothing was replayed: the order is ${after.status}, and has nothing parked.`);
     }
   };
   const effect = verb === "replay" && order.status !== "stuck" ? VERBS.replay.effectOnRefused : VERBS[verb].effectOnOne;
-  return confirm(verb, `${word} this order?`, () => ({
-    content: receipt(order),
-    effect,
-    button: `${word} order`,
-    act,
-  }));
+  return confirm(verb, `${word} this order?`, async () => {
+    letters = verb === "cancel" ? [] : await readLetters(order);
+    const content = html`${receipt(order)}${letterNotices(letters)}`;
+    return { content, effect, button: `${word} order`, subject: order.id, act };
+  });
 }
 
 /** The shopper's page leaves this out, since it is the shop's own. */
@@ -157,9 +179,9 @@ function detail(order) {
   const decided = awaits(order, "cancellation") || awaits(order, "dismissal");
   const refused = order.charge === "failed" && !dismissed && !decided;
   const allowed = {
-    replay: (order.status === "stuck" && !decided) || refused || Boolean(found.letter),
+    replay: (order.status === "stuck" && !decided) || refused || (found.letters.length > 0 && !decided),
     cancel: !isFinal(order) && !decided,
-    dismiss: refused,
+    dismiss: refused || (order.status !== "confirmed" && found.letters.some(isRefusal) && !decided),
     refund: refundable(order) > 0,
   };
   const verbs = Object.keys(allowed).filter((verb) => allowed[verb]);
@@ -169,7 +191,7 @@ function detail(order) {
       "State",
       html`<dl class="facts">${Object.entries(facts).map(([name, value]) => html`<dt>${name}</dt><dd>${value ?? "–"}</dd>`)}</dl>
       ${dismissed ? html`<p>An operator has dismissed this order's capture, so it stays unpaid.</p>` : ""}
-      ${found.letter ? notice("warn", "Payment has parked this order's work, which waits for a replay.", found.letter.dead_letter.error) : ""}
+      ${letterNotices(found.letters)}
       ${awaits(order, "dismissal") ? html`<p>A dismissal takes effect once the provider has a note of it.</p>` : ""}
       ${actions.length > 0 ? html`<div class="row">${actions}</div>` : ""}`,
       `version ${order.version}`,
@@ -208,18 +230,12 @@ export const orderSearch = {
         throw failure;
       });
       if (found.path !== path || !(answer.version < found.answer.version)) {
-        const mayBeParked = answer.id && isFinal(answer) && mayChange(answer) && answer.charge !== "failed";
-        const reading = {
-          path,
-          answer,
-          readAt: Date.now(),
-          letter: mayBeParked && found.path === path && found.letter,
-        };
+        const reading = { path, answer, readAt: Date.now(), letters: found.path === path ? found.letters : [] };
         found = reading;
-        if (mayBeParked) {
-          // A call of unknown outcome is parked without any change to its order.
+        if (answer.id && isFinal(answer)) {
+          // An undo, or a call of unknown outcome, is parked without any change to its order.
           changed();
-          reading.letter = await api(url`/v1/dead-letters/payment~${answer.customer}~${answer.id}`).catch(() => null);
+          reading.letters = await readLetters(answer);
         }
       }
     }

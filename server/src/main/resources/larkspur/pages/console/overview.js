@@ -29,12 +29,13 @@ const backlog = new Chart(
   4,
 );
 
-function attention({ cluster, readings, silence }) {
+function attention({ cluster, readings, silence, late }) {
   const found = alarms(cluster, readings.stalledSeconds, readings.latest.settled);
   if (found.length === 0) {
     const nodes = counted(cluster.nodes.filter(isInService).length, "node");
-    if (silence) {
-      return notice("plain", "The state of the cluster is unknown.", "This console has lost touch with its node.");
+    if (silence || late) {
+      const why = silence ? "This console has lost touch with its node." : "This console is waiting for its node.";
+      return notice("plain", "The state of the cluster is unknown.", why);
     }
     return notice(
       "good",

@@ -1,0 +1,32 @@
+// One order's dead letters. A replay or dismissal acts on all of them, so the operator must have seen each.
+import { label } from "../format.js";
+import { Failure, url } from "../http.js";
+import { notice } from "./parts.js";
+import { api } from "./session.js";
+
+const SERVICES = ["payment", "stock", "shipping", "intake"];
+
+export const isRefusal = (letter) => letter.reason === "provider_refused";
+
+export async function readLetters({ customer, id }) {
+  const read = (service) =>
+    api(url`/v1/dead-letters/${service}~${customer}~${id}`).then(
+      (found) => ({ ...found.dead_letter, service }),
+      (failure) => (failure.status === 404 ? [] : Promise.reject(failure)),
+    );
+  return (await Promise.all(SERVICES.map(read))).flat();
+}
+
+export function letterNotices(letters) {
+  return letters.map(({ service, error, reason }) =>
+    notice("warn", `${label(service)} has parked this order's work.`, error ?? label(reason)),
+  );
+}
+
+/** A dialog may have been open for a long time. */
+export async function requireNoNewLetter(order, seen) {
+  const isNew = (letter) => !seen.some(({ service, reason }) => service === letter.service && reason === letter.reason);
+  if ((await readLetters(order)).some(isNew)) {
+    throw new Failure(409, "The order has a new dead letter, so this press sent nothing. Go back to see it.");
+  }
+}
