@@ -57,6 +57,12 @@
       <type>test-jar</type>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>larkspur</groupId>
+      <artifactId>testkit</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
     <!-- Its scope keeps the adapter's libraries off the nodes' class path, and it is still built before this module. -->
     <dependency>
       <groupId>larkspur</groupId>

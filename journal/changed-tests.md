@@ -522,3 +522,11 @@ A model that wrote none of them read the hunks that lost a line in the files bel
 
 That model loosened two rules of the outside check, which had [failed a sound run](strict-again.md#the-outside-checks-failures), and let `verify` accept a returned refund.
 The outside check also takes `order_unknown` for another customer's id, and counts it as a loss for any other. Nobody else has read those changes.
+## Deliberate acts
+
+Nobody else has read these changes to a model tester's scripts.
+
+| Change | Why |
+|---|---|
+| `shop_places_a_refused_order.mjs` also takes "can't tell yet" for an answer. It still fails if "not placed" is followed by an order | The page now gives that answer |
+| `replay_takes_a_leftover_card.py` unsets the variable if the command asks for that. It still checks which card was charged | The command now refuses to guess |

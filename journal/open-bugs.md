@@ -39,7 +39,7 @@ So the build fails if the test passes, or fails in another way. Whoever fixes a 
 | K22, in part: [lost replays and partitions in the feed](what-no-provider-witnesses.md#what-is-left) | `FeedPartitionsTest.alsoIfARestoreHasLostItAndTheTopicsGrowth`. K20's second test shows a lost replay |
 | [Orders get in while a backlog drains towards a lowered limit](bugs/bug-lowered-backlog-limit.md#still-open) | `BacklogLimitTest.noOrderIsAcceptedWhileAnUnevenBacklogDrainsTowardsALowerLimit` |
 | [A forgotten loan is used during a recovery](bugs/bug-restore-makes-backlog-allowance.md) | None. It was read in the code, and never seen |
-| [A frozen node's own all-clear](bugs/bug-console-all-clear-again.md) | None. A test of those seconds would be timed |
+| [A letter that is filed while a command is on its way](bugs/bug-letter-id-acts-on-other-letters.md#what-is-left) | `ResolutionTest.aDismissalByIdTellsTheClusterWhichLetterItMeans` |
 | Founders whose options differ, and an edit of `feed-properties` | None yet, for want of time |
 | K2, in part: [a lost hold that Stripe's search does not show](bugs/bug-restored-adapter-charges-twice.md#long-lists-and-voids) | `LastGuardTest.aLostHoldIsVoidedInAnAccountWithoutSearch` |
 | [A dismissal of an outdated letter leaves an undo under way](bugs/outdated-letter-is-dismissed.md) | `UnseenLettersTest.aReleaseThatAReplayHasSentAgainCannotBeDismissed` |

@@ -1,6 +1,6 @@
 # The console gave an all-clear above a table of failing calls
 
-**Found by** a model tester, in Chromium. It is K100. Its main parts are fixed.
+**Found by** a model tester, in Chromium. It is K100.
 
 **How it showed.** With payment down and only a refund or a stuck order waiting, the banner read "Nothing needs attention". So it did for 41 s while payment throttled. On the shopper's page, a final order beyond the first ten never changed again.
 
@@ -12,7 +12,10 @@
 
 **Cost.** The warning about failed calls stays for up to 90 s after the last one.
 
-**What is left.** A frozen node's own console keeps its all-clear for 7 s.
+## A frozen node
+
+Its own console kept the all-clear for 7 s after a request had gone unanswered, since one timer served both to withdraw that and to raise the alarm. The all-clear and the word "Live" now go once a reading is half an interval late, which is 1 s in a small cluster.
+The console asks every 2 s, so what it shows can be 3 s old. The alarm still waits, since a sound node may wait that long for a dead peer. "the all-clear goes once a reading is a second late" in `console.test.js` steps the page's clock, so it is not timed.
 
 ## The backup and the archive
 

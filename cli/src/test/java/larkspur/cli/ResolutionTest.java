@@ -10,8 +10,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Stream;
+import larkspur.testkit.KnownFailure;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A command about one order does no more than it was asked. The order's capture has failed. */
 class ResolutionTest {
@@ -44,6 +46,14 @@ class ResolutionTest {
         assertThat(run("dismiss", "--customer=ada", "--order=o").succeeded().err())
                 .contains(CAPTURE, "stock~ada~o");
         assertThat(posts).hasSize(1);
+    }
+
+    @Test
+    @ExpectedToFail(value = "The API dismisses whole orders", withExceptions = KnownFailure.class)
+    void aDismissalByIdTellsTheClusterWhichLetterItMeans() throws IOException {
+        run("dismiss", CAPTURE).succeeded();
+
+        KnownFailure.of(() -> assertThat(paths.getLast() + posts.getLast()).contains("payment"));
     }
 
     @Test

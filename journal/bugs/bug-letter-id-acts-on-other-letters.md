@@ -1,0 +1,17 @@
+# A dead letter's id acted on the order's other letters
+
+**Found by** a model tester, on real processes ([the finds](../../experiments/finds/deliberate-acts/REPORT.md)).
+
+**How it showed.** `replay shipping~…` also charged a failed capture, and `dismiss stock~…` also gave up a refused void. Neither named the other letter.
+
+**Cause.** The API replays or dismisses a whole order, and the command turned the letter's id into its order's path. Jobs had guards for both cases.
+
+**Fix.** The command reads the order's letters, and prints the others. Given an id, it does nothing if it would charge for another letter or give one up. `--customer` and `--order` name them all.
+
+The console's page of an order read only payment's letter, so it had the same fault, and offered no action on a refused `unbook` or `release`. It now shows every letter, on the page and in the dialog, and sends nothing if one has been filed since the dialog opened.
+
+**Tests.** `ResolutionTest`, and "an order whose undo was refused can be dismissed" in `console.test.js`.
+
+## What is left
+
+The check is the caller's. A letter that is filed between that reading and the request's arrival is still acted on. To close that, the request must name the letters that it has seen, which needs a new field and a new refusal in the API. That was not tried.
