@@ -226,7 +226,12 @@ inline reckon(x) {
   known[x] = max(known[x], effective[parent[effective[logs[x]]]]);
 #endif
   inForce[x] = max(known[x], effective[logs[x]]);
+#ifdef REPORTED_FLOOR
+  /* As in the directory, and on a marked folder. */
+  floors[x] = 0;
+#else
   floors[x] = (pastFloor[x] -> 0 : known[x]);
+#endif
   for (i : 0 .. N - 1) { floors[x] = (has(witnesses[x], i) -> max(floors[x], report(x, i)) : floors[x]) }
   skip
 }

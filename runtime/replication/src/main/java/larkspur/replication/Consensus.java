@@ -459,6 +459,11 @@ final class Consensus {
                 && next.getVotersList().contains(group.self());
     }
 
+    /** A leader's log ends before that entry only if the group's folders have gone back. */
+    long indexOfMembers() {
+        return Math.min(group.members().getPosition().getIndex(), log.lastIndex());
+    }
+
     /** A removed node is waited for until its removal is known to be committed, and this replica may be the last that knows. */
     private void recordCommitOfMembers() {
         long index = group.members().getPosition().getIndex();

@@ -167,6 +167,6 @@ final class Followers {
     boolean isCaughtUp(int node) {
         return isWilling(node)
                 && consensus.matchIndex(node) + NEAR_ENTRIES >= consensus.commitIndex()
-                && consensus.matchIndex(node) >= group.members().getPosition().getIndex();
+                && consensus.matchIndex(node) >= consensus.indexOfMembers();
     }
 }

@@ -382,7 +382,7 @@ final class StartGate {
         // A peer that stayed up may still lead in a term that the others had left behind before they were restored.
         // A new term deposes it, and this replica's vote then tells the next leader of the doubt.
         boolean deposes = isVoter(group.self()) && countVouching() > 0 && !areWitnessesEnough();
-        int openedInTerm = Math.max(term, floor().term()) + (deposes ? 1 : 0);
+        int openedInTerm = Math.max(term, lastKnownTerm()) + (deposes ? 1 : 0);
         firstLiveTerm = Math.min(firstLiveTerm, openedInTerm + 1);
         log.vote(Math.max(openedInTerm, termAfterLeap()), group.self());
         // Two followers exchange nothing else that would show each that the other has taken part.
@@ -401,8 +401,12 @@ final class StartGate {
      * was given up, or an entry of that future could pass for one of this, or win an election.
      */
     private int termAfterLeap() {
-        int last = Math.max(floor().term(), log.last().term());
+        int last = lastKnownTerm();
         return foundAllStarting() && last > 0 && last <= LAST_TERM_TO_LEAP_FROM ? last + TERM_LEAP : last;
+    }
+
+    private int lastKnownTerm() {
+        return Math.max(lastChange().term(), Math.max(floor().term(), log.last().term()));
     }
 
     /** Whether it has opened, and no peer had stayed up. */
@@ -625,8 +629,12 @@ final class StartGate {
                 peers.values().stream().map(peer -> peer.members).filter(held -> Memberships.isLater(held, committed)));
     }
 
+    /**
+     * No witness has the last change of members only if most have gone back. A group with data then waits for its true folders, unless an operator
+     * has marked this one as a copy. The directory need not wait, since its leader completes it from a map that has that change.
+     */
     private Position floor() {
-        Position floor = Positions.read(group.roster().committed().getPosition());
+        Position floor = group.assignment().started() && !restored ? lastChange() : Position.START;
         if (group.assignment().started() && !floor.reaches(FIRST_ENTRY)) {
             floor = FIRST_ENTRY;
         }
@@ -636,6 +644,10 @@ final class StartGate {
             }
         }
         return floor;
+    }
+
+    private Position lastChange() {
+        return Positions.read(group.roster().committed().getPosition());
     }
 
     private Peer peer(int node) {

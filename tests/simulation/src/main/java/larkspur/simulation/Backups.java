@@ -108,11 +108,18 @@ final class Backups {
         story.count("rollbacks that were not announced", 1);
     }
 
-    /** The same for the nodes of one service, while the others run on. Only a restore of all nodes mends that. */
+    /** The same for the nodes of one service, while the others run on. */
     void rollBackAlone(Copy copy, String service) {
         world.recoveries.stayAway();
-        replace(Fork.Kind.ROLLBACK, copy, world.plan.nodesOf(service), () -> {});
+        replace(Fork.Kind.ROLLBACK, copy, nodesOf(service, copy), () -> {});
         story.count("rollbacks of one service", 1);
+    }
+
+    /** The service's founders that the copy has, and that have not left since. */
+    List<Integer> nodesOf(String service, Copy copy) {
+        return world.plan.nodesOf(service).stream()
+                .filter(node -> fleet.isInService(node) && copy.disks.containsKey(node))
+                .toList();
     }
 
     /** Starts a second cluster on the copy, with the same providers and archive. It gets half of all requests until it is stopped. */

@@ -4,17 +4,14 @@ import static larkspur.simulators.Provider.PAYMENT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
-import java.util.EnumSet;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.LongStream;
 import larkspur.directory.RestoreCount;
 import larkspur.load.v1.SeenOrder;
 import larkspur.platform.Loop;
 import larkspur.spi.v1.RecoveryReport;
-import larkspur.testkit.KnownFailure;
 import larkspur.transport.Headers;
 import larkspur.transport.HttpClient;
 import larkspur.transport.HttpRequest;
@@ -23,13 +20,9 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One step's folders go back alone. The judge is told of no rollback, so it holds every earlier answer to every promise. */
 class OldStepTest {
-    /** A copy of three nodes is a copy of the step only while its replicas stay on those, and have their data. */
-    private static final Set<Fault> MOVE_REPLICAS = EnumSet.of(
-            Fault.JOIN, Fault.DRAIN, Fault.DESTROYED_NODE, Fault.ZONE_OUTAGE, Fault.OLD_MAP, Fault.DIRECTORY_OUTAGE);
 
     @ParameterizedTest
     @CsvSource({"payment, capture", "payment, reserve", "stock, reserve", "stock, book", "shipping, book"})
@@ -219,9 +212,6 @@ class OldStepTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "No folder has the members that the others' map records",
-            withExceptions = KnownFailure.class)
     void aDirectoryThatHasMovedOntoTheStepsNodesSinceTheCopyWorksAgain() {
         Shop shop = new Shop(new World(1, RecoveryTest.apart("payment"), Plant.NONE));
         shop.idle(2);
@@ -233,7 +223,7 @@ class OldStepTest {
         shop.idle(90);
 
         assertThat(shop.world.fleet.closures().closedShards()).isEmpty();
-        KnownFailure.of(() -> assertThat(shop.world.plan.founders()).allMatch(shop.world.fleet::isReady));
+        assertThat(shop.world.plan.founders()).allMatch(shop.world.fleet::isReady);
     }
 
     static LongStream seeds() {
@@ -243,21 +233,14 @@ class OldStepTest {
     private static Plan storm(long seed, String step) {
         Plan drawn = LongStream.iterate(1000 * seed, next -> next + 1)
                 .mapToObj(Plan::of)
-                .filter(each -> each.founders().size() >= 6
-                        && each.faults().contains(Fault.KILL)
-                        && each.repairAfter().compareTo(each.storm()) > 0)
+                .filter(each -> each.founders().size() >= 6 && each.faults().contains(Fault.KILL))
                 .findFirst()
                 .orElseThrow();
-        return drawn.with(
-                RecoveryTest.apart(step).serviceNodes(),
-                drawn.faults().stream()
-                        .filter(fault -> !MOVE_REPLICAS.contains(fault))
-                        .toList());
+        return drawn.with(RecoveryTest.apart(step).serviceNodes(), drawn.faults());
     }
 
     private static Backups.Copy copyFromTheMiddleOfAStorm(World world) {
-        // The directory first moves to the nodes that have least to do.
-        world.simulation.runFor(Duration.ofSeconds(15));
+
         Backups.Copy[] copy = new Backups.Copy[1];
         world.simulation.loop().schedule(world.plan.storm().dividedBy(2), () -> copy[0] = world.backups.take());
         Run.weather(world);
@@ -283,8 +266,11 @@ class OldStepTest {
         String step = List.of("payment", "stock", "shipping").get((int) (seed % 3));
         SeedsTest.assertPassed(Run.of(seed, storm(seed, step), Plant.NONE, world -> {
             rollBack(world, copyFromTheMiddleOfAStorm(world), step, () -> {});
+            world.simulation.runUntil(
+                    () -> world.fleet.inService().stream().allMatch(world.fleet::isReady), Duration.ofMinutes(1));
             Shop shop = new Shop(world);
-            shop.awaitRecovery();
+            shop.idle(5);
+            world.awaitRecovery();
             shop.post("/v1/replays", "{}");
             shop.idle(60);
             shop.get(Operators.DEAD_LETTERS)
@@ -300,7 +286,7 @@ class OldStepTest {
 
     private static void rollBack(World world, Backups.Copy copy, String step, Runnable whileDown) {
         Fleet fleet = world.fleet;
-        List<Integer> nodes = world.plan.nodesOf(step);
+        List<Integer> nodes = world.backups.nodesOf(step, copy);
         nodes.forEach(fleet.cluster()::kill);
         world.simulation.runFor(Duration.ofSeconds(1));
         whileDown.run();
