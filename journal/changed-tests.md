@@ -503,6 +503,7 @@ Nobody else has read these changes.
 - `BeyondARestoreTest.aRollbackIsSeenOnlyIfAProviderHasHeardACallSinceTheCopy` demanded the 404 that was K5's bug. It now demands 503.
 - `ErasureTest.newsOfAnUndoThatOutlastedTheErasureBringsNothingBack` needed its one `release` to lose its key, and left that to a coin. One more request to a provider turned the coin. Every `release` now loses its key, and the assertions are the same.
 - `verify` and `load` take `order_unknown` as they take a 404.
+- `OldStepTest`'s storms have their moves and repairs back. They now wait for the nodes in service, since a founder may have left.
 
 ## The rest of c294639e to 557b391d
 

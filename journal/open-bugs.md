@@ -23,7 +23,7 @@ So the build fails if the test passes, or fails in another way. Whoever fixes a 
 | K70, in part: [a restore, and a try without a token](refusals-that-stand.md#what-is-left) | `LateRequestTest.aTryWithoutATokenMakesNoOrderAfterARefusalAndARestore` |
 | K15, in part: [a booking after its hold](bugs/bug-13-holds-and-clocks.md#a-delay-behind-the-adapter-k15) | `HoldExpiryTest.aSlowBookingDoesNotExecuteLateAtAWarehouseThatIgnoresItsDeadlineAndRefusesLookUps` |
 | K17, in part: [the card is declined after its hold has ended](bugs/bug-06-shipped-unpaid.md#without-an-operator-k17) | `CostOfAnOutageTest.goodsThatHaveShippedArePaidForThoughTheCardIsNowDeclined` |
-| K118, in part: [a service from before a move](bugs/bug-one-service-rolled-back.md) | `OldStepTest.aDirectoryThatHasMovedOntoTheStepsNodesSinceTheCopyWorksAgain` |
+| K118, in part: [an old directory starts without the other nodes](bugs/bug-one-service-rolled-back.md#what-is-left) | `OldStepTest.theOthersRejoinAnOldDirectoryThatHasStartedWithoutThem` |
 | [Changes of regions that left no mark](former-regions.md#what-is-left) | None yet. They need a cluster that 0.4.0 has run, or a simulated provider that can be replaced |
 
 ## Wrong answers

@@ -39,6 +39,7 @@ So nodes still lend, and mark the token as lent. A shard ignores such a token on
 Both corners are for tries without a token, and `require-fencing-token` closes them for orders.
 
 - **A restore to before the refusal.** The restored shard's rows are the same whether or not the key was refused, and no provider hears of a refusal. The held try is the same as a new order. So the shard takes both or neither, and neither is the first option above.
+  We tried *neither* for five minutes after each recovery, and the expected failure passed. It was undone, since a storefront without tokens that doesn't know `stale_token` would sell nothing for that time, and a longer hold would still get through.
 - **A try that is held for over a day.** A shard with bounded storage must forget a refused key in the end, and from then on the same argument holds.
 
 ## Cost

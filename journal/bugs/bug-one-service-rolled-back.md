@@ -38,7 +38,20 @@ The streams are now joined before any order is decided, since joining them drops
 A lost replay leaves its order stuck again unless the providers' verdicts show that it went on. The cost is one message and one small write a minute for each step.
 `OldStepTest.anOrderThatAnOldIntakeAcceptsWhileTheStepsAreDownOutlastsTheRemedy` passes unchanged, and two tests beside it are new. On real processes, `intake_goes_back.py` kept all 24 orders.
 
+## Folders from before a move
+
+A group that lay wholly on the old nodes never started again if its members had changed since the copy. A start gate's floor included the change that the others' map records, and no folder reached it. The directory is often such a group.
+7 of 150 seeds met that, and the storms had left moves and repairs out since.
+
+The floor now leaves that change out on a folder that `restore` has marked, and always in the directory, whose leader completes its rows from its own map. The members stay those of the map, and the new term lies above the change's.
+`membership.pml` with `REPORTED_FLOOR` shows that the peers' logs are floor enough while only one disk is lost, in 7,051,884 states, and in 7,409,172 with two founders. I ran it after a first try of the code, and it has no rollback of a majority.
+Seed 5 then showed that such a leader handed over to nobody, since it waited for a follower to reach an entry that no log had.
+
+The storms have their moves and repairs back, and roll back the service's founders that are still in service. A step passed 45 seeds of 45. Intake passed 19 of 20. In seed 18 two voters of a step wait for an operator's word on a sole witness, which the simulation never gives.
+`aDirectoryThatHasMovedOntoTheStepsNodesSinceTheCopyWorksAgain` passes unchanged. No script shows this on real processes.
+
 ## What is left
 
-- A group that lies wholly on the step's nodes never starts again if its members have changed since the copy, since no folder reaches the change that the others' map records. The directory is often such a group: it moves there in a cluster's first seconds, and a repair that was given up counts too.
-  The shards then recover, but only a restore of every node brings the directory back. 7 of 150 seeds met that, so the storms now leave moves out. `aDirectoryThatHasMovedOntoTheStepsNodesSinceTheCopyWorksAgain` is expected to fail. No fix was tried.
+If the old nodes hold the directory and start while all others are down, they begin an era of their own. Where the map has changed since the copy, the others then exit with 78, as after a restore that left them out.
+That showed on real processes with an old intake. Their message says to put their folders of the same copy back. If intake's are among those, its later orders that no provider has heard of are lost.
+`OldStepTest.theOthersRejoinAnOldDirectoryThatHasStartedWithoutThem` is expected to fail. No fix was tried.

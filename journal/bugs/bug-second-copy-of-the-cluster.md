@@ -29,3 +29,7 @@ The other way is for a live cluster to write to the providers more often than a 
 
 **Second reading,** by a model that wrote none of it. I could not tell either pair of runs apart with today's messages. But neither argument shows that no fix exists: each names one, and declines its price.
 The first covers only an outage of payment. For the 3 s after a call, and for shipping on its own nodes, payment could be asked. One key's free and priced orders have no proof at all.
+
+**An attempt.** I had bookings and captures wait until the other provider had answered a look, however long that took. The expected failure of the booking then passed, as did `CostOfAnOutageTest` and `HoldExpiryTest`.
+It was undone. By the code, an outage of payment would then stop every booking in every cluster, and one of the warehouse every capture, with no attempt shown and no order reading `stuck`. A twin could also still come between the look and the booking.
+So a fix exists for this corner, and we decline its price. An id that the twin made is [mostly no longer denied](../gaps-in-a-history.md).

@@ -54,3 +54,5 @@ it asks that no replica takes part, and `IdentityTest.cutPower` asks the opposit
 
 **Second reading,** by a model that wrote none of it. The proof holds: with the providers down, the unmarked founders see the same in both runs, and must accept orders in one. It does not show that they must answer 404 for the other cluster's ids
 ([K5's second reading](bug-folders-under-mount-points.md#second-reading)). With the providers up it shows only that the fix which it names is unbuilt.
+
+The founders now [answer 503 for the other cluster's ids](../gaps-in-a-history.md) up to an hour after their start, and for any that is later than their own last order. They still serve.

@@ -38,3 +38,5 @@ What has changed is that an upgrade's first start [answers no 404](bug-folders-u
 
 **Second reading,** by a model that wrote none of it. The proof holds for what the two tests ask: no start can refuse every such folder and take every sound one. I did not check the table against 0.2.0's source.
 It covers only the worst case. An archive, a feed, or an order that was open at t can tell other runs apart, and the table leaves the first two out. Nor does it show that a lost order must read 404: see [K5's second reading](bug-folders-under-mount-points.md#second-reading).
+
+A shard that has been upgraded now [answers 503 for any unknown id from before that](../gaps-in-a-history.md). That was not tried on folders of 0.2.0. The orders are still lost, and the start is still not refused.

@@ -2,6 +2,7 @@ package larkspur.simulation;
 
 import static larkspur.simulators.Provider.PAYMENT;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.time.Duration;
 import java.util.List;
@@ -12,6 +13,7 @@ import larkspur.directory.RestoreCount;
 import larkspur.load.v1.SeenOrder;
 import larkspur.platform.Loop;
 import larkspur.spi.v1.RecoveryReport;
+import larkspur.testkit.KnownFailure;
 import larkspur.transport.Headers;
 import larkspur.transport.HttpClient;
 import larkspur.transport.HttpRequest;
@@ -20,6 +22,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One step's folders go back alone. The judge is told of no rollback, so it holds every earlier answer to every promise. */
 class OldStepTest {
@@ -224,6 +227,26 @@ class OldStepTest {
 
         assertThat(shop.world.fleet.closures().closedShards()).isEmpty();
         assertThat(shop.world.plan.founders()).allMatch(shop.world.fleet::isReady);
+    }
+
+    @Test
+    @ExpectedToFail(value = "It looks like a restore that has left the others out", withExceptions = KnownFailure.class)
+    void theOthersRejoinAnOldDirectoryThatHasStartedWithoutThem() {
+        Shop shop = new Shop(new World(1, RecoveryTest.apart("payment"), Plant.NONE));
+        shop.idle(20);
+        Backups.Copy copy = shop.world.backups.take();
+        shop.cutPower(() -> {});
+        List<Integer> others = shop.world.plan.nodesOf("intake");
+        others.forEach(shop.world.fleet.cluster()::kill);
+        rollBack(shop.world, copy, "payment", () -> {});
+        shop.idle(20);
+
+        Throwable failure = catchThrowable(() -> {
+            others.forEach(shop.world.fleet::startIfDead);
+            shop.awaitNodes();
+        });
+
+        KnownFailure.of(() -> assertThat(failure).isNull());
     }
 
     static LongStream seeds() {
