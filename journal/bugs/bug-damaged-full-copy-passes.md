@@ -18,4 +18,4 @@
 **A shard that had been split off** failed the second test at first: its orders from before the split did not come back, since their calls are under its ancestors' names. We gave that case up too soon.
 A recovery already reads the whole family's fences, and keeps only the calls of its own buckets. So a shard that knows no call now lists its ancestors' calls too, which needs no new format. The test has three such shards, one of them a grandchild, and each failed without that.
 
-**What is left.** Damage to one part of a 1 GB base can take four hours to find.
+**What is left.** Damage to one part of a 1 GB base can take four hours to find. A cluster that was restored past a damaged base goes on from that base until its own check meets the damage, so a second restore meanwhile needs `--skip-damaged` too. `emptied_shard_walk.py --split --shard=3` stops there.
