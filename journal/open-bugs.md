@@ -24,6 +24,7 @@ So the build fails if the test passes, or fails in another way. Whoever fixes a 
 | K15, in part: [a booking after its hold](bugs/bug-13-holds-and-clocks.md#a-delay-behind-the-adapter-k15) | `HoldExpiryTest.aSlowBookingDoesNotExecuteLateAtAWarehouseThatIgnoresItsDeadlineAndRefusesLookUps` |
 | K17, in part: [the card is declined after its hold has ended](bugs/bug-06-shipped-unpaid.md#without-an-operator-k17) | `CostOfAnOutageTest.goodsThatHaveShippedArePaidForThoughTheCardIsNowDeclined` |
 | K118, in part: [an old directory starts without the other nodes](bugs/bug-one-service-rolled-back.md#what-is-left) | `OldStepTest.theOthersRejoinAnOldDirectoryThatHasStartedWithoutThem` |
+| Keys that a release before 0.4.0 accepted after a copy | None. It needs that release's processes |
 | [Changes of regions that left no mark](former-regions.md#what-is-left) | None yet. They need a cluster that 0.4.0 has run, or a simulated provider that can be replaced |
 
 ## Wrong answers
@@ -40,7 +41,7 @@ So the build fails if the test passes, or fails in another way. Whoever fixes a 
 | [Orders get in while a backlog drains towards a lowered limit](bugs/bug-lowered-backlog-limit.md#still-open) | `BacklogLimitTest.noOrderIsAcceptedWhileAnUnevenBacklogDrainsTowardsALowerLimit` |
 | [A forgotten loan is used during a recovery](bugs/bug-restore-makes-backlog-allowance.md) | None. It was read in the code, and never seen |
 | [A letter that is filed while a command is on its way](bugs/bug-letter-id-acts-on-other-letters.md#what-is-left) | `ResolutionTest.aDismissalByIdTellsTheClusterWhichLetterItMeans` |
-| Founders whose options differ, and an edit of `feed-properties` | None yet, for want of time |
+| Founders whose options differ | None. No value is the right one, and `status` names the founders that differ |
 | K2, in part: [a lost hold that Stripe's search does not show](bugs/bug-restored-adapter-charges-twice.md#long-lists-and-voids) | `LastGuardTest.aLostHoldIsVoidedInAnAccountWithoutSearch` |
 | [A dismissal of an outdated letter leaves an undo under way](bugs/outdated-letter-is-dismissed.md) | `UnseenLettersTest.aReleaseThatAReplayHasSentAgainCannotBeDismissed` |
 
@@ -49,7 +50,8 @@ So the build fails if the test passes, or fails in another way. Whoever fixes a 
 | Bug | Its test, or why it has none |
 |---|---|
 | K28, in part: [where erased data returns or stays](bugs/bug-restore-undoes-an-erasure.md) | `ErasureTest.anErasureOutlastsARecoveryWithoutTheProvidersLists`. An unanswered undo, the backup, a bucket's versions and free blocks have none |
-| A restore brings back earlier keys and settings | None yet, for want of time |
+| K72, in part: a restore brings back earlier keys and settings | `LiveSettingsTest.copiesOfAllFoldersWithTheOptionsOfTheirTimeBringNoKeyBack`. The store that the backup had left has none |
+| K29, in part: a node that is cut off | `LiveSettingsTest.aNodeThatIsCutOffRefusesAKeyThatIsReplacedMeanwhile` |
 | A founder of 0.4.0 undoes a setting | None yet. It needs that release's processes |
 
 ## Crashes, hangs and needless refusals

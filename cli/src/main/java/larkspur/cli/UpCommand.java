@@ -193,6 +193,7 @@ final class UpCommand implements Callable<Integer> {
             PrintWriter out = spec.commandLine().getOut();
             List<Member> started = new ArrayList<>(
                     stored.isPresent() ? upAgain(cluster, stored.get().settings(), out) : cluster.up(out));
+            UpSettings.noteProperties(dir, cluster.plan().nodeOptions());
             if (shards != null && shards != cluster.plan().shards()) {
                 out.println(ShardCount.splitTo(cluster.api(), shards, out).describe());
             }
@@ -208,11 +209,11 @@ final class UpCommand implements Callable<Integer> {
     }
 
     /** After a failure the earlier options are stored again, so that a repeat of the command still has new ones to send. */
-    private static List<Member> upAgain(LocalCluster cluster, ClusterPlan before, PrintWriter out)
+    private List<Member> upAgain(LocalCluster cluster, ClusterPlan before, PrintWriter out)
             throws IOException, InterruptedException {
         try {
             List<Member> started = cluster.up(out);
-            UpSettings.send(before.nodeOptions(), cluster.plan().nodeOptions(), cluster.api());
+            UpSettings.send(dir, before.nodeOptions(), cluster.plan().nodeOptions(), cluster.api());
             return started;
         } catch (Failure failure) {
             if (!before.nodeOptions().equals(cluster.plan().nodeOptions())) {

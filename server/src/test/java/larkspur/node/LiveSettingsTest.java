@@ -11,11 +11,13 @@ import larkspur.directory.RestoreCount;
 import larkspur.directory.v1.Command;
 import larkspur.directory.v1.Declaration;
 import larkspur.platform.ClusterSecret;
+import larkspur.testkit.KnownFailure;
 import larkspur.testkit.SimulatedDisk;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.json.JsonMapper;
 
 /** Which keys the nodes accept as they come and go with new and old options and disks. The other settings travel in the same way. */
@@ -202,6 +204,40 @@ class LiveSettingsTest {
         cluster.setKeys(0, NEW);
         cluster.run(5);
         assertOnlyKey(cluster, all, NEW, OLD);
+    }
+
+    @Test
+    @ExpectedToFail(value = "Nothing that is left has heard of the change", withExceptions = KnownFailure.class)
+    void copiesOfAllFoldersWithTheOptionsOfTheirTimeBringNoKeyBack() {
+        KeyedCluster cluster = new KeyedCluster(3);
+        List<SimulatedDisk> copies =
+                FOUNDERS.stream().map(node -> cluster.disk(node).backUp()).toList();
+        replaceKey(cluster, FOUNDERS, NEW);
+        FOUNDERS.forEach(cluster::stop);
+        FOUNDERS.forEach(node -> cluster.disk(node).restore(copies.get(node)));
+        FOUNDERS.forEach(node -> cluster.start(node, OLD));
+
+        List<Integer> statuses = cluster.watch(15, FOUNDERS, OLD).get(OLD);
+
+        KnownFailure.of(() -> assertThat(statuses).doesNotContain(200));
+    }
+
+    @Test
+    @ExpectedToFail(value = "It can't hear of the change", withExceptions = KnownFailure.class)
+    void aNodeThatIsCutOffRefusesAKeyThatIsReplacedMeanwhile() {
+        KeyedCluster cluster = new KeyedCluster(3);
+        for (int other : List.of(0, 1)) {
+            cluster.network().cut(2, other);
+            cluster.network().cut(other, 2);
+        }
+        cluster.run(5);
+        cluster.setKeys(0, NEW);
+        cluster.run(60);
+        assertOnlyKey(cluster, List.of(0, 1), NEW, OLD);
+
+        List<Integer> statuses = cluster.statuses(List.of(2), OLD);
+
+        KnownFailure.of(() -> assertThat(statuses).doesNotContain(200));
     }
 
     @Test
