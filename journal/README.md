@@ -37,6 +37,7 @@ Each bug that was fixed has its story in [bugs](bugs/).
 - [A refund after a freeze](refund-after-a-freeze.md)
 - [Checking an adapter from outside](check-provider.md)
 - [Settling orders under overload](overload.md)
+- [Refusing orders under overload](refusing-under-overload.md)
 - [One measure of a node's load](load-monitor.md)
 - [Work leaves a sick or hot node](leaving-a-sick-node.md)
 - [Groups must not pile up on one node](piled-groups.md)

@@ -61,7 +61,7 @@ So the build fails if the test passes, or fails in another way. Whoever fixes a 
 | K34, in part: [an action without a key gets 503 in a split](bugs/bug-refusals-fail-other-keys.md) | `LateRequestTest.noReplayWithoutAKeyFailsInASplit` |
 | The price of K16: [a lost refund waits for an operator](bugs/bug-late-refund-is-paid-twice.md) | `StripeAdapterTest.aRefundIsPaidOnceIfStripeExecutesItsFirstRequestADayLate` |
 | K91, in part: [calls of unknown outcome](bugs/refused-refund-is-never-parked.md#what-that-fix-left) | `UnclosedKeyTest.aCaptureOfUnknownOutcomeCanBeDismissed`, `aLostOrderIsShownThoughItsBookingHasNoOutcome` |
-| K35: a collapse behind nginx | None. It needs a real nginx at 3,000 orders a second |
+| K35, in part: [undecided orders behind nginx](bugs/bug-collapse-behind-nginx.md) | None. It needs a real nginx at 3,000 orders a second |
 | K36: a flood of handshakes | `HandshakesTest.aFloodDoesNotShutOutACallerAtTheSameAddress` |
 | K37: a restart beside a dead peer | `LostDiskTest.aRestartOnASoundDiskWhileAPeerIsDownStopsNothing`, `ThirdMemberTest.theOtherTwoCanCrashInTurn` |
 | K39: bad orders with nothing in common | `GateLimitsTest.hangingOrdersWithNothingInCommonLeaveConnectionsForTheOthers` |
@@ -78,7 +78,8 @@ So the build fails if the test passes, or fails in another way. Whoever fixes a 
 
 | Bug | Its test, or why it has none |
 |---|---|
-| K48 to K50: faults at peak load | None, since simulated nodes never run short of CPU. `bench/fleet`, `bench/sick-node` and `bench/stress` show them |
+| K49, K50: [overloaded or cold nodes decide nothing](refusing-under-overload.md) | `CrowdTest.aCrowdThatAllComesBackGetsDecisions`. How long that lasts has none, since simulated nodes never run short of CPU |
+| K48, in part: [a slow drain](bugs/bug-drain-crowds-out-new-orders.md) | None. A test of it would be timed |
 | K52: a slow link | None. It was seen only on real processes, where a test of it would be timed |
 | K53, in part: [a hold stands behind a hung booking](bugs/bug-hold-stands-behind-a-hung-call.md) | `CostOfAnOutageTest.aCancelledOrdersHoldIsVoidedWhileItsBookingHangs` |
 | K54: a cut-off broker, and a late `stuck` | None. One needs a real Kafka producer's time-outs, and the other 100,000 orders |

@@ -7,8 +7,12 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import larkspur.load.v1.Exchange;
+import larkspur.testkit.KnownFailure;
+import larkspur.verify.evidence.Outcome;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The small form of the scenario {@code mixed} in bench/stress, where floods and a crowd leave the nodes short of CPU. */
 class CrowdTest {
@@ -21,30 +25,57 @@ class CrowdTest {
 
     @Test
     void aBystanderGetsADecisionWithinTheJavaClientsTries() {
-        world.simulation.runFor(Duration.ofSeconds(5));
-        // With a healthy peer, the shard would simply move there.
-        world.plan.founders().forEach(node -> world.fleet.setOverloaded(node, true));
-        crowdFor(4);
-        Map<String, Exchange.Builder> waiting = new TreeMap<>();
-        for (int bystander = 0; bystander < 10; bystander++) {
-            waiting.computeIfAbsent(customers.next(), world.shoppers::newOrder);
-        }
+        overload();
+        Map<String, Exchange.Builder> waiting = newOrders(10);
 
         for (int round = 0; round < TRIES; round++) {
-            for (Exchange.Builder order : List.copyOf(waiting.values())) {
-                world.clients.shop(order, answer -> {
-                    if (answer.getHttpStatus() == 202) {
-                        waiting.remove(answer.getCustomer());
-                    }
-                });
-            }
-            crowdFor(2);
+            send(waiting, answer -> answer.getHttpStatus() == 202);
             if (round == 0) {
                 assertThat(waiting).as("those turned away as newcomers").hasSizeGreaterThan(8);
             }
         }
 
         assertThat(waiting).isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(value = "An overloaded node turns orders away unread", withExceptions = KnownFailure.class)
+    void aCrowdThatAllComesBackGetsDecisions() {
+        overload();
+        Map<String, Exchange.Builder> waiting = newOrders(200);
+
+        for (int round = 0; round < TRIES; round++) {
+            send(waiting, answer -> Outcome.of(answer) != Outcome.UNKNOWN);
+        }
+
+        assertThat(waiting).hasSizeLessThan(200);
+        KnownFailure.of(() -> assertThat(waiting.keySet()).isEmpty());
+    }
+
+    private void overload() {
+        world.simulation.runFor(Duration.ofSeconds(5));
+        // With a healthy peer, the shard would simply move there.
+        world.plan.founders().forEach(node -> world.fleet.setOverloaded(node, true));
+        crowdFor(4);
+    }
+
+    private Map<String, Exchange.Builder> newOrders(int count) {
+        Map<String, Exchange.Builder> byCustomer = new TreeMap<>();
+        for (int shopper = 0; shopper < count; shopper++) {
+            byCustomer.computeIfAbsent(customers.next(), world.shoppers::newOrder);
+        }
+        return byCustomer;
+    }
+
+    private void send(Map<String, Exchange.Builder> waiting, Predicate<Exchange> endsTheWait) {
+        for (Exchange.Builder order : List.copyOf(waiting.values())) {
+            world.clients.shop(order, answer -> {
+                if (endsTheWait.test(answer)) {
+                    waiting.remove(answer.getCustomer());
+                }
+            });
+        }
+        crowdFor(2);
     }
 
     private void crowdFor(int seconds) {

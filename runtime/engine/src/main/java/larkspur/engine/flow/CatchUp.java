@@ -43,6 +43,8 @@ public final class CatchUp {
 
     /** For all of a node's stores. Reads alone can keep a loop late, and those who wait for a backlog read most. */
     private static final double LEAST_PER_SECOND = 1000;
+    /** That rate is a third of all that a small machine can do. So a full node gives new orders all but this part of it. */
+    private static final double KEPT_BESIDE_A_SALE = 0.1;
 
     private static final double MOST_EXTRA_PER_SECOND = 50_000;
 
@@ -146,7 +148,8 @@ public final class CatchUp {
                 joinsPerSecond * (afterOutage && holdsBack ? GROWING : SHRINKING));
         extraPerSecond = Math.max(least, Math.min(extraPerSecond, MOST_EXTRA_PER_SECOND));
         double unbraked = Math.clamp((headroom - FULL_BRAKE) / (NO_BRAKE - FULL_BRAKE), 0, 1);
-        double alwaysPerSecond = Math.min(extraPerSecond, Math.max(0, least));
+        double keptPerSecond = afterOutage ? Math.max(least - overtakesPerSecond, least * KEPT_BESIDE_A_SALE) : least;
+        double alwaysPerSecond = Math.min(extraPerSecond, Math.max(0, keptPerSecond));
         credit = Math.min(
                 mostCredit, credit + (alwaysPerSecond + unbraked * (extraPerSecond - alwaysPerSecond)) * seconds);
     }

@@ -41,6 +41,15 @@ class CatchUpTest {
     }
 
     @Test
+    void aBacklogDoesNotOverloadASmallNodeThatCanJustCarryItsSale() {
+        Node node = new Node(2000, 2400);
+        node.overtaking = true;
+
+        assertThat(node.run(60)).as("old calls a second").isBetween(100.0, 400.0);
+        assertThat(node.busyShare).isLessThan(0.95);
+    }
+
+    @Test
     void longCollectionsHoldABacklogToThePaceThatIsEnough() {
         Node node = new Node(2000, 20_000);
         node.overtaking = true;
