@@ -531,3 +531,7 @@ Nobody else has read these changes to a model tester's scripts.
 |---|---|
 | `shop_places_a_refused_order.mjs` also takes "can't tell yet" for an answer. It still fails if "not placed" is followed by an order | The page now gives that answer |
 | `replay_takes_a_leftover_card.py` unsets the variable if the command asks for that. It still checks which card was charged | The command now refuses to guess |
+## A last try after `overloaded`
+
+`OrderClientTest.anOverloadedLeaderGetsTheTimeThatItAsksForAndNoDetour` expected two tries, and now expects a third, which alone has `Last-Try`. That one [does not wait for `Retry-After`](refusing-under-overload.md).
+`CrowdTest`'s first test shares its steps with a new one, and keeps its assertions. Nobody else has read these changes.

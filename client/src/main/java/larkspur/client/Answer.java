@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 final class Answer implements Consumer<Try> {
     private final CompletableFuture<Try> last = new CompletableFuture<>();
     volatile boolean earlierTryInDoubt;
+    volatile boolean earlierTryMayArrive;
 
     @Override
     public void accept(Try ended) {
@@ -21,6 +22,9 @@ final class Answer implements Consumer<Try> {
             last.complete(ended);
         } else if (!(ended.result() instanceof HttpClient.NotSent)) {
             earlierTryInDoubt = true;
+            if (ended.problem() == null || !ended.problem().overloaded()) {
+                earlierTryMayArrive = true;
+            }
         }
     }
 

@@ -33,13 +33,12 @@ final class Shards {
         return cluster.shards();
     }
 
-    Optional<Duration> overloadedFor(Call order) {
+    Optional<Duration> overloadedFor(Call order, boolean lastTry) {
         Optional<Duration> spell = cluster.overloadedFor();
-        return spell.isEmpty()
-                        || cluster.makesRoomFor(
-                                Objects.hash(order.customer(), order.headers().get("idempotency-key")))
-                ? Optional.empty()
-                : spell;
+        return spell.filter(_ -> lastTry
+                ? !cluster.mayDecide()
+                : !cluster.makesRoomFor(
+                        Objects.hash(order.customer(), order.headers().get("idempotency-key"))));
     }
 
     int of(String customer) {

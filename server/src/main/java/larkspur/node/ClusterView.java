@@ -75,6 +75,11 @@ record ClusterView(
     }
 
     @Override
+    public boolean mayDecide() {
+        return intake.mayDecide();
+    }
+
+    @Override
     public Optional<Duration> overloadedFor() {
         return intake.overloadedFor();
     }

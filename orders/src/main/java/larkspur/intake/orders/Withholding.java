@@ -59,7 +59,7 @@ public final class Withholding {
         boolean foundNowhere = search.hasStamp()
                 && reply.getOrders().getOrdersCount() == 0
                 && reply.getSearchedTo().equals(OrderKeys.startOf(search.getEndBucket()));
-        return findsNothing(reply) || search.hasSpan() || foundNowhere
+        return findsNothing(reply) || reply.getRefusal() == Refusal.TOO_BUSY || search.hasSpan() || foundNowhere
                 ? Optional.of(Storefront.refuse(Refusal.NOT_RECONCILED).build())
                 : Optional.empty();
     }

@@ -19,7 +19,8 @@ public enum Outcome {
         }
         if (status == 503
                 && (placing.getProblem().equals("backlog_full")
-                        || placing.getProblem().equals("storage_full"))) {
+                        || placing.getProblem().equals("storage_full")
+                        || placing.getProblem().equals("too_busy"))) {
             return REFUSED;
         }
         return status / 100 == 4 ? INVALID : UNKNOWN;
