@@ -60,3 +60,8 @@ The scenarios ran one at a time on three cores, partly beside builds. `backup` b
 | P7 and P18, for seven orders | The checker. Each was sold out just as all nodes died, so its 202 was lost and its only call was a stock check, which names no card. It is now traced by its customer, total and goods |
 | D5 | The checker. A note took 2.3 s, and its answer left 10 ms before the 503 arrived. The note must now be unanswered when the request's 2 s end, and not when the client hears of that |
 | C1, and D10 at 2.05 s | Tests ran on the same cores, and the client was 1.1 s late, so its times can't be trusted |
+
+`holds`, `feed`, `restore`, `archive`, `rollback` and `outage` held. Two failures at 5fc18540 are not settled, and need a run on idle cores.
+
+- `resharding` broke D13 with a p99 of 0.57 s. Each splitting shard kept its orders for up to 0.8 s, with Kafka on the same three cores.
+- `crashes` broke D8, with leaders spread 10, 5 and 10. Forty seconds after its rows were damaged, a node was still taking its shards back, and paused for 10 s between two of them. The cause of that pause is not known.
