@@ -256,6 +256,38 @@ class ClientKeysTest {
     }
 
     @Test
+    void anOrderFromAFastClockIsArchivedAtItsTrueAge() {
+        long yearMillis = Duration.ofDays(365).toMillis();
+        passMillis(1000);
+        bench.wallMillis += yearMillis;
+        Order order = finish("key");
+        bench.wallMillis -= yearMillis;
+        ArchiveRequest.Builder gather = ArchiveRequest.newBuilder()
+                .setGather(Gather.newBuilder().setFrom(keyOf(order)).setAgeMillis(10_000));
+
+        passMillis(9_000);
+        assertThat(archiveRequest(gather).getGathered().getCopiesList()).isEmpty();
+        passMillis(1_000);
+        assertThat(archiveRequest(gather).getGathered().getCopiesList()).hasSize(1);
+    }
+
+    @Test
+    void aKeyThatTheSameFastClockDatedLastsUntilItLooksOld() {
+        long aheadMillis = Duration.ofDays(10).toMillis();
+        passMillis(1000);
+        bench.wallMillis += aheadMillis;
+        String key = datedKey(bench.wallMillis, 1);
+        Order order = finish(key);
+        bench.wallMillis -= aheadMillis;
+        archive(order);
+
+        passDays(9);
+        assertLeadsToArchive(key, order);
+        passDays(5);
+        assertThat(bench.place("ada", key, "tok").getRefusal()).isEqualTo(Refusal.KEY_EXPIRED);
+    }
+
+    @Test
     void aClockThatWasOnceFarAheadRefusesNoNewDatedKey() {
         long yearMillis = Duration.ofDays(365).toMillis();
         bench.wallMillis += yearMillis;

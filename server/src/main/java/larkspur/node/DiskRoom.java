@@ -18,6 +18,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import larkspur.replication.Limits;
+import larkspur.storage.FreeSpace;
 
 /** How much room the data folder has left: on its disks, and under its stated limit if it has one. Any thread may ask. */
 final class DiskRoom {
@@ -148,7 +149,7 @@ final class DiskRoom {
         while (!place.exists() && place.getParentFile() != null) {
             place = place.getParentFile();
         }
-        return new Space(place.getTotalSpace(), place.getUsableSpace());
+        return new Space(place.getTotalSpace(), FreeSpace.usableBytes(place));
     }
 
     /** A snapshot's hard links count once, and files come and go meanwhile. */

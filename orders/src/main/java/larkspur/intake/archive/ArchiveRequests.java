@@ -97,7 +97,6 @@ public final class ArchiveRequests {
                 Bytes::compare);
         gathered.setNext(to.equals(end) ? ByteString.EMPTY : to);
 
-        long dueMillis = tx.wallMillis() - request.getAgeMillis();
         var work = new Object() {
             int rows;
             int bytes;
@@ -107,7 +106,7 @@ public final class ArchiveRequests {
                 gathered.setNext(key);
                 return false;
             }
-            if (mayLeave(tx, key, row, dueMillis)) {
+            if (StoredOrder.isAsOldAs(tx, new OrderRef(key), row, request.getAgeMillis()) && mayLeave(tx, key, row)) {
                 ByteString copy = row.toBuilder()
                         .setKeyDigest(ClientKeys.hintOf(row.getKeyDigest()))
                         .build()
@@ -122,8 +121,8 @@ public final class ArchiveRequests {
     }
 
     /** An order that recovery has yet to decide may lack changes, and only the nodes can withhold it. */
-    private static boolean mayLeave(Transaction tx, ByteString key, OrderRow row, long dueMillis) {
-        return StoredOrder.isDueForArchive(key, row, dueMillis) && !UndecidedOrders.has(tx, new OrderRef(key));
+    private static boolean mayLeave(Transaction tx, ByteString key, OrderRow row) {
+        return StoredOrder.isFinished(key, row) && !UndecidedOrders.has(tx, new OrderRef(key));
     }
 
     /** The only place where an order is deleted. One that has changed since it was copied stays, and hides its copy. */
@@ -132,14 +131,11 @@ public final class ArchiveRequests {
             OrderRow row = Tables.ORDERS.get(tx, copy.getKey());
             boolean inSlot = tx.getIfInSlot(StoredOrder.layout(), tx.subject(copy.getKey())) != null;
             // Neither a dead letter nor the wish for a refund or a shipment changes the version.
-            if (row != null
-                    && row.getVersion() == copy.getVersion()
-                    && mayLeave(tx, copy.getKey(), row, Long.MAX_VALUE)
-                    && !inSlot) {
+            if (row != null && row.getVersion() == copy.getVersion() && mayLeave(tx, copy.getKey(), row) && !inSlot) {
                 Tables.ORDERS.delete(tx, copy.getKey());
                 Provenance.noteReleased(tx, copy, shelved.getEdition());
                 ArchiveCatalog.noteStampLead(tx, row.getStampAheadMillis());
-                ClientKeys.retire(tx, new OrderRef(copy.getKey()), row.getKeyDigest(), shelved.getUsualAgeMillis());
+                ClientKeys.retire(tx, new OrderRef(copy.getKey()), row, shelved.getUsualAgeMillis());
             }
         }
     }

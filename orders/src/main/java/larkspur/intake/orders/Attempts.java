@@ -1,5 +1,7 @@
 package larkspur.intake.orders;
 
+import static larkspur.intake.orders.OutageReading.changesOf;
+
 import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.OptionalLong;
@@ -30,13 +32,30 @@ final class Attempts {
     /** A step that has calls to try again tells of its clock every second. One that is quiet for this long is making no attempts. */
     private static final long QUIET_MILLIS = 2500;
 
+    /** A change of the clock takes the place of the version that a delayed order gains when it blames a provider again, and must pass it. */
+    private static final int STALL_CHANGE = 2;
+
     private Attempts() {}
 
     static void tick(Transaction tx, OutageTicked tick) {
         OutageClock now = tick.clock();
         OutageClock known = clock(tx, tick.step());
         if (now.getChanges() >= known.getChanges() && now.getDownMillis() >= known.getDownMillis()) {
-            clockOf(tick.step()).set(tx, heard(tx, now, known));
+            boolean stalled = known.getStalled() && (!now.getDown() || tx.isStalled());
+            OutageClock.Builder next = heard(tx, now, known).toBuilder()
+                    .setStalled(stalled)
+                    .setStallChanges(known.getStallChanges() + (stalled == known.getStalled() ? 0 : STALL_CHANGE));
+            clockOf(tick.step()).set(tx, next.build());
+        }
+    }
+
+    /** Has all orders that wait in this one's step read as delayed, by one small write. They blame a provider again once it fails again. */
+    static void noteStall(Transaction tx, OrderState order) {
+        OutageClock clock = clock(tx, countedStep(order));
+        if (!clock.getStalled() || !isBehind(tx, order)) {
+            OutageClock.Builder next =
+                    clock.toBuilder().setStalled(true).setStallChanges(clock.getStallChanges() + STALL_CHANGE);
+            clockOf(countedStep(order)).set(tx, next.build());
         }
     }
 
@@ -85,19 +104,24 @@ final class Attempts {
         Backoff backoff = Backoff.of(key);
         long failing = failingMillis(order, clock);
         long rounds = (long) backoff.attemptAt(failing) - backoff.attemptAt(order.retries.failingMillis());
-        order.version += rounds + clock.getChanges() - order.outage.changes();
+        order.version += rounds + changesOf(clock) - order.outage.changes();
         // An order that has found its step quiet blames no provider until the clock runs again.
-        boolean blameless = order.reason == Reason.DELAYED && clock.getChanges() == order.outage.changes();
+        boolean blameless = order.reason == Reason.DELAYED && changesOf(clock) == order.outage.changes();
         if (!blameless || clock.getDownMillis() != order.outage.downMillis()) {
             order.version += blameless ? 1 : 0;
             order.reason = clock.getElsewhere()
                     ? Steps.unavailableElsewhere(countedStep(order))
                     : Steps.unavailable(countedStep(order));
         }
+        if (clock.getStalled()) {
+            order.reason = Reason.DELAYED;
+        }
         long due = Math.min(backoff.nextAttemptAt(failing), mostFailingMillis(order, clock));
         long next = clock.getOrigin() + due - failingMillisAt(0, order, clock);
-        boolean ahead =
-                clock.getDown() && due > order.retries.failingMillis() && next > order.countedAt - TICK_SLACK_MILLIS;
+        boolean ahead = clock.getDown()
+                && !clock.getStalled()
+                && due > order.retries.failingMillis()
+                && next > order.countedAt - TICK_SLACK_MILLIS;
         order.retries = order.retries.counted(failing, ahead ? next : 0);
         countNow(tx, order, clock);
     }
@@ -192,11 +216,11 @@ final class Attempts {
     static void awaitChange(Transaction tx, ByteString key, OrderState order) {
         if (order.isMoving()) {
             OutageClock clock = clock(tx, countedStep(order));
-            long changes = clock.getChanges();
+            long changes = changesOf(clock);
             long failing = failingMillis(order, clock);
             long nextRound = clock.getDownMillis() + Backoff.of(key).nextAttemptAt(failing) - failing;
             clockOf(countedStep(order))
-                    .awaitChange(tx, next -> next.getChanges() != changes || next.getDownMillis() >= nextRound);
+                    .awaitChange(tx, next -> changesOf(next) != changes || next.getDownMillis() >= nextRound);
         }
     }
 
@@ -247,7 +271,7 @@ final class Attempts {
             return false;
         }
         OutageClock clock = clock(tx, countedStep(order));
-        return clock.getDown() || clock.getChanges() != order.outage.changes();
+        return clock.getDown() || changesOf(clock) != order.outage.changes();
     }
 
     private static OutageClock clock(Transaction tx, Step step) {

@@ -12,6 +12,7 @@ import java.util.OptionalLong;
 import larkspur.events.OrderRef;
 import larkspur.intake.tables.Tables;
 import larkspur.intake.v1.KeyRow;
+import larkspur.intake.v1.OrderRow;
 import larkspur.intake.v1.PlaceOrder;
 import larkspur.spi.Subject;
 import larkspur.spi.Transaction;
@@ -60,6 +61,14 @@ public final class ClientKeys {
     static OptionalLong holderOf(Transaction tx, OrderRef order, ByteString digest) {
         KeyRow row = find(tx, nameOf(order.key(), digest));
         return row == null ? OptionalLong.empty() : OptionalLong.of(row.getStamp());
+    }
+
+    /** How long ago the order was accepted at the least, by the store's elapsed time. Nothing if it no longer has its key. */
+    static OptionalLong ageMillis(Transaction tx, OrderRef order, ByteString digest) {
+        KeyRow row = Tables.CLIENT_KEYS.get(tx, nameOf(order.key(), digest));
+        return row == null || row.getStamp() != order.stamp() || row.getAcceptedElapsedMillis() == 0
+                ? OptionalLong.empty()
+                : OptionalLong.of(tx.elapsedMillis() - row.getAcceptedElapsedMillis());
     }
 
     /** Gives a key back to the order that a restore had lost, whichever order has it now. */
@@ -126,12 +135,17 @@ public final class ClientKeys {
      * Files the key of an order that is leaving the nodes. Its window starts once the order is of the usual age, so that neither a
      * filling disk nor a clock that is ahead shortens it. The key may belong to a newer order by now, if this one came back late.
      */
-    public static void retire(Transaction tx, OrderRef order, ByteString digest, long usualAgeMillis) {
-        ByteString name = nameOf(order.key(), digest);
+    public static void retire(Transaction tx, OrderRef order, OrderRow stored, long usualAgeMillis) {
+        ByteString name = nameOf(order.key(), stored.getKeyDigest());
         KeyRow row = Tables.CLIENT_KEYS.get(tx, name);
         if (row != null && row.getStamp() == order.stamp()) {
             Tables.CLIENT_KEYS.delete(tx, name);
             long accepted = row.getAcceptedElapsedMillis() == 0 ? tx.elapsedMillis() : row.getAcceptedElapsedMillis();
+            long aheadMillis = StoredOrder.acceptedAt(order, stored.getStampAheadMillis()) - tx.wallMillis();
+            if (aheadMillis > 0) {
+                // The same fast clock may have dated the key, which must look old by the time that it is dropped.
+                accepted = Math.max(accepted, tx.elapsedMillis()) + aheadMillis;
+            }
             KeyEpochs.add(
                     tx,
                     name,

@@ -7,9 +7,12 @@ record OutageReading(long downMillis, long unnoticedMillis, long changes) {
     static final OutageReading NONE = new OutageReading(0, 0, 0);
 
     static OutageReading of(OutageClock clock) {
-        boolean neverRan = clock.getChanges() == 0 && clock.getDownMillis() == 0 && clock.getUnnoticedMillis() == 0;
-        return neverRan
-                ? NONE
-                : new OutageReading(clock.getDownMillis(), clock.getUnnoticedMillis(), clock.getChanges());
+        boolean neverRan = changesOf(clock) == 0 && clock.getDownMillis() == 0 && clock.getUnnoticedMillis() == 0;
+        return neverRan ? NONE : new OutageReading(clock.getDownMillis(), clock.getUnnoticedMillis(), changesOf(clock));
+    }
+
+    /** Those of the step, and intake's own. */
+    static long changesOf(OutageClock clock) {
+        return clock.getChanges() + clock.getStallChanges();
     }
 }

@@ -5,6 +5,7 @@ import java.util.stream.LongStream;
 import larkspur.events.Holds;
 import larkspur.events.v1.Reason;
 import larkspur.intake.v1.Hold;
+import larkspur.platform.Releases;
 import larkspur.spi.Transaction;
 
 /**
@@ -46,23 +47,44 @@ final class Overdue {
         if (heard && state.hasHoldThatMayLapse() && Holds.hasExpired(state.holdExpiresAt, order.providerMillis())) {
             order.change(next -> next.hold = Hold.UNKNOWN);
         }
-        if (Attempts.millisUntilSilentRound(tx, order.subject().key(), order.state())
-                        .orElse(1)
-                <= 0) {
+        if (state.isMoving() && tx.isStalled() && tx.clusterVersion() >= Releases.VERSION_5) {
+            // There is no room to write each waiting order again.
+            if (hasSilentRound(order) || hasPassedNextAttempt(order) || isUnexplained(order, state)) {
+                Attempts.noteStall(tx, order.state());
+            }
+            return;
+        }
+        if (hasSilentRound(order)) {
             order.change(next -> Attempts.countSilentRounds(tx, next));
         }
-        if (Attempts.hasPassedNextAttempt(tx, order.subject().key(), order.state())) {
+        if (hasPassedNextAttempt(order)) {
             order.change(next -> next.retries = next.retries.withoutNextAttempt());
         }
-        // After the clock has been set back, the wait is of unknown length.
-        boolean unexplained = state.isMoving()
-                && Math.abs(tx.wallMillis() - state.countedAt) >= LONGEST_SILENCE_MILLIS
-                && reasonOf(order) == Reason.NO_REASON;
-        if (unexplained
-                || (Attempts.quietMillis(tx, order.state()) >= LONGEST_SILENCE_MILLIS
-                        && reasonOf(order) != Reason.DELAYED)) {
+        if (isUnexplained(order, state)) {
             order.change(next -> next.reason = Reason.DELAYED);
         }
+    }
+
+    private static boolean hasSilentRound(StoredOrder order) {
+        return Attempts.millisUntilSilentRound(order.tx(), order.subject().key(), order.state())
+                        .orElse(1)
+                <= 0;
+    }
+
+    private static boolean hasPassedNextAttempt(StoredOrder order) {
+        return Attempts.hasPassedNextAttempt(order.tx(), order.subject().key(), order.state());
+    }
+
+    /** @param found the state as this read found it */
+    private static boolean isUnexplained(StoredOrder order, OrderState found) {
+        Transaction tx = order.tx();
+        // After the clock has been set back, the wait is of unknown length.
+        boolean silent = found.isMoving()
+                && Math.abs(tx.wallMillis() - found.countedAt) >= LONGEST_SILENCE_MILLIS
+                && reasonOf(order) == Reason.NO_REASON;
+        return silent
+                || (Attempts.quietMillis(tx, order.state()) >= LONGEST_SILENCE_MILLIS
+                        && reasonOf(order) != Reason.DELAYED);
     }
 
     private static Reason reasonOf(StoredOrder order) {

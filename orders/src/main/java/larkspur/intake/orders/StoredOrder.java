@@ -357,10 +357,17 @@ public final class StoredOrder {
         return view.build();
     }
 
-    /** Whether the row shows a finished order that was accepted no later than {@code dueMillis}. */
-    public static boolean isDueForArchive(ByteString key, OrderRow row, long dueMillis) {
-        return OrderLayout.stateIn(row, new Subject(key)).isFinished()
-                && acceptedAt(new OrderRef(key), row.getStampAheadMillis()) <= dueMillis;
+    public static boolean isFinished(ByteString key, OrderRow row) {
+        return OrderLayout.stateIn(row, new Subject(key)).isFinished();
+    }
+
+    /** If its time of acceptance has yet to come, one of the two clocks was wrong, and the store's elapsed time decides. */
+    public static boolean isAsOldAs(Transaction tx, OrderRef ref, OrderRow row, long ageMillis) {
+        long byTheClock = tx.wallMillis() - acceptedAt(ref, row.getStampAheadMillis());
+        return (byTheClock < 0
+                        ? ClientKeys.ageMillis(tx, ref, row.getKeyDigest()).orElse(byTheClock)
+                        : byTheClock)
+                >= ageMillis;
     }
 
     static long acceptedAt(OrderRef ref, long stampAheadMillis) {

@@ -58,6 +58,11 @@ public interface Transaction extends Rows {
      */
     int clusterVersion();
 
+    /** Whether the disks have no room just now for writes that can wait. A read that changes a subject then gets no answer. */
+    default boolean isStalled() {
+        return false;
+    }
+
     /** The subject's parked events, oldest first. */
     List<Envelope> parked(ByteString subject);
 

@@ -117,14 +117,14 @@ public final class FileDisk implements Disk, AutoCloseable {
     @Override
     public long spareBytes(String folder) {
         java.io.File place = root.resolve(folder).toFile();
-        long usableBytes = place.getUsableSpace();
+        long usableBytes = FreeSpace.usableBytes(place);
         if (usableBytes >= PARTS_OF_A_SMALL_DISK * LAST_RESORT_BYTES) {
             // The loop asks at each pulse, and so much room shows that the folder exists and that its disk is not
             // small.
             return usableBytes - LAST_RESORT_BYTES;
         }
         java.io.File disk = place.exists() ? place : root.toFile();
-        return disk.getUsableSpace() - lastResortBytes(disk);
+        return FreeSpace.usableBytes(disk) - lastResortBytes(disk);
     }
 
     private static long lastResortBytes(java.io.File place) {
@@ -198,7 +198,7 @@ public final class FileDisk implements Disk, AutoCloseable {
     }
 
     private static boolean isFull(java.io.File folder) {
-        return folder.getUsableSpace() < lastResortBytes(folder) / 2;
+        return FreeSpace.usableBytes(folder) < lastResortBytes(folder) / 2;
     }
 
     private final class OpenFile implements File {

@@ -317,6 +317,54 @@ class FullDiskTest {
         });
     }
 
+    /** With 40 orders the gate has found the provider down, and with one it has not. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 40})
+    void withNoRoomAtAllAWaitingOrderIsReadAsDelayed(int orders) {
+        Shop.run(plan(NODES.size(), Duration.ofMinutes(15)), realEngine, shop -> {
+            shop.fail("refuse authorize");
+            SeenOrder order = shop.place(orders).getFirst().getOrders(0);
+            shop.idle(10);
+            for (int look = 0; look < 3; look++) {
+                keepFull(shop, 20);
+                assertThat(shop.readOnce(order).getOrdersList())
+                        .extracting(SeenOrder::getReason)
+                        .containsExactly("delayed");
+            }
+
+            NODES.forEach(node -> disk(shop, node).setCapacity(Long.MAX_VALUE));
+            shop.idle(60);
+            assertThat(shop.read(order).getReason()).isEqualTo("payment_unavailable");
+            shop.heal();
+        });
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "The end of its hold must be written before it is shown",
+            withExceptions = KnownFailure.class)
+    void withNoRoomAtAllAnOrderIsReadThoughItsHoldHasExpired() {
+        int status = Shop.outcome(plan(NODES.size(), Duration.ofMinutes(15)), realEngine, shop -> {
+            shop.world.providers.put(Provider.PAYMENT, "settings", "{'hold_lifetime_s':60}");
+            SeenOrder order = shop.placeHeldUpBy("refuse reserve");
+            keepFull(shop, 70);
+            int answer = shop.readOnce(order).getHttpStatus();
+            NODES.forEach(node -> disk(shop, node).setCapacity(Long.MAX_VALUE));
+            shop.heal();
+            return answer;
+        });
+
+        KnownFailure.of(() -> assertThat(status).isEqualTo(200));
+    }
+
+    /** As another program does, which also takes the room that the log gives up. */
+    private static void keepFull(Shop shop, int seconds) {
+        for (int second = 0; second < seconds; second++) {
+            NODES.forEach(node -> leaveFree(shop, node, MIB / 4));
+            shop.idle(1);
+        }
+    }
+
     @Test
     void aJoinerTakesNoStoreThatWouldLeaveItShort() {
         joinOnASmallDisk(shop -> disk(shop, JOINER).spareBytes("stores"));

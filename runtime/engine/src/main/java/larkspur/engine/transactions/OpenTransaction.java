@@ -100,11 +100,16 @@ public final class OpenTransaction implements Transaction {
 
     /** Drops the transaction if it would write a subject again while the disks have no room for that. Returns whether it did. */
     public boolean dropIfStalled() {
-        boolean stalled = states != null && store.backpressure().isStalled();
+        boolean stalled = states != null && isStalled();
         if (stalled) {
             drop();
         }
         return stalled;
+    }
+
+    @Override
+    public boolean isStalled() {
+        return store.backpressure().isStalled();
     }
 
     void apply() {
