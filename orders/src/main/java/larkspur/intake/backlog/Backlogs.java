@@ -42,6 +42,7 @@ public final class Backlogs {
     /** Every commit of an order writes these, so it keeps only as many as a shard has replicas. */
     private static final int EARLIER_TAKERS = 3;
 
+    final OthersDebts othersDebts = new OthersDebts();
     private long clusterLimit;
 
     public Backlogs(long clusterLimit) {
@@ -52,10 +53,10 @@ public final class Backlogs {
         this.clusterLimit = clusterLimit;
     }
 
-    /** The room that it is about to hand back is not for new orders. */
+    /** The room that it is about to hand back, for itself or for another shard, is not for new orders. */
     public boolean isFull(Transaction tx) {
         long used = used(tx);
-        return used >= allowance(tx) && used >= stillKept(tx);
+        return (used >= allowance(tx) && used >= stillKept(tx)) || othersDebts.claimItsRoom(tx);
     }
 
     /**

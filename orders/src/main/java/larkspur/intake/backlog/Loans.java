@@ -75,6 +75,9 @@ public final class Loans {
                     tx, book.toBuilder().putLent(request.getBorrower(), total).build());
             Backlogs.changeAllowance(tx, -more);
         }
+        if (request.getOwed() > Math.max(0, more)) {
+            backlogs.othersDebts.noteUnpaid(tx, request.getBorrower());
+        }
         return Loan.newBuilder().setLender(tx.shard()).setTotal(total).build();
     }
 

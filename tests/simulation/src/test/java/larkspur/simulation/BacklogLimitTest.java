@@ -255,13 +255,10 @@ class BacklogLimitTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "A shard within its share fills its room before another asks for it",
-            withExceptions = KnownFailure.class)
     void noOrderIsAcceptedWhileAnUnevenBacklogDrainsTowardsALowerLimit() {
         long accepted = acceptedAfterLowering(0.6, true) + acceptedAfterLowering(1, true);
 
-        KnownFailure.of(() -> assertThat(accepted).isZero());
+        assertThat(accepted).isZero();
     }
 
     private static long acceptedAfterLowering(double busiestShare, boolean draining) {

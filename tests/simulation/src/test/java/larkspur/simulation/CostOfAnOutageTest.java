@@ -202,7 +202,6 @@ class CostOfAnOutageTest {
 
     /** The bound is the one that {@link RestartInOutageTest} sets for authorizations. */
     @Test
-    @ExpectedToFail(value = "No shard records an outage of captures", withExceptions = KnownFailure.class)
     void aNewLeaderDoesNotSendItsCapturesAtAProviderThatIsDown() {
         Plan plan = Shop.small(BUDGET, Duration.ofSeconds(1), 5 * Shop.ORDERS_A_SECOND + 1);
         long calls = Shop.outcome(plan, Plant.NONE, shop -> {
@@ -219,7 +218,7 @@ class CostOfAnOutageTest {
             return after - before;
         });
 
-        KnownFailure.of(() -> assertThat(calls).isLessThan(150));
+        assertThat(calls).isLessThan(150);
     }
 
     private static String holdOfAnOrderCancelledInDoubt(String fault) {

@@ -8,6 +8,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicReference;
@@ -207,13 +208,10 @@ class FullDiskTest {
 
     /** The orders that have reached the warehouse when it returns are the bad ones. */
     @Test
-    @ExpectedToFail(
-            value = "Without a health check, no order goes ahead until one is stuck",
-            withExceptions = KnownFailure.class)
     void badOrdersThatTakeAllTheRoomHoldUpNoOtherWithoutAHealthCheck() {
         healthChecks = false;
         long heldUp = soundOrdersHeldUpByBadOnesThatTakeAllTheRoom();
-        KnownFailure.of(() -> assertThat(heldUp).isZero());
+        assertThat(heldUp).isZero();
     }
 
     @Test
@@ -355,6 +353,25 @@ class FullDiskTest {
         });
 
         KnownFailure.of(() -> assertThat(status).isEqualTo(200));
+    }
+
+    @Test
+    @ExpectedToFail(value = "The directory has no leader that can save its map", withExceptions = KnownFailure.class)
+    void ordersAreArchivedAfterAllNodesRestartWithoutAFreeByte() {
+        long left = Shop.outcome(Shop.small(Duration.ofMinutes(15), Duration.ofSeconds(1), 4), Plant.NONE, shop -> {
+            ArchiveTest.archiveAfter(shop, Optional.of(Duration.ofSeconds(20)));
+            shop.place(3);
+            shop.awaitRest();
+            NODES.forEach(node -> leaveFree(shop, node, 0));
+            shop.world.fleet.restartAll();
+            shop.idle(60);
+            long onNodes = ArchiveTest.ordersOnNodes(shop);
+            NODES.forEach(node -> disk(shop, node).setCapacity(Long.MAX_VALUE));
+            ArchiveTest.awaitOrdersOnNodes(shop, 0);
+            return onNodes;
+        });
+
+        KnownFailure.of(() -> assertThat(left).isZero());
     }
 
     /** As another program does, which also takes the room that the log gives up. */

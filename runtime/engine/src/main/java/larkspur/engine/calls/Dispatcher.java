@@ -90,6 +90,9 @@ public final class Dispatcher {
 
     /** Has the calls that an earlier leader had in flight pass this node's gate, oldest first. */
     public void start() {
+        operations.stream()
+                .filter(lanes -> !lanes.forward && !lanes.isEmpty())
+                .forEach(lanes -> lanes.inherited.found());
         resume(store.slots().pinsOf(store.number()).stream()
                 .map(Task.class::cast)
                 .sorted(Comparator.comparingLong(task -> task.number))
@@ -396,13 +399,17 @@ public final class Dispatcher {
     private final class Starter implements WaitingCalls.Starter {
         @Override
         public Gate.@Nullable Permit tryAcquire(Lanes lanes, Task task) {
+            Lane lane = lanes.laneOf(task);
             if (!store.share().hasRoomForCall(lanes.forward)
+                    || !lanes.inherited.allowsCall(lane)
                     || (lanes.forward && !(outage.allowsCall() && laterSteps.admit(task, forwardBytesInFlight)))) {
                 return null;
             }
-            Gate.Permit permit = lanes.circuit.tryAcquire(lanes.laneOf(task), task.trouble.throttles(), task);
+            Gate.Permit permit = lanes.circuit.tryAcquire(lane, task.trouble.throttles(), task);
             if (permit != null && lanes.forward) {
                 outage.called();
+            } else if (permit != null) {
+                lanes.inherited.called(lane);
             }
             return permit;
         }

@@ -45,6 +45,11 @@ record FencedCircuit(Gate.Circuit gate, CallFences fences, Call.Operation operat
     }
 
     @Override
+    public boolean wasAnsweredWithin(Duration time) {
+        return gate.wasAnsweredWithin(time);
+    }
+
+    @Override
     public void hastenProbe() {
         gate.hastenProbe();
     }

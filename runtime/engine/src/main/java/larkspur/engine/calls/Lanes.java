@@ -15,6 +15,7 @@ final class Lanes {
 
     final Call.Operation operation;
     final FencedCircuit circuit;
+    final InheritedBacklog inherited;
 
     /** In order of priority. */
     final List<Pair> pairs;
@@ -29,6 +30,7 @@ final class Lanes {
     Lanes(ServiceStore store, ProviderBinding binding, CallFences fences, Call.Operation operation) {
         this.operation = operation;
         this.circuit = new FencedCircuit(binding.gate().circuit(operation.word()), fences, operation);
+        this.inherited = new InheritedBacklog(store, circuit);
         this.forward = operation.equals(binding.caller().forwardOperation());
         this.pairs = (forward
                         ? Stream.of(Lane.SECOND, Lane.RETRY, Lane.FIRST, Lane.REPLAY)

@@ -15,7 +15,7 @@ final class OutageTimer {
     private static final long REPEAT_MILLIS = 1000;
 
     /** Between calls in an inherited outage. The gate has then seen its run of failures within two seconds. */
-    private static final long INHERITED_GAP_MILLIS = 100;
+    static final long INHERITED_GAP_MILLIS = 100;
 
     private final ServiceStore store;
     private final ProviderBinding binding;

@@ -24,7 +24,9 @@ final class Scouting {
     private long unvouchedPauseMillis = FIRST_UNVOUCHED_PAUSE_MILLIS;
     private long checkAtMillis;
 
-    /** Since the disk became short. Parked calls keep their room, so the orders that follow them come as scouts. */
+    /** Since the disk became short. Calls that fail keep their room, so the orders that follow them come as scouts. */
+    private boolean hasFailed;
+
     private boolean hasParked;
 
     /** After the last call that failed, the provider said that the operation works. */
@@ -47,9 +49,10 @@ final class Scouting {
     }
 
     void arrived() {
-        if (hasParked) {
-            unvouchedPauseMillis *= store.elapsedMillis() >= unvouchedAtMillis && unvouchedAtMillis > 0 ? 2 : 1;
+        if (hasFailed) {
+            boolean afterAPause = store.elapsedMillis() >= unvouchedAtMillis && unvouchedAtMillis > 0;
             unvouchedAtMillis = store.elapsedMillis() + unvouchedPauseMillis;
+            unvouchedPauseMillis *= afterAPause ? 2 : 1;
         }
         if (extraWanted) {
             extraWanted = false;
@@ -61,6 +64,9 @@ final class Scouting {
 
     /** Checks the provider's health, since a call may fail for its own order's sake and say nothing about other orders. */
     void failed() {
+        if (store.isShortOfDisk() && !hasFailed) {
+            startPauses();
+        }
         if (store.isShortOfDisk() && store.elapsedMillis() >= checkAtMillis) {
             checkAtMillis = store.elapsedMillis() + CHECK_GAP_MILLIS;
             binding.provider().ping(binding.caller().forwardOperation(), up -> vouched = up);
@@ -68,8 +74,18 @@ final class Scouting {
     }
 
     void parked() {
-        hasParked |= store.isShortOfDisk();
+        if (store.isShortOfDisk() && !hasParked) {
+            // Until now its retries have probed the provider too.
+            hasParked = true;
+            startPauses();
+        }
         idleAtMillis = store.elapsedMillis() + PARKED_PAUSE_MILLIS;
+    }
+
+    private void startPauses() {
+        hasFailed = true;
+        unvouchedPauseMillis = FIRST_UNVOUCHED_PAUSE_MILLIS;
+        unvouchedAtMillis = store.elapsedMillis() + unvouchedPauseMillis;
     }
 
     /** A call has left the step, so another may take its place at once. */
@@ -79,10 +95,11 @@ final class Scouting {
         extraAtMillis = 0;
         if (!store.isShortOfDisk()) {
             vouched = false;
+            hasFailed = false;
             hasParked = false;
             extraPauseMillis = FIRST_EXTRA_PAUSE_MILLIS;
         }
-        unvouchedAtMillis = hasParked ? 0 : Long.MAX_VALUE;
+        unvouchedAtMillis = hasFailed ? 0 : Long.MAX_VALUE;
         unvouchedPauseMillis = FIRST_UNVOUCHED_PAUSE_MILLIS;
     }
 }

@@ -111,6 +111,7 @@ public final class AdaptiveGate implements Gate {
         private int failedInARow;
 
         private long lastFailedSentAt;
+        private long verdictAt = Long.MIN_VALUE;
         private long firstAttempts;
         private int scouts;
 
@@ -232,6 +233,11 @@ public final class AdaptiveGate implements Gate {
         }
 
         @Override
+        public boolean wasAnsweredWithin(Duration time) {
+            return verdictAt >= clock.getAsLong() - time.toNanos();
+        }
+
+        @Override
         public void hastenProbe() {
             prober.hasten();
         }
@@ -335,6 +341,7 @@ public final class AdaptiveGate implements Gate {
                 switch (result) {
                     case ANSWERED -> {
                         answeredAt = now;
+                        verdictAt = now;
                         pace.answered(now);
                         throttling.answered(throttles, sentAt, now);
                         failingKind.answered(traits, now);

@@ -107,6 +107,9 @@ public interface Gate {
         /** For how long first attempts have been held back for want of answers, or zero. After a few seconds it is down. */
         Duration heldFor();
 
+        /** Whether a call of this operation has had its verdict so lately. */
+        boolean wasAnsweredWithin(Duration time);
+
         /** Orders are about to be given up, so the operation is probed once a second although it would have to wait for its turn. */
         void hastenProbe();
 
