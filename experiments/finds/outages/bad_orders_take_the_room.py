@@ -10,7 +10,7 @@ def story(c):
     c.data = lambda n: c.dir + "/disk-%d/data" % n
     for n in range(3): small_disk(c.folder("disk-%d" % n), "400m")
     c.begin()
-    HEALTH
+    c.warehouse.rule = lambda operation, body: 404 if operation in ("reserve", "book") and not body else None
     c.faults("payment", {"fault": "refuse"})
     lines = lambda name: [{"sku": sku, "quantity": 1, "unit_price": 9} for sku in ["OWN-%s-" % name] + [secrets.token_hex(100) for _ in range(99)]]
     orders = parallel(lambda name: c.accepted(name, "k", lines=lines(name), payment_token="tok_" + name), ["c%d" % n for n in range(700)], 4)
@@ -19,7 +19,7 @@ def story(c):
     time.sleep(3)
     c.faults("payment")
     time.sleep(20)
-    held = lambda: {entry["order"] for entry in c.ledger() if entry.get("operation") == "authorize" and entry.get("executed")}
+    held = lambda: {entry["order"] for entry in c.ledger() if entry.get("operation") == "authorize" and entry.get("result")}
     bad = held()
     say(len(bad), "orders have reached the warehouse, and a new one gets", c.place("new", "k", 0, 0)[1].get("code"))
     c.faults("warehouse", *({"fault": "refuse", "match": "OWN-%s-" % order["customer"]} for order in orders if order["id"] in bad))
