@@ -72,3 +72,8 @@ Three nodes with 24 shards, and the simulators, on three shared cores:
 ## Two rollbacks that fences don't see
 
 Nodes that are resumed from snapshots of their memory, and an adapter that is restored with its fences, can each charge a card twice. [They have their own entry](unseen-rollbacks.md).
+
+## Why a capture waits for the warehouse (K44)
+
+We looked again at letting a capture go with payment's fence alone. `fence.pml` with `ONE_FENCE_FOR_CAPTURE` is that design, and within 28 steps it captures an order whose cancellation was answered.
+Only the warehouse may have heard of that cancellation, and without its answer the nodes can't tell a power cut from old folders. So the wait stays.

@@ -38,7 +38,7 @@ So the build fails if the test passes, or fails in another way. Whoever fixes a 
 | [Two histories' orders are listed by their clocks](what-no-provider-witnesses.md#what-is-left) | `UnwitnessedTest.ordersOfTwoHistoriesAreListedNewestFirstThoughAClockWasAhead` |
 | [A job counts too many letters after a split](bugs/late-job-counts-twice-after-a-split.md) | `OperatorActionsTest.aShardThatIsSplitBeforeItStartsAJobCountsNoLaterLetter` |
 | K22, in part: [lost replays and partitions in the feed](what-no-provider-witnesses.md#what-is-left) | `FeedPartitionsTest.alsoIfARestoreHasLostItAndTheTopicsGrowth`. K20's second test shows a lost replay |
-| [Orders get in while a backlog drains towards a lowered limit](bugs/bug-lowered-backlog-limit.md#still-open) | `BacklogLimitTest.noOrderIsAcceptedWhileAnUnevenBacklogDrainsTowardsALowerLimit` |
+| In part: [orders get in while a backlog drains towards a lowered limit](bugs/bug-lowered-backlog-limit.md#uneven-drains) | None. What is left was read in the code |
 | [A forgotten loan is used during a recovery](bugs/bug-restore-makes-backlog-allowance.md) | None. It was read in the code, and never seen |
 | [A letter that is filed while a command is on its way](bugs/bug-letter-id-acts-on-other-letters.md#what-is-left) | `ResolutionTest.aDismissalByIdTellsTheClusterWhichLetterItMeans` |
 | Founders whose options differ | None. No value is the right one, and `status` names the founders that differ |
@@ -65,10 +65,11 @@ So the build fails if the test passes, or fails in another way. Whoever fixes a 
 | K36: a flood of handshakes | `HandshakesTest.aFloodDoesNotShutOutACallerAtTheSameAddress` |
 | K37: a restart beside a dead peer | `LostDiskTest.aRestartOnASoundDiskWhileAPeerIsDownStopsNothing`, `ThirdMemberTest.theOtherTwoCanCrashInTurn` |
 | K39: bad orders with nothing in common | `GateLimitsTest.hangingOrdersWithNothingInCommonLeaveConnectionsForTheOthers` |
-| K40: bad orders on a full disk | `FullDiskTest.badOrdersThatTakeAllTheRoomHoldUpNoOtherWithoutAHealthCheck` |
+| [At the last reserve, an expired hold hides its order](bugs/bug-last-reserve-hides-waiting-orders.md#still-open) | `FullDiskTest.withNoRoomAtAllAnOrderIsReadThoughItsHoldHasExpired` |
+| [No archiving after a restart without a free byte](bugs/bug-no-start-on-a-full-disk.md#archiving-waits-for-that-leader) | `FullDiskTest.ordersAreArchivedAfterAllNodesRestartWithoutAFreeByte` |
 | K42, in part: [a drained founder on an empty disk](bugs/bug-drained-founder-on-an-empty-disk.md) | `IdentityTest.aDrainedFounderOnAnEmptyDiskLearnsItsClusterWhileNoOtherFounderRuns` |
 | K43, in part: [a burst leaves a joiner short of disk](bugs/bug-joiner-ends-just-short.md) | `FullDiskTest.aJoinerTakesNoRecentBurstThatLeavesItShort` |
-| K44: a power cut during an outage | `CostOfAnOutageTest.aCaptureGoesAheadAfterAPowerCutWhileTheWarehouseIsDown` |
+| K44: [a power cut during an outage](fences.md#why-a-capture-waits-for-the-warehouse-k44) | `CostOfAnOutageTest.aCaptureGoesAheadAfterAPowerCutWhileTheWarehouseIsDown` |
 | K46: [a dead shard keeps its loans](bugs/bug-borrowed-allowance-stays.md) | `BacklogLimitTest.aBorrowerThatGoesDownInTheOutageLeavesTheOtherShardsTheirShares` |
 | K89: a silent OAuth server, and dead brokers | None yet. It needs a real Kafka producer |
 | K110, in part: [a lost index from before cluster version 5](bugs/bug-archive-copy-serves-nothing.md) | None in the build, since it needs 0.4.0's processes. `version_4_never_checks_a_move.py` in [the finds](../experiments/finds/archive/REPORT.md) shows it |
@@ -83,6 +84,6 @@ So the build fails if the test passes, or fails in another way. Whoever fixes a 
 | K52: a slow link | None. It was seen only on real processes, where a test of it would be timed |
 | K53, in part: [a hold stands behind a hung booking](bugs/bug-hold-stands-behind-a-hung-call.md) | `CostOfAnOutageTest.aCancelledOrdersHoldIsVoidedWhileItsBookingHangs` |
 | K54: a cut-off broker, and a late `stuck` | None. One needs a real Kafka producer's time-outs, and the other 100,000 orders |
-| K55: bursts at a provider | `CostOfAnOutageTest.aNewLeaderDoesNotSendItsCapturesAtAProviderThatIsDown`, `CapacityTest.isNotOverrunThoughItIsTiny`. The fleet of 1,000 nodes has none |
+| K55: bursts at a provider | `CapacityTest.isNotOverrunThoughItIsTiny`. The fleet of 1,000 nodes has none |
 | [A large fleet's operations share one rate](whose-limit.md#what-is-left) | None yet. It was read in the code |
 | [A split steps over deleted rows](bugs/bug-split-after-cancellations-crashes-nodes.md) | None. It costs only CPU time, so a test would be timed |

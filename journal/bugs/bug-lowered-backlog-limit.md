@@ -61,7 +61,16 @@ A model tester lowered the limit from 12,000 to 2,400 on real processes, with 12
 
 **Tests.** `BacklogLimitTest.aLimitFarUnderOneCustomersBacklogIsConfirmedAndHolds` and `noOrderIsAcceptedWhileAnEvenBacklogDrainsTowardsALowerLimit`, and `experiments/finds/late-tries/limit_in_an_outage.py`.
 
-### Still open
+### Uneven drains
 
 We expected that to end all acceptances during a drain, and it did not. A shard that owes nothing gains room as its orders settle, and new orders can take that before a shard that owes asks for it. The backlog stays within the limit in force, which only falls, but it gets there later.
-To stop that, a shard must know of the others' debts, and forget them in time if a debtor goes down. That was not tried. `noOrderIsAcceptedWhileAnUnevenBacklogDrainsTowardsALowerLimit` is expected to fail.
+To stop that, a shard must know of the others' debts, and forget them in time if a debtor goes down. Each question of a debtor already names its debt, so the lender's leader only has to remember it (`OthersDebts`).
+
+| A lender takes no order for 350 ms after | Result in the simulation, with 24 shards and a new limit of 2,400 |
+|---|---|
+| Any question that it can't satisfy | No order gets into a drain. But an empty shop refuses after 66 and after 283 orders, since old loans take a few rounds to come back |
+| **The same debtor's fourth such question** | No order gets into a drain, and the empty shop takes over 90% of its limit |
+
+**Test.** `noOrderIsAcceptedWhileAnUnevenBacklogDrainsTowardsALowerLimit` was an expected failure. On real processes, `limit_in_an_outage.py --draining` had 3 of 600 orders accepted before, and none now, in one run each.
+
+**Cost.** The shop opens up to 350 ms after the last debt is paid. Nothing is stored, so a new leader needs four rounds to learn of a debt. A lone debtor asks 80 shards a second, so by the code it keeps only about 30 closed all the time. Neither case was run.

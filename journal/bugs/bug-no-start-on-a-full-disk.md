@@ -32,3 +32,9 @@ A node that begins to lead the directory must first save what it has agreed to, 
 It now waits one step earlier. It wins the election, but opens no store until its map is saved, and so writes nothing. It hands over to a peer that gets room, once that peer's penalty has worn off after about 30 s.
 
 **Test.** `NoRoomForTheMapTest.nodesWithoutAFreeByteOutlastAnElectionInTheDirectory` was an expected failure. In `full_nodes_elect.py` both full nodes of 0.4.0 exit with 70. Now neither does, and they take orders once there is room.
+
+## Archiving waits for that leader
+
+A model tester saw archiving stop after all nodes had restarted on full disks. `disk_walk.py` shows that it takes disks without a free byte: with 10 MiB left the nodes are ready, and report no trouble with the archive.
+With none, the directory has no leader that can save its map. A node shelves nothing until the directory has confirmed that the archive has not moved, or orders could be lost in a place that was left. So this stays open, and ends by itself once there is room for the map.
+Archiving would free no byte before then anyway, since that takes a checkpoint and a merge. `FullDiskTest.ordersAreArchivedAfterAllNodesRestartWithoutAFreeByte` is expected to fail.

@@ -1,0 +1,26 @@
+# At a shard's last reserve, no waiting order could be read
+
+**Found by** a model tester, on real processes ([find 3](../../experiments/finds/disks-and-clocks/REPORT.md)).
+
+**How it showed.** Twelve orders waited for payment, one disk filled and a second node died. Their reads and lists all got 503 `overloaded`, while refunds and cancellations got 202.
+
+**Cause.** A read writes what time has done to its order, such as a passed attempt or the reason `delayed`, so that no later read undoes it. In a stall that write [is dropped on purpose](bug-backlog-passes-the-point-of-no-return.md), and the read with it.
+We had taken that for a rare case. But a stall also stops the steps, so within ten seconds every waiting order is overdue.
+
+| Option | What became of it |
+|---|---|
+| Let the reads write, up to a budget | A backlog of any size spends the budget, and the 503s return |
+| Answer with the order as it is stored | It would blame a provider that is back, and promise an attempt that is past |
+| Show the change without writing it | Two answers would differ under one version, or a later read would go back |
+| **Write one mark for the whole step** | Chosen. Waiting orders already derive their reason and version from their step's outage clock |
+
+**Fix.** In a stall, the first read of an overdue order marks intake's copy of that clock. Every order that waits in the step then reads `delayed`, with no next attempt and a higher version, and none is written. The mark goes when the provider is next found down, and an order's own next failure replaces it too.
+
+**Test.** `FullDiskTest.withNoRoomAtAllAWaitingOrderIsReadAsDelayed` failed before. The tester's `full_disk_hides_waiting_orders.py` now gets 200 for all twelve, with and without `--all`.
+
+**Cost.** It needs cluster version 5. A stall of a moment, as in a merge on a short disk, can turn all of a step's waiting orders to `delayed`.
+
+## Still open
+
+The end of a hold belongs to one order, so no mark for a step can stand for it, and the stored order would claim a hold that may be gone. Such a read still gets 503 in a stall. So does one that must say whether its node has heard a provider's time.
+`withNoRoomAtAllAnOrderIsReadThoughItsHoldHasExpired` is expected to fail.
