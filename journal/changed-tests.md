@@ -495,6 +495,7 @@ Nobody else has read these changes.
 | Change | Why |
 |---|---|
 | `ThirdMemberTest.onceItIsGoneOneOfTheOtherTwoIsRebuiltFromTheLast` gives an operator's word, and keeps its assertions | It demanded the very step that [loses orders](sole-witness.md), as `nothingIsLostInThatWayOnceTheThirdIsGone` shows |
+| The simulation's operator gives the word when a node asks for it | It follows the runbook. Seed 9294721 waited for ever without it |
 | `upgrade_keeps_two_voters.py` gives the word too, but only if the stand-in accepted nothing | The empty node now waits for it |
 ## Gaps in a history
 

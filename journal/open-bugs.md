@@ -67,6 +67,7 @@ So the build fails if the test passes, or fails in another way. Whoever fixes a 
 | K39: bad orders with nothing in common | `GateLimitsTest.hangingOrdersWithNothingInCommonLeaveConnectionsForTheOthers` |
 | [At the last reserve, an expired hold hides its order](bugs/bug-last-reserve-hides-waiting-orders.md#still-open) | `FullDiskTest.withNoRoomAtAllAnOrderIsReadThoughItsHoldHasExpired` |
 | [No archiving after a restart without a free byte](bugs/bug-no-start-on-a-full-disk.md#archiving-waits-for-that-leader) | `FullDiskTest.ordersAreArchivedAfterAllNodesRestartWithoutAFreeByte` |
+| The price of K3: [a lost disk with one peer waits for an operator](sole-witness.md#the-price) | None that is expected to fail, since going on loses orders. `SoleWitnessTest` shows the wait |
 | K42, in part: [a drained founder on an empty disk](bugs/bug-drained-founder-on-an-empty-disk.md) | `IdentityTest.aDrainedFounderOnAnEmptyDiskLearnsItsClusterWhileNoOtherFounderRuns` |
 | K43, in part: [a burst leaves a joiner short of disk](bugs/bug-joiner-ends-just-short.md) | `FullDiskTest.aJoinerTakesNoRecentBurstThatLeavesItShort` |
 | K44: [a power cut during an outage](fences.md#why-a-capture-waits-for-the-warehouse-k44) | `CostOfAnOutageTest.aCaptureGoesAheadAfterAPowerCutWhileTheWarehouseIsDown` |

@@ -105,6 +105,7 @@ final class Caretaker {
         if (fleet.leaders().isEveryGroupLed()) {
             allLedAtNanos = loop.nanoTime();
         }
+        fleet.inService().stream().filter(fleet::isAlive).forEach(this::vouchForSolePeer);
         if (joiners.isEmpty() && wishes.isEmpty()) {
             return;
         }
@@ -118,6 +119,16 @@ final class Caretaker {
             if (wishes.containsKey(node.id()) && !awaited.containsKey(node.id())) {
                 tend(node.id(), node.state(), through);
             }
+        }
+    }
+
+    /** The runbook's step. The word is true, since {@link LostDisks} lets no disk go while another node's displaced process lives. */
+    private void vouchForSolePeer(int node) {
+        if (!fleet.cluster().stores(node).soleWitnesses().isEmpty()
+                && fleet.cluster().disk(node).list("one-peer").equals(List.of("mark"))) {
+            story.tell("an operator lets node " + node + " go by its only peer");
+            story.count("words for a sole peer", 1);
+            fleet.cluster().disk(node).open("one-peer/release").close();
         }
     }
 
