@@ -36,7 +36,6 @@ So the build fails if the test passes, or fails in another way. Whoever fixes a 
 | K23, in part: [a hash that looks dated](bugs/bug-hash-looks-dated.md) | `ClientKeysTest.aShardWithOrdersOfAnEarlierVersionTakesAHashThatLooksLikeAnOldDatedKey` |
 | K20: [a status goes back in a restore](what-no-provider-witnesses.md) | `UnwitnessedTest.aStuckOrderIsNotPendingAgainAfterARestore`, `anOrdersReplaysDoNotFallInARestore` |
 | [Two histories' orders are listed by their clocks](what-no-provider-witnesses.md#what-is-left) | `UnwitnessedTest.ordersOfTwoHistoriesAreListedNewestFirstThoughAClockWasAhead` |
-| [A job counts too many letters after a split](bugs/late-job-counts-twice-after-a-split.md) | `OperatorActionsTest.aShardThatIsSplitBeforeItStartsAJobCountsNoLaterLetter` |
 | K22, in part: [lost replays and partitions in the feed](what-no-provider-witnesses.md#what-is-left) | `FeedPartitionsTest.alsoIfARestoreHasLostItAndTheTopicsGrowth`. K20's second test shows a lost replay |
 | In part: [orders get in while a backlog drains towards a lowered limit](bugs/bug-lowered-backlog-limit.md#uneven-drains) | None. What is left was read in the code |
 | [A forgotten loan is used during a recovery](bugs/bug-restore-makes-backlog-allowance.md) | None. It was read in the code, and never seen |
@@ -58,7 +57,6 @@ So the build fails if the test passes, or fails in another way. Whoever fixes a 
 
 | Bug | Its test, or why it has none |
 |---|---|
-| K34, in part: [an action without a key gets 503 in a split](bugs/bug-refusals-fail-other-keys.md) | `LateRequestTest.noReplayWithoutAKeyFailsInASplit` |
 | The price of K16: [a lost refund waits for an operator](bugs/bug-late-refund-is-paid-twice.md) | `StripeAdapterTest.aRefundIsPaidOnceIfStripeExecutesItsFirstRequestADayLate` |
 | K91, in part: [calls of unknown outcome](bugs/refused-refund-is-never-parked.md#what-that-fix-left) | `UnclosedKeyTest.aCaptureOfUnknownOutcomeCanBeDismissed`, `aLostOrderIsShownThoughItsBookingHasNoOutcome` |
 | K35, in part: [undecided orders behind nginx](bugs/bug-collapse-behind-nginx.md) | None. It needs a real nginx at 3,000 orders a second |

@@ -19,6 +19,11 @@
 
 **Tests.** In `LateRequestTest`: `refundsAreAcceptedJustAfterThoseOfOtherKeysWereRefused`, `refusalsOutlastASplitAndNoOrderInFlightFailsForThem` and `noReplayWithAKeyFailsInASplit`.
 
-**Still open.** An erasure, or a replay or dismissal without a key, gets 503 if its leader changes while it is in flight. The old leader may have served it, and a second copy could act on something newer.
+**Without a key.** An erasure, or a replay or dismissal without a key, still got 503 if its leader changed while it was in flight, since the old leader may have served it. That hit 4 of 5,000 of each in a simulated split.
+
+- The node now gives a replay or dismissal a random key of its own. It costs what a caller's key costs: two rows, and a record of any refusal.
+- An erasure's first step both checked and erased, so a second copy could meet a newer order and deny what the first had done. From cluster version 5 a step that checks erases nothing, and every step can be sent again. That costs one more round trip to the leader.
+
+The tests are `noReplayWithoutAKeyFailsInASplit`, `everyDismissalWithoutAKeyGetsADecisionInASplit` and `noErasureFailsInASplit`. `experiments/finds/refusals/without_a_key.py` sends all three to real processes.
 
 **The late 503 (K52)** came in the outside check's `lending` scenario, which refuses many orders, as a node took its shard back. That fits the first cause, though its record was not examined again. One run of that scenario with the fix held every limit.

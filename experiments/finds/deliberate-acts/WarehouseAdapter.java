@@ -33,7 +33,7 @@ public record WarehouseAdapter(URI url, HttpClient http) implements Backend {
             var answer = http.send(request.build(), HttpResponse.BodyHandlers.ofString());
             if (answer.statusCode() != 200) {
                 var kind = switch (answer.statusCode()) {
-                    case 409 -> ProviderFailure.Kind.UNDECIDED;
+                    case 409 -> ProviderFailure.Kind.REFUSED;
                     case 429 -> ProviderFailure.Kind.THROTTLED;
                     default -> ProviderFailure.Kind.UNAVAILABLE;
                 };

@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """An order is cancelled during its booking, and the warehouse refuses to unbook it, since the parcel has left. By the runbook the operator dismisses
-its letter, which releases the goods and the hold. It takes six minutes. With --control a proxy gives the contract's 400, which no Backend can."""
+its letter, which releases the goods and the hold. It takes six minutes while the bug shows. With --control a proxy gives the contract's 400."""
 from letters import *
 
 

@@ -42,12 +42,18 @@ record KeyProtocol(KeyTable keys, Map<Operation, Action> actions, InstantSource 
         if (open.isEmpty()) {
             return keys.find(call.key()).map(row -> outcomeOfRepeat(call, row)).orElse(Rejected.STILL_RUNNING);
         }
-        Action.Prepared prepared;
+        List<Attempt> earlier;
         try {
             if (call.operation().isUndo()) {
                 close(call.text("of"), call.order(), Action::settleBeforeUndo);
             }
-            prepared = actionOf(call.operation()).prepare(call, earlierCalls(call));
+            earlier = earlierCalls(call);
+        } catch (ProviderFailure failure) {
+            return free(open.get(), failure.aboutAnotherCall());
+        }
+        Action.Prepared prepared;
+        try {
+            prepared = actionOf(call.operation()).prepare(call, earlier);
         } catch (ProviderFailure failure) {
             return free(open.get(), failure);
         }
@@ -61,9 +67,9 @@ record KeyProtocol(KeyTable keys, Map<Operation, Action> actions, InstantSource 
         Optional<Row> row = admission.row();
         if (row.isPresent() && prepared instanceof Plan plan) {
             try {
-                row = send(call, plan, row.get());
+                row = send(call, plan.withoutDeadline(), row.get());
             } catch (ProviderFailure failure) {
-                if (failure.kind() != ProviderFailure.Kind.THROTTLED) {
+                if (!failure.didNothing()) {
                     throw failure;
                 }
                 return free(row.get(), failure);
@@ -144,15 +150,14 @@ record KeyProtocol(KeyTable keys, Map<Operation, Action> actions, InstantSource 
         Action action = actionOf(call.operation());
         Plan plan = call.plan().orElseThrow();
         Optional<Verdict> verdict = settling.settle(action, plan);
-        if (verdict.isEmpty() || wasLate(action, plan)) {
+        if (verdict.isEmpty() || wasLate(action, plan, row.deadline())) {
             keys.move(row, State.CLOSING);
         } else {
             keys.store(row, verdict.get());
         }
     }
 
-    private static boolean wasLate(Action action, Plan plan) throws ProviderFailure {
-        Optional<Instant> deadline = plan.deadline();
+    private static boolean wasLate(Action action, Plan plan, Optional<Instant> deadline) throws ProviderFailure {
         return deadline.isPresent()
                 && action.executedAt(plan)
                         .filter(at -> !at.isBefore(deadline.get()))

@@ -2,6 +2,7 @@ package larkspur.adapter;
 
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.time.Instant;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -41,7 +42,12 @@ record KeyTable(Database database) {
      * @param call empty for a key that was closed before any call had it
      */
     record Row(
-            String key, long version, State state, @Nullable String fingerprint, Optional<Attempt> call) {}
+            String key,
+            long version,
+            State state,
+            @Nullable String fingerprint,
+            Optional<Attempt> call,
+            Optional<Instant> deadline) {}
 
     record Admission(Optional<Row> row, Optional<Standing> duplicateOf) {}
 
@@ -168,14 +174,15 @@ record KeyTable(Database database) {
                 row.getLong("version"),
                 State.valueOf(row.getString("state").toUpperCase(Locale.ROOT)),
                 row.getString("fingerprint"),
-                row.getString("operation") == null ? Optional.empty() : Optional.of(attempt(row)));
+                row.getString("operation") == null ? Optional.empty() : Optional.of(attempt(row)),
+                fields(row, "plan").map(Plan::new).flatMap(Plan::deadline));
     }
 
     private static Attempt attempt(ResultSet row) throws SQLException {
         return new Attempt(
                 row.getString("key"),
                 Operation.named(row.getString("operation")),
-                fields(row, "plan").map(Plan::new),
+                fields(row, "plan").map(Plan::new).map(Plan::withoutDeadline),
                 fields(row, "verdict").map(Verdict::new));
     }
 

@@ -17,6 +17,12 @@ public record Plan(Map<String, String> fields) implements Action.Prepared {
         return new Plan(Map.copyOf(more));
     }
 
+    /** As its action made it. */
+    Plan withoutDeadline() {
+        Map<String, String> own = new HashMap<>(fields);
+        return own.remove(EXECUTE_BEFORE) == null ? this : new Plan(own);
+    }
+
     Optional<Instant> deadline() {
         return Optional.ofNullable(fields.get(EXECUTE_BEFORE)).map(Instant::parse);
     }

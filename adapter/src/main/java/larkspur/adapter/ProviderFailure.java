@@ -11,7 +11,12 @@ public final class ProviderFailure extends Exception {
         /** The request may have had its effect. Asking again soon may tell. */
         UNAVAILABLE,
         /** The provider answers, but can't say what became of this call. An operator may have to look. */
-        UNDECIDED
+        UNDECIDED,
+        /**
+         * The provider has turned the call down, and certainly did nothing, so its order waits for an operator. Only {@link Action#prepare} and
+         * {@link Action#execute} can know that, since a refusal can hide an earlier try. From any other method it counts as {@link #UNDECIDED}.
+         */
+        REFUSED
     }
 
     private final Kind kind;
@@ -24,6 +29,14 @@ public final class ProviderFailure extends Exception {
     /** This failure, where the provider has just answered a read about the same call. It is then no outage that a node should wait out. */
     public ProviderFailure afterARead() {
         return kind == Kind.UNAVAILABLE ? new ProviderFailure(Kind.UNDECIDED, String.valueOf(getMessage())) : this;
+    }
+
+    ProviderFailure aboutAnotherCall() {
+        return kind == Kind.REFUSED ? new ProviderFailure(Kind.UNDECIDED, String.valueOf(getMessage())) : this;
+    }
+
+    boolean didNothing() {
+        return kind == Kind.THROTTLED || kind == Kind.REFUSED;
     }
 
     Kind kind() {

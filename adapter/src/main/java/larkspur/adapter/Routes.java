@@ -103,7 +103,8 @@ final class Routes {
             case KeyProtocol.Decided(Verdict verdict) -> Answers.json(200, verdict.fields());
             case KeyProtocol.NotExecuted(ProviderFailure cause) -> {
                 LOG.warn("{} was not executed: {}", call.key(), cause.getMessage());
-                yield Answers.notExecuted(statusOf(cause), cause.getMessage(), call.key());
+                int status = cause.kind() == ProviderFailure.Kind.REFUSED ? 400 : statusOf(cause);
+                yield Answers.notExecuted(status, cause.getMessage(), call.key());
             }
             case KeyProtocol.Duplicate(Standing other) -> {
                 LOG.warn("{} was blocked, since it would duplicate a call of {}", call.key(), other.order());
@@ -165,7 +166,7 @@ final class Routes {
         return switch (failure.kind()) {
             case THROTTLED -> 429;
             case UNAVAILABLE -> 503;
-            case UNDECIDED -> 409;
+            case UNDECIDED, REFUSED -> 409;
         };
     }
 }

@@ -20,6 +20,7 @@ class WarehouseBackendTest {
     /** A warehouse whose jobs are drafted, started and cancelled. */
     private static final class Warehouse implements Backend {
         private final Map<String, String> jobs = new ConcurrentHashMap<>();
+        private volatile Optional<ProviderFailure.Kind> cancelsFail = Optional.empty();
         Optional<Instant> losesAnswersAt = Optional.empty();
 
         @Override
@@ -55,6 +56,7 @@ class WarehouseBackendTest {
 
             @Override
             public Verdict execute(Plan plan) throws ProviderFailure {
+                assertThat(plan.fields()).containsOnlyKeys("job");
                 if (!jobs.replace(plan.get("job"), "draft", "started")) {
                     throw new ProviderFailure(ProviderFailure.Kind.UNAVAILABLE, "the job is cancelled");
                 }
@@ -97,15 +99,37 @@ class WarehouseBackendTest {
             }
 
             @Override
-            public Verdict execute(Plan plan) {
+            public Verdict execute(Plan plan) throws ProviderFailure {
+                if (cancelsFail.isPresent()) {
+                    throw new ProviderFailure(cancelsFail.get(), "the job was not cancelled");
+                }
                 jobs.put(plan.get("job"), "cancelled");
                 return done;
             }
 
             @Override
-            public Optional<Verdict> settle(Plan plan) {
+            public Optional<Verdict> settle(Plan plan) throws ProviderFailure {
                 return Optional.of(execute(plan));
             }
+        }
+    }
+
+    @Test
+    void anUndoIsTurnedDownUnlessAnEarlierTryMayHaveExecuted() throws IOException {
+        Warehouse warehouse = new Warehouse();
+        try (var postgres = new Postgres();
+                var adapter = new TestAdapter(warehouse, postgres.createDatabase())) {
+            adapter.post("reserve", "goods", "'lines':[{'sku':'TEAPOT-1','quantity':1}]");
+            warehouse.cancelsFail = Optional.of(ProviderFailure.Kind.REFUSED);
+            assertThat(adapter.post("release", "refused", "'of':'goods'").summary())
+                    .isEqualTo("400 not_executed");
+            assertThat(adapter.closeKey("refused")).isEqualTo("closed");
+
+            warehouse.cancelsFail = Optional.of(ProviderFailure.Kind.UNAVAILABLE);
+            assertThat(adapter.post("release", "lost", "'of':'goods'").summary())
+                    .isEqualTo("500");
+            warehouse.cancelsFail = Optional.of(ProviderFailure.Kind.REFUSED);
+            assertThat(adapter.closeKey("lost")).isEqualTo("409");
         }
     }
 

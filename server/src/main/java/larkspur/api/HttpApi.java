@@ -79,7 +79,7 @@ public final class HttpApi implements HttpHandler {
         });
 
         Shards shards = new Shards(loop, cluster);
-        OrderEndpoints orders = new OrderEndpoints(loop, shards, tokens, cluster.budget());
+        OrderEndpoints orders = new OrderEndpoints(loop, shards, tokens, cluster.budget(), random);
         SearchEndpoints searches = new SearchEndpoints(loop, shards, cluster.budget());
         DeadLetterEndpoints letters = new DeadLetterEndpoints(loop, shards);
         ShardEndpoints splits = new ShardEndpoints(cluster);
@@ -97,7 +97,7 @@ public final class HttpApi implements HttpHandler {
                 post("/v1/customers/{customer}/orders/{id}/refunds", EITHER_KEY, orders::refund),
                 post("/v1/customers/{customer}/orders/{id}/shipments", EITHER_KEY, orders::addShipment),
                 post("/v1/customers/{customer}/orders/{id}/dismiss", OPERATOR, orders::dismiss),
-                post("/v1/customers/{customer}/erase", OPERATOR, new ErasureEndpoint(loop, shards)::erase),
+                post("/v1/customers/{customer}/erase", OPERATOR, new ErasureEndpoint(loop, shards, cluster)::erase),
                 get("/v1/orders/{id}", EITHER_KEY, searches::find),
                 get("/v1/orders", OPERATOR, searches::export, "accepted_from", "accepted_before", "limit", "cursor"),
                 get("/v1/dead-letters", OPERATOR, letters::list, "service", "reason", "limit", "cursor"),

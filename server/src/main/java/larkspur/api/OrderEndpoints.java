@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.random.RandomGenerator;
 import larkspur.intake.v1.AddShipment;
 import larkspur.intake.v1.ListOrders;
 import larkspur.intake.v1.Order;
@@ -39,10 +40,12 @@ final class OrderEndpoints {
     private final Shards shards;
     private final FencingTokens tokens;
     private final MemoryBudget budget;
+    private final RandomGenerator random;
     private final OrderInput input = new OrderInput();
     private final OrderJson json = new OrderJson();
 
-    OrderEndpoints(Loop loop, Shards shards, FencingTokens tokens, MemoryBudget budget) {
+    OrderEndpoints(Loop loop, Shards shards, FencingTokens tokens, MemoryBudget budget, RandomGenerator random) {
+        this.random = random;
         this.loop = loop;
         this.tokens = tokens;
         this.budget = budget;
@@ -155,6 +158,9 @@ final class OrderEndpoints {
         if (key != null) {
             request.setActionKey(key.getMostSignificantBits());
             FencingTokens.read(call.headers()).ifPresent(request::setActionToken);
+        } else if (!request.hasCancel()) {
+            // With a key of its own the node can send it on to a new leader, whatever the old one did with it.
+            request.setActionKey(random.nextLong() | 1);
         }
         return () -> LatestAction.find(
                 loop,

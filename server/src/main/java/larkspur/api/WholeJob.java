@@ -26,6 +26,7 @@ final class WholeJob {
     private long matched;
     private long mostMatched = Long.MAX_VALUE;
     private long done;
+    private long awaiting;
     private long refused;
 
     private WholeJob(StartJob spec) {
@@ -91,6 +92,7 @@ final class WholeJob {
         json.writeNumberProperty("sequence", sequence)
                 .writeNumberProperty("matched", Math.min(matched, mostMatched))
                 .writeNumberProperty("done", done)
+                .writeNumberProperty("awaiting", awaiting)
                 .writeNumberProperty("refused", refused);
         Json.numbers(json, "missing_shards", missing);
         Json.numbers(json, "unanswered_shards", heard.unanswered());
@@ -111,6 +113,7 @@ final class WholeJob {
             mostMatched = part.getMostMatchedInAll();
         }
         done += part.getDone();
+        awaiting += part.getAwaiting();
         refused += part.getRefused();
     }
 

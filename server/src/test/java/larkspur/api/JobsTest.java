@@ -49,7 +49,7 @@ class JobsTest {
         assertThat(json(rig.get(location)))
                 .isEqualTo(json("""
                 {"id": %s, "verb": "replay", "filter": {"service": "payment", "reason": null}, "state": "finished",
-                 "started_at": "2027-01-05T09:30:00.000Z", "sequence": 1799141400000, "matched": 30, "done": 27, "refused": 3,
+                 "started_at": "2027-01-05T09:30:00.000Z", "sequence": 1799141400000, "matched": 30, "done": 27, "awaiting": 0, "refused": 3,
                  "missing_shards": [], "unanswered_shards": []}""".formatted(json(started).get("id"))));
 
         rig.cluster.down.add(2);

@@ -69,6 +69,7 @@ public final class BulkJobs {
         }
         book.addCountedBuilder()
                 .setId(request.getCountId())
+                .setFilter(request.getCountForJob())
                 .getPreviewedBuilder()
                 .setMatched(DeadLetters.count(tx, request.getCountForJob()))
                 .setLastNumber(LetterNumbers.last(tx));
@@ -141,11 +142,14 @@ public final class BulkJobs {
         return request.getJobStopped() ? stop(tx, spec.getId()) : read(tx, spec.getId());
     }
 
-    /** Jobs pile up if a script starts them during an outage. If all are running, the oldest is stopped. */
+    /** Jobs pile up if a script starts them during an outage. One that awaits notes goes late, since its counts would stop. If all are running, the oldest is stopped. */
     private static Job removeOldest(JobBook.Builder book) {
         int index = IntStream.range(0, book.getEntriesCount())
                 .filter(each -> !isRunning(book.getEntries(each)))
-                .findFirst()
+                .boxed()
+                .min(Comparator.comparing(
+                                (Integer each) -> book.getEntries(each).getAwaiting() > 0)
+                        .thenComparing(each -> each))
                 .orElse(0);
         JobBook.Entry oldest = book.getEntries(index);
         book.removeEntries(index);
@@ -179,7 +183,10 @@ public final class BulkJobs {
     /** One job, or for an empty id the latest hundred and those of the older ones that the shard still has. */
     public static Reply.Builder read(Transaction tx, String id, List<String> olderIds) {
         List<Job> jobs = Stream.concat(
-                        book(tx).getEntriesList().reversed().stream().map(JobBook.Entry::getJob),
+                        book(tx).getEntriesList().reversed().stream()
+                                .map(entry -> entry.getJob().toBuilder()
+                                        .setAwaiting(entry.getAwaiting())
+                                        .build()),
                         (id.isEmpty() ? olderIds : List.of(id))
                                 .stream().flatMap(each -> ActionLog.displaced(tx, each).stream()))
                 .filter(job -> id.isEmpty() || job.getSpec().getId().equals(id))
@@ -216,7 +223,24 @@ public final class BulkJobs {
                 entry.setJob(withoutCounts(entry.getJob()));
             }
         }
+        if (book.getCountedCount() > 0) {
+            countAgain(tx, half, book.getCountedBuilderList());
+        }
         Tables.JOB_BOOK.set(tx, book.build());
+    }
+
+    private static void countAgain(Transaction tx, Half half, List<JobBook.Counted.Builder> counts) {
+        counts.forEach(count -> count.getPreviewedBuilder().clearMatched());
+        DeadLetters.forEach(tx, letter -> {
+            if (half.owns(letter.order().key())) {
+                for (JobBook.Counted.Builder count : counts) {
+                    Previewed.Builder kept = count.getPreviewedBuilder();
+                    if (letter.row().getNumber() <= kept.getLastNumber() && letter.matches(count.getFilter())) {
+                        kept.setMatched(kept.getMatched() + 1);
+                    }
+                }
+            }
+        });
     }
 
     static Job withoutCounts(Job job) {

@@ -66,6 +66,9 @@ public final class Erasures {
             if (orders.stream().anyMatch(StockChecks::isUnderWay)) {
                 return Reply.newBuilder().setErasing(before);
             }
+            if (step.getChecksApart()) {
+                return Reply.newBuilder().setErasing(step);
+            }
         }
         if (step.getStage() == Stage.ERASE_ON_NODES) {
             nextPage(tx, step, Stage.ERASE_ARCHIVED).forEach(PersonalData::erase);
@@ -93,7 +96,9 @@ public final class Erasures {
     /** Such a step may also erase. Sent again after a lost answer, it could meet a newer order, and deny what it has done. */
     public static boolean mayBeRefused(Request request) {
         Stage stage = request.getErase().getStage();
-        return request.hasErase() && (stage == Stage.BEGIN || stage == Stage.CHECK);
+        return request.hasErase()
+                && !request.getErase().getChecksApart()
+                && (stage == Stage.BEGIN || stage == Stage.CHECK);
     }
 
     /** Moves the step past the orders that it returns. */

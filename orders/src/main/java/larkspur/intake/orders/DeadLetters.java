@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import larkspur.events.OrderRef;
@@ -42,6 +43,10 @@ public final class DeadLetters {
 
         public boolean isPayments() {
             return key.byteAt(0) == Step.PAYMENT_VALUE;
+        }
+
+        public boolean matches(DeadLetterFilter filter) {
+            return DeadLetters.matches(filter, key.byteAt(0) << Byte.SIZE | Byte.toUnsignedInt(key.byteAt(1)));
         }
 
         DeadLetter view() {
@@ -120,6 +125,13 @@ public final class DeadLetters {
             }
         }
         return found;
+    }
+
+    public static void forEach(Transaction tx, Consumer<Filed> visitor) {
+        Tables.DEAD_LETTERS.scan(tx, ByteString.EMPTY, ByteString.EMPTY, (key, row) -> {
+            visitor.accept(new Filed(key, row));
+            return true;
+        });
     }
 
     public static DeadLetterPage.Builder page(Transaction tx, ListDeadLetters request) {

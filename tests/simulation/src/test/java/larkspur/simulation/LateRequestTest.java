@@ -104,13 +104,26 @@ class LateRequestTest {
     }
 
     @Test
-    @ExpectedToFail(value = "The old leader may have served it", withExceptions = KnownFailure.class)
     void noReplayWithoutAKeyFailsInASplit() {
         HttpRequest replay = HttpRequest.post(pathOfAReplay(), OPERATOR, new byte[0]);
 
         List<Integer> statuses = statusesDuringSplits(_ -> replay);
         assertThat(statuses).isSubsetOf(202, 503);
-        KnownFailure.of(() -> assertThat(statuses).containsOnly(202));
+        assertThat(statuses).containsOnly(202);
+    }
+
+    @Test
+    void everyDismissalWithoutAKeyGetsADecisionInASplit() {
+        HttpRequest dismissal = HttpRequest.post(pathOfAReplay().replace("/replay", "/dismiss"), OPERATOR, new byte[0]);
+
+        assertThat(statusesDuringSplits(_ -> dismissal)).containsOnly(409);
+    }
+
+    @Test
+    void noErasureFailsInASplit() {
+        assertThat(statusesDuringSplits(
+                        number -> HttpRequest.post("/v1/customers/c" + number + "/erase", OPERATOR, new byte[0])))
+                .containsOnly(202);
     }
 
     private String pathOfAReplay() {

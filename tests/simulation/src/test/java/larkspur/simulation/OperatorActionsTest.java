@@ -2,6 +2,7 @@ package larkspur.simulation;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static larkspur.simulators.Provider.PAYMENT;
+import static larkspur.simulators.Provider.WAREHOUSE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -13,14 +14,12 @@ import java.util.stream.Stream;
 import larkspur.client.ApiRequests;
 import larkspur.load.Requests;
 import larkspur.platform.Buckets;
-import larkspur.testkit.KnownFailure;
 import larkspur.testkit.SimulatedCluster;
 import larkspur.testkit.SimulatedProcess;
 import larkspur.transport.HttpRequest;
 import larkspur.transport.HttpResponse;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -94,7 +93,6 @@ class OperatorActionsTest {
     }
 
     @Test
-    @ExpectedToFail(value = "Each half counts up to what their parent kept", withExceptions = KnownFailure.class)
     void aShardThatIsSplitBeforeItStartsAJobCountsNoLaterLetter() {
         List<String> before = stickOneInEachShard();
         String job = startWithoutShardZero();
@@ -107,7 +105,26 @@ class OperatorActionsTest {
         assertThat(before).map(this::statusOf).containsOnly("cancelled");
         assertThat(later).map(this::statusOf).containsOnly("stuck");
         int matched = get(job).get("matched").asInt();
-        KnownFailure.of(() -> assertThat(matched).isEqualTo(SHARDS));
+        assertThat(matched).isEqualTo(SHARDS);
+    }
+
+    @Test
+    void aStoppedJobCountsTheOrdersThatOnlyWaitForANote() {
+        List<String> orders = stickOneInEachShard();
+        Stream.of(PAYMENT, WAREHOUSE).forEach(each -> world.providers.put(each, "faults", "[{'fault':'refuse'}]"));
+        String job =
+                String.valueOf(post("/v1/cancellations", "{}", "k").headers().get("location"));
+        idle(3);
+
+        JsonNode stopped = json(post(job + "/stop", "", "stop"));
+        assertThat(stopped.get("done").asInt()).isZero();
+        assertThat(stopped.path("awaiting").asInt(0)).isEqualTo(SHARDS);
+
+        Stream.of(PAYMENT, WAREHOUSE).forEach(each -> world.providers.put(each, "faults", "[]"));
+        idle(120);
+        assertThat(orders).map(this::statusOf).containsOnly("cancelled");
+        assertThat(get(job).get("done").asInt()).isEqualTo(SHARDS);
+        assertThat(get(job).get("awaiting").asInt()).isZero();
     }
 
     @Test
