@@ -37,7 +37,7 @@ So the build fails if the test passes, or fails in another way. Whoever fixes a 
 | K20: [a status goes back in a restore](what-no-provider-witnesses.md) | `UnwitnessedTest.aStuckOrderIsNotPendingAgainAfterARestore`, `anOrdersReplaysDoNotFallInARestore` |
 | [Two histories' orders are listed by their clocks](what-no-provider-witnesses.md#what-is-left) | `UnwitnessedTest.ordersOfTwoHistoriesAreListedNewestFirstThoughAClockWasAhead` |
 | K22, in part: [lost replays and partitions in the feed](what-no-provider-witnesses.md#what-is-left) | `FeedPartitionsTest.alsoIfARestoreHasLostItAndTheTopicsGrowth`. K20's second test shows a lost replay |
-| In part: [orders get in while a backlog drains towards a lowered limit](bugs/bug-lowered-backlog-limit.md#uneven-drains) | None. What is left was read in the code |
+| In part: [orders get in while a backlog drains towards a lowered limit](bugs/bug-lowered-backlog-limit.md#uneven-drains) | None. What is left was read in the code, and one try did not show it |
 | [A forgotten loan is used during a recovery](bugs/bug-restore-makes-backlog-allowance.md) | None. It was read in the code, and never seen |
 | [A letter that is filed while a command is on its way](bugs/bug-letter-id-acts-on-other-letters.md#what-is-left) | `ResolutionTest.aDismissalByIdTellsTheClusterWhichLetterItMeans` |
 | Founders whose options differ | None. No value is the right one, and `status` names the founders that differ |
@@ -83,6 +83,7 @@ So the build fails if the test passes, or fails in another way. Whoever fixes a 
 | K52: a slow link | None. It was seen only on real processes, where a test of it would be timed |
 | K53, in part: [a hold stands behind a hung booking](bugs/bug-hold-stands-behind-a-hung-call.md) | `CostOfAnOutageTest.aCancelledOrdersHoldIsVoidedWhileItsBookingHangs` |
 | K54: a cut-off broker, and a late `stuck` | None. One needs a real Kafka producer's time-outs, and the other 100,000 orders |
-| K55: bursts at a provider | `CapacityTest.isNotOverrunThoughItIsTiny`. The fleet of 1,000 nodes has none |
+| K40, in part: [sound orders wait for the next scout](bugs/bug-allowance-follows-each-peak.md#bad-orders-that-take-the-whole-allowance-k40) | `FullDiskTest.soundOrdersDoNotWaitForTheNextScout` |
+| K55: [bursts at a provider](bugs/bug-new-leader-bursts-in-an-outage.md#a-tiny-provider-stays-open) | `CapacityTest.isNotOverrunThoughItIsTiny`. The fleet of 1,000 nodes has none |
 | [A large fleet's operations share one rate](whose-limit.md#what-is-left) | None yet. It was read in the code |
 | [A split steps over deleted rows](bugs/bug-split-after-cancellations-crashes-nodes.md) | None. It costs only CPU time, so a test would be timed |

@@ -22,3 +22,17 @@ The first version paced 32 calls of any kind, and still sent 1,052. Retries go f
 **Test.** `CostOfAnOutageTest.aNewLeaderDoesNotSendItsCapturesAtAProviderThatIsDown` was an expected failure. On real processes, `experiments/finds/outages/new_leader_sends_captures.py` counted 550 captures around a restart before, and 88 now. All were charged 43 s and 37 s after payment's return, in one run each.
 
 **Cost.** After a restart, queued captures wait for one answer of a healthy provider.
+
+## A tiny provider stays open
+
+Six nodes offer a returning provider 25 calls a second each, and the one in `CapacityTest.isNotOverrunThoughItIsTiny` takes 20 in all. These were tried against the gate's 99 tests.
+
+| Change | That test | The others |
+|---|---|---|
+| 8 in place of 25, wherever that rate is used | Fails | 2 fail |
+| 4 everywhere, which also makes a small fleet count as sparse | Passes | 11 fail, since one operation's limit slows the others |
+| 4 only for the restart | Fails | Pass |
+| 4 only as the floor while a 429 may be an order's own | Fails | Pass |
+| 4 for both | Passes | Pass |
+
+The last was not kept. A rate climbs by 12% in 100 ms, so by that sum every ordinary drain would begin 1.6 s later. And it only fits the number to this test, since the first rates still add up with the nodes. A fix needs the nodes to share one first rate.

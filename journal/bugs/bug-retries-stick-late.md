@@ -11,3 +11,6 @@
 **Test.** `RetryBudgetTest.anOrderBehindYoungerOnesIsParkedOnTimeAfterAChangeOfLeader`. Both scripts then left no order late on real processes, in one run each.
 
 **Cost.** Up to 2,560 rows are read a second for each such queue in an outage, and more while the sweep finds calls to park. So an order behind 100,000 retries can still be 40 s late.
+
+**Why that stays (K54).** Two remedies were weighed, and neither was built. Sweeping at full speed while any order is due means sweeping all the time under steady orders, which takes CPU from accepts in an outage.
+An index by age costs two more writes for each retry, and a new format.

@@ -219,14 +219,29 @@ class FullDiskTest {
         assertThat(soundOrdersHeldUpByBadOnesThatTakeAllTheRoom()).isZero();
     }
 
+    @Test
+    @ExpectedToFail(
+            value = "Without a health check, only a scout shows that the warehouse is back",
+            withExceptions = KnownFailure.class)
+    void soundOrdersDoNotWaitForTheNextScout() {
+        healthChecks = false;
+        int heldUp = soundOrdersHeldUpAfter(8);
+
+        KnownFailure.of(() -> assertThat(heldUp).isZero());
+    }
+
     private int soundOrdersHeldUpByBadOnesThatTakeAllTheRoom() {
+        return soundOrdersHeldUpAfter(90);
+    }
+
+    private int soundOrdersHeldUpAfter(int seconds) {
         return Shop.outcome(plan(NODES.size(), Duration.ofMinutes(15)), realEngine, shop -> {
             placeBacklogOfOwnSkus(shop);
             refuseAtTheWarehouseOnAShortDisk(shop);
             shop.idle(20);
             List<String> faults = refusalsOf(authorizations(shop).stream());
             shop.world.providers.put(Provider.WAREHOUSE, "faults", faults.toString());
-            shop.idle(90);
+            shop.idle(seconds);
             int heldUp = ORDERS - authorizations(shop).size();
             shop.heal();
             shop.idle(90);
