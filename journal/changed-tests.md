@@ -536,3 +536,8 @@ Nobody else has read these changes to a model tester's scripts.
 
 `OrderClientTest.anOverloadedLeaderGetsTheTimeThatItAsksForAndNoDetour` expected two tries, and now expects a third, which alone has `Last-Try`. That one [does not wait for `Retry-After`](refusing-under-overload.md).
 `CrowdTest`'s first test shares its steps with a new one, and keeps its assertions. Nobody else has read these changes.
+
+## Orders of a fast clock leave the nodes
+
+Two cases of `ArchiveTest`, `aLostOrderGetsItsTimeFromTheArchiveThoughItsIdIsAheadOfTheClock` and `anExportFindsArchivedOrdersThatWereAcceptedAfterTheClockWasSetBack`, waited in their set-up until only the orders of a fast clock were left on the nodes.
+That those stayed was a bug, so both now wait until none is left. Their other assertions are unchanged.

@@ -128,7 +128,7 @@ class ArchiveTest {
             shop.awaitRest();
             Backups.Copy copy = shop.world.backups.take();
             List<Exchange> placed = placeOrders(shop, 3);
-            awaitOrdersOnNodes(shop, 1);
+            awaitOrdersOnNodes(shop, 0);
             List<Long> times =
                     shop.read(placed).stream().map(SeenOrder::getAcceptedMicros).toList();
 
@@ -787,7 +787,7 @@ class ArchiveTest {
                     shop.get("/v1/orders/" + ids.getLast()).get("accepted_at").asString());
             shop.awaitRest();
             archiveAfter(shop, Optional.of(AGE));
-            awaitOrdersOnNodes(shop, 3);
+            awaitOrdersOnNodes(shop, 0);
 
             assertThat(Searches.ids(
                             new Searches(shop.world).export("accepted_before=" + acceptedAt.plusSeconds(1), "")))
