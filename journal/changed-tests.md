@@ -541,3 +541,17 @@ Nobody else has read these changes to a model tester's scripts.
 
 Two cases of `ArchiveTest`, `aLostOrderGetsItsTimeFromTheArchiveThoughItsIdIsAheadOfTheClock` and `anExportFindsArchivedOrdersThatWereAcceptedAfterTheClockWasSetBack`, waited in their set-up until only the orders of a fast clock were left on the nodes.
 That those stayed was a bug, so both now wait until none is left. Their other assertions are unchanged.
+## Lost holds, claims and returned refunds
+
+A model that wrote none of it read the changes of 47e7b710, 837b8301, abd9d57a and cf5a1a80.
+
+| Change | Verdict | Why |
+|---|---|---|
+| `new_token_through_a_restore.py` replaces K112's script | Stricter, after two repairs | It demands the exact cards and a charge, where the old one let `charge: failed` pass. But it had lost `--control`, and waited for a replay that 0.4.0 never makes. It now shows K112 on 0.4.0, and passes on this build |
+| Five tests of `LastGuardTest`, `DuplicatesTest`, `ReturnedRefundTest` and `UnclosedKeyTest` lost their marks | As strict | Their scripts and assertions are the same. `loseRows` also empties the new table, as a restore would |
+| `rollback.pml` and `check.sh` | Stricter | Every run but those of charges alone now demands one shipment for a key, and leaving the digest out must fail |
+| The fake of Stripe has a search | As strict | No older assertion changed. Its search never lags, which Stripe's does |
+| `WarehouseBackendTest`, `LoyaltyTest`, `TestAdapter` | As strict | They gained cases and helpers |
+| `aSmallRefundThatStripeTurnedAwayIsSentAgain` gained 503 | Wrong | [It demanded a resend that can pay twice](bugs/bug-late-refund-is-paid-twice.md#claims-that-nothing-could-execute-under) |
+
+That model moved the case of 503 to `aSmallRefundThatMayStillExecuteIsNotSentAgain`, and made the script's two repairs. Nobody else has read those changes.

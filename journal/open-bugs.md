@@ -23,6 +23,7 @@ So the build fails if the test passes, or fails in another way. Whoever fixes a 
 | K70, in part: [a restore, and a try without a token](refusals-that-stand.md#what-is-left) | `LateRequestTest.aTryWithoutATokenMakesNoOrderAfterARefusalAndARestore` |
 | K15, in part: [a booking after its hold](bugs/bug-13-holds-and-clocks.md#a-delay-behind-the-adapter-k15) | `HoldExpiryTest.aSlowBookingDoesNotExecuteLateAtAWarehouseThatIgnoresItsDeadlineAndRefusesLookUps` |
 | K17, in part: [the card is declined after its hold has ended](bugs/bug-06-shipped-unpaid.md#without-an-operator-k17) | `CostOfAnOutageTest.goodsThatHaveShippedArePaidForThoughTheCardIsNowDeclined` |
+| K112, in part: [a lost replay's new card, of which the provider has no trace](bugs/bug-unasked-replay-goes-by-history.md#what-a-restore-still-loses) | `RecoveredChangesTest.theOldCardIsNotChargedAfterALostReplayThatLeftNoTrace` |
 | K118, in part: [an old directory starts without the other nodes](bugs/bug-one-service-rolled-back.md#what-is-left) | `OldStepTest.theOthersRejoinAnOldDirectoryThatHasStartedWithoutThem` |
 | Keys that a release before 0.4.0 accepted after a copy | None. It needs that release's processes |
 | [Changes of regions that left no mark](former-regions.md#what-is-left) | None yet. They need a cluster that 0.4.0 has run, or a simulated provider that can be replaced |
@@ -42,6 +43,7 @@ So the build fails if the test passes, or fails in another way. Whoever fixes a 
 | [A letter that is filed while a command is on its way](bugs/bug-letter-id-acts-on-other-letters.md#what-is-left) | `ResolutionTest.aDismissalByIdTellsTheClusterWhichLetterItMeans` |
 | Founders whose options differ | None. No value is the right one, and `status` names the founders that differ |
 | K2, in part: [a lost hold that Stripe's search does not show](bugs/bug-restored-adapter-charges-twice.md#long-lists-and-voids) | `LastGuardTest.aLostHoldIsVoidedInAnAccountWithoutSearch` |
+| K19, in part: [a restore while only the list of returned refunds fails](bugs/bug-recovery-waits-for-an-optional-list.md) | `ReturnedRefundTest.itReadsFailedRightAfterARestoreThoughOnlyTheListFails` |
 | [A dismissal of an outdated letter leaves an undo under way](bugs/outdated-letter-is-dismissed.md) | `UnseenLettersTest.aReleaseThatAReplayHasSentAgainCannotBeDismissed` |
 
 ## Keys and erased data that stay

@@ -21,4 +21,12 @@ On real processes, `experiments/finds/changes-and-keys/new_token_through_a_resto
 
 **Cost.** The mark is a new field, so this replay waits for cluster version 5.
 
-**What a restore still loses.** No provider keeps a replay's token for the nodes. If the backup is older than that replay, and the provider has no call which shows it, the order goes on from the backup with the card that it had then.
+## What a restore still loses
+
+No provider keeps a replay's token for the nodes. If the backup is older than that replay, and the provider has no call which shows it, the order goes on from the backup with the card that it had then.
+A model tester showed that with `holds-and-claims/traceless_replay.py`. It takes a capture that was refused without a verdict, since recovery leaves one that found no hold to an operator.
+The old hold is then captured, or the old card is authorized again if that hold has expired.
+
+No rule of recovery can mend this. The backup and the provider's calls are the same as those of an order whose capture only waited through an outage, and that one must be charged.
+Marking every recovered hold as replaced would stop the second authorization but not the capture, and would leave the expired holds of every restore unpaid.
+The cure is to answer such a replay only once a provider has a note of it, as with a dismissal. That was not tried. `RecoveredChangesTest.theOldCardIsNotChargedAfterALostReplayThatLeftNoTrace` is expected to fail.

@@ -2,7 +2,7 @@
 """A replay brings a new payment token, and all nodes are restored. The old card must get no further hold.
 
 By default, the replay that needs no operator has failed, and payment's nodes are down when the operator's gets its 202. The new card must be charged.
-With `lost`, the restore goes back to before the failure, and the new card's hold expires before its capture.
+With `lost`, the restore goes back to before the failure, and the new card's hold expires before its capture. With --control the nodes only restart.
 """
 from rig import *
 
@@ -26,7 +26,7 @@ def story(c):
     time.sleep(2)
     hold_for(7 if LOST else 604800)
     c.payment.rule = lambda operation, body: 400 if body and operation == ("capture" if LOST else "authorize") else None
-    c.reach(order, charge="failed", replays=0 if LOST else 1)
+    c.reach(order, charge="failed")
     c.payment.rule = lambda operation, body: 503 if operation == "capture" else None
     if not LOST:
         time.sleep(4)
@@ -37,8 +37,11 @@ def story(c):
     time.sleep(10 if LOST else 5)
     c.kill()
     c.payment.rule = lambda operation, body: None
-    c.restore(*(["--before", before] if LOST else []))
-    c.recover()
+    if CONTROL:
+        c.start(*range(c.founders))
+    else:
+        c.restore(*(["--before", before] if LOST else []))
+        c.recover()
     until(lambda: c.read(order)[1].get("charge") in ("charged", "failed"), 60, "the charge to end")
     cards = [line["contents"]["payment_token"] for line in c.ledger("payment", order) if line.get("result") == "authorized"]
     view = c.read(order)[1]

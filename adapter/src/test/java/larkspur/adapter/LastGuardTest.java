@@ -135,6 +135,17 @@ class LastGuardTest {
     }
 
     @Test
+    void theIntentsThatThrottledConfirmationsLeaveAreNotRead() {
+        stripe.refuse("confirm", 429);
+        IntStream.range(0, 5).forEach(_ -> adapter.post("authorize", "hold", CARD));
+        stripe.heal();
+
+        assertThat(adapter.post("authorize", "hold", CARD).summary()).isEqualTo("authorized");
+        assertThat(stripe.count("create")).isEqualTo(6);
+        assertThat(stripe.count("read")).isZero();
+    }
+
+    @Test
     void aLongListIsReadOnceThoughItsReadingBreaksOff() {
         adapter.post("authorize", "hold", CARD);
         loseRows();

@@ -475,7 +475,7 @@ class StripeAdapterTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {401, 403, 404, 429, 503})
+    @ValueSource(ints = {401, 403, 404, 429})
     void aSmallRefundThatStripeTurnedAwayIsSentAgain(int status) {
         refundInDoubt(Fault.CONFLICT);
         stripe.refuse("refund", status);
@@ -488,7 +488,7 @@ class StripeAdapterTest {
 
     /** A gateway gives these for a request that it has passed on, and Stripe may finish the work behind a 500. */
     @ParameterizedTest
-    @ValueSource(ints = {500, 502, 504})
+    @ValueSource(ints = {500, 502, 503, 504})
     void aSmallRefundThatMayStillExecuteIsNotSentAgain(int status) {
         refundInDoubt(Fault.CONFLICT);
         stripe.refuse("refund", status);

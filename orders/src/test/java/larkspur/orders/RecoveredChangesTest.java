@@ -32,9 +32,11 @@ import larkspur.spi.Message;
 import larkspur.spi.RecoveryRules;
 import larkspur.spi.Subject;
 import larkspur.spi.v1.Verdict;
+import larkspur.testkit.KnownFailure;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What recovery makes of an order's cancellation, dismissal, refunds, shipments and new payment token. */
 class RecoveredChangesTest {
@@ -137,6 +139,29 @@ class RecoveredChangesTest {
 
         assertThat(bench.payment.calls).isEmpty();
         assertThat(bench.read(order).getCharge()).isEqualTo(Charge.FAILED);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A replay is answered before any provider has heard of it",
+            withExceptions = KnownFailure.class)
+    void theOldCardIsNotChargedAfterALostReplayThatLeftNoTrace() {
+        confirm();
+        bench.deliverAll();
+        var backup = new TreeMap<>(bench.intake.rows);
+        bench.payment.refuse("400");
+        bench.deliverAll();
+        boolean answered = bench.ask(Request.newBuilder().setReplay(name).setPaymentToken("tok_new"))
+                .hasOrder();
+        bench.payment.waitingSenders().forEach(events -> events.clear());
+        bench.intake.rows.clear();
+        bench.intake.rows.putAll(backup);
+
+        recover();
+
+        boolean capturesOldHold =
+                bench.payment.calls.stream().map(Sent::operation).anyMatch("capture"::equals);
+        KnownFailure.of(() -> assertThat(answered && capturesOldHold).isFalse());
     }
 
     @Test

@@ -81,15 +81,14 @@ public final class HttpWitness implements Witness {
         ask(fencesRequest(prefix), this::answerToFences, Failed::new, callback);
     }
 
-    /** An adapter that lacks this list may turn it down with any status, so only those of an outage are failures. */
     @Override
     public void reversals(String cursor, Consumer<ReversalsAnswer> callback) {
         ask(
                 HttpRequest.get(
                         ReturnedRefunds.PATH + "?cursor=" + encode(cursor), UNCACHED.with("stored-only", "true")),
                 response -> switch (response.status()) {
-                    case 429, 502, 503, 504 -> unexpected(ReturnedRefunds.PATH, response);
-                    default -> ReturnedRefunds.pageOf(response);
+                    case 200, 404, 405 -> ReturnedRefunds.pageOf(response);
+                    default -> unexpected(ReturnedRefunds.PATH, response);
                 },
                 Failed::new,
                 callback);

@@ -1,14 +1,18 @@
 package larkspur.adapter.stripe;
 
+import static java.util.function.Predicate.not;
+
 import com.stripe.exception.StripeException;
 import com.stripe.model.PaymentIntent;
 import com.stripe.model.StripeCollection;
 import com.stripe.param.PaymentIntentListParams;
 import com.stripe.param.PaymentIntentSearchParams;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import larkspur.adapter.Attempt;
 import larkspur.adapter.ListCopy;
 import larkspur.adapter.Operation;
@@ -18,9 +22,13 @@ import org.jspecify.annotations.Nullable;
 
 /** Asks Stripe for an order's holds and charges, which a restored database may have lost. */
 record LostHolds(Intents intents, ListCopy lists) {
-    /** Stripe's lists show the latest writes. */
+    private static final Set<String> STANDING = Set.of("requires_capture", "succeeded");
+
+    /** Stripe's lists show the latest writes. Each throttled confirmation leaves an idle intent, which later tries must not have to read. */
     List<Attempt> listed(String order, String customer) throws ProviderFailure {
-        return standingAmong(lists.idsOf(order, customer, after -> pageOf(customer, after)));
+        Set<String> idle = new HashSet<>();
+        List<String> ids = lists.idsOf(order, customer, after -> pageOf(customer, after, idle));
+        return standingAmong(ids.stream().filter(not(idle::contains)).toList());
     }
 
     /** For a call that names no Stripe customer. The search trails the writes, usually by under a minute. */
@@ -53,14 +61,14 @@ record LostHolds(Intents intents, ListCopy lists) {
             Plan plan = new Plan(Map.of(Intents.INTENT, id));
             PaymentIntent intent = intents.read(plan);
             String key = intent.getMetadata().get(Intents.KEY);
-            if (key != null && List.of("requires_capture", "succeeded").contains(intent.getStatus())) {
+            if (key != null && STANDING.contains(intent.getStatus())) {
                 found.add(new Attempt(key, Operation.AUTHORIZE, Optional.of(plan), AuthorizeAction.verdictOf(intent)));
             }
         }
         return found;
     }
 
-    private ListCopy.Page pageOf(String customer, @Nullable String after) throws ProviderFailure {
+    private ListCopy.Page pageOf(String customer, @Nullable String after, Set<String> idle) throws ProviderFailure {
         try {
             StripeCollection<PaymentIntent> page = intents.service()
                     .list(PaymentIntentListParams.builder()
@@ -68,6 +76,10 @@ record LostHolds(Intents intents, ListCopy lists) {
                             .setLimit(100L)
                             .setStartingAfter(after)
                             .build());
+            page.getData().stream()
+                    .filter(intent -> !STANDING.contains(intent.getStatus()))
+                    .map(PaymentIntent::getId)
+                    .forEach(idle::add);
             return new ListCopy.Page(
                     page.getData().stream()
                             .map(intent -> new ListCopy.Item(

@@ -56,8 +56,8 @@ record RefundAction(RefundService refunds, Intents intents, Claims claims, Funct
 
     private static final String BY_CLAIM = "claim";
 
-    /** With these, Stripe turns a request away before it does anything. After a 500, 502 or 504, the work may go on. */
-    private static final Set<Integer> TURNED_AWAY = Set.of(401, 403, 404, 409, 429, 503);
+    /** With these, Stripe turns a request away before it does anything. A gateway can give even a 503 for one that it has passed on. */
+    private static final Set<Integer> TURNED_AWAY = Set.of(401, 403, 404, 409, 429);
 
     private static final Verdict REFUNDED = Verdict.of("refunded");
     private static final Verdict NOT_REFUNDED = Verdict.of("not_refunded");

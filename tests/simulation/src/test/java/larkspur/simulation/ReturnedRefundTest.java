@@ -6,23 +6,34 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Predicate;
 import larkspur.load.v1.SeenOrder;
 import larkspur.platform.Loop;
+import larkspur.testkit.KnownFailure;
 import larkspur.transport.HttpClient;
 import larkspur.transport.HttpResponse;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The simulated provider sends no refund back, so a stand-in serves its list of them, one to a page. */
 class ReturnedRefundTest {
     private static final int ROUND_SECONDS = 65;
+    private static final String LIST = "/v1/returned-refunds";
 
     private final List<String> returned = new ArrayList<>();
+    private int failure = 503;
+    private Predicate<String> fails = _ -> false;
     private final Plant withList = new Plant() {
         @Override
         public HttpClient providerClient(HttpClient client, Loop loop) {
             return (request, timeout, callback) -> {
-                if (request.path().equals("/v1/returned-refunds")) {
+                if (fails.test(request.path())) {
+                    loop.execute(() -> callback.accept(HttpResponse.of(failure, "text/plain", new byte[0])));
+                } else if (request.path().equals(LIST)) {
                     loop.schedule(
                             Duration.ZERO,
                             () -> callback.accept(page(request.query().replace("cursor=", "0"))));
@@ -87,6 +98,38 @@ class ReturnedRefundTest {
         assertThat(statusOf(order)).isEqualTo("failed");
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {403, 500, 502, 503, 504})
+    void recoveryEndsThoughAnAdapterWithoutTheListFailsOnIt(int status) {
+        failure = status;
+        fails = LIST::equals;
+        SeenOrder order = charged();
+
+        shop.restore(shop.world.backups.take());
+
+        assertThat(shop.readOnce(order).getHttpStatus()).isEqualTo(200);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {500, 503})
+    void recoveryWaitsForTheListOfAnAdapterThatIsDown(int status) {
+        failure = status;
+        AtomicInteger asked = new AtomicInteger();
+
+        SeenOrder order = restoredToBeforeItsReturn(
+                path -> (path.equals(LIST) ? asked.incrementAndGet() : asked.get()) > 0 && asked.get() < 40);
+
+        assertThat(statusOf(order)).isEqualTo("failed");
+    }
+
+    @Test
+    @ExpectedToFail(value = "Its adapter looks like one that has no list", withExceptions = KnownFailure.class)
+    void itReadsFailedRightAfterARestoreThoughOnlyTheListFails() {
+        String status = statusOf(restoredToBeforeItsReturn(LIST::equals));
+
+        KnownFailure.of(() -> assertThat(status).isEqualTo("failed"));
+    }
+
     @Test
     void itsReturnMayOvertakeTheNewsOfItsPayment() {
         SeenOrder order = charged();
@@ -102,6 +145,10 @@ class ReturnedRefundTest {
     }
 
     private SeenOrder restoredToBeforeItsReturn() {
+        return restoredToBeforeItsReturn(fails);
+    }
+
+    private SeenOrder restoredToBeforeItsReturn(Predicate<String> failingPaths) {
         SeenOrder order = charged();
         String id = shop.refund(order, "first", 0).getRefund().getId();
         shop.idle(5);
@@ -109,6 +156,7 @@ class ReturnedRefundTest {
         sendBack(order, id);
         shop.idle(ROUND_SECONDS);
         assertThat(statusOf(order)).isEqualTo("failed");
+        fails = failingPaths;
         shop.restore(copy);
         return order;
     }
