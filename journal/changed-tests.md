@@ -555,3 +555,19 @@ A model that wrote none of it read the changes of 47e7b710, 837b8301, abd9d57a a
 | `aSmallRefundThatStripeTurnedAwayIsSentAgain` gained 503 | Wrong | [It demanded a resend that can pay twice](bugs/bug-late-refund-is-paid-twice.md#claims-that-nothing-could-execute-under) |
 
 That model moved the case of 503 to `aSmallRefundThatMayStillExecuteIsNotSentAgain`, and made the script's two repairs. Nobody else has read those changes.
+## The later fixes of the stores, and three loosenings
+
+A model that wrote none of it read 7a23bd62, d3e66ef4, a6983c0f, 8187acf1, 6b5e4769, 5fc18540, b923b3ed and 25221fb7, and what [c38bc080 to 9248bd69](strict-again.md) loosened.
+
+| Change | Verdict | Why |
+|---|---|---|
+| The outside check takes `order_unknown` for another customer's id | **Too loose, and narrowed** | An id ends with its customer's bucket, and a customer of any other bucket always gets 404. The check would have passed 503 for all of them. It now takes it only where the buckets agree |
+| It traces an order by its stock check | Sound | The order must be newer than the copy, and match an earlier undecided try in customer, total and goods. A card or an answer overrides that trace, and a test has two phantoms that fail |
+| Its window for a slow note | Sound | The note must still have taken 2 s, and be unanswered 2 s into the request. Only the time of the 503's way back is newly excused |
+| `verify` accepts returned refunds | Sound | Only payment's own list excuses one, by order and refund. Paying it twice still fails, and so does reading `refunded` at the end. The list has no times, so a refund that read `failed` before its return would pass |
+| `LargeOrdersTest` shares its steps | As strict | The plan, the pauses and the bound are the same |
+| `BackupTest`'s split-off shard and `ErasureTest`'s feed lost their marks | As strict | The scripts and assertions are the same, and the first has three more cases beside it |
+| `ObjectStores` has a second endpoint | As strict | Folders keep their files and identities |
+| `ArchiveMoveTest`, `ApiTest`, `StatusTest`, `ClientKeysTest` and `LiveSettingsTest` | Stricter | They only gained cases |
+
+That model also moved the set-up of `UpSettingsTest` out of its test, and kept the assertion. Nobody else has read that, or the narrowing.

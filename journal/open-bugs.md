@@ -52,7 +52,7 @@ So the build fails if the test passes, or fails in another way. Whoever fixes a 
 |---|---|
 | K28, in part: [where erased data returns or stays](bugs/bug-restore-undoes-an-erasure.md) | `ErasureTest.anErasureOutlastsARecoveryWithoutTheProvidersLists`. An unanswered undo, the backup, a bucket's versions and free blocks have none |
 | K72, in part: a restore brings back earlier keys and settings | `LiveSettingsTest.copiesOfAllFoldersWithTheOptionsOfTheirTimeBringNoKeyBack`. The store that the backup had left has none |
-| K29, in part: a node that is cut off | `LiveSettingsTest.aNodeThatIsCutOffRefusesAKeyThatIsReplacedMeanwhile` |
+| K29, in part: [a node that is cut off](bugs/replaced-key-acts-as-a-node-returns.md) | `LiveSettingsTest.aNodeThatIsCutOffRefusesAKeyThatIsReplacedMeanwhile` and `aRequestThatWaitsAtACutOffNodeDoesNothingUnderAReplacedKey` |
 | A founder of 0.4.0 undoes a setting | None yet. It needs that release's processes |
 
 ## Crashes, hangs and needless refusals

@@ -9,3 +9,12 @@
 **Fix.** The cluster's folder keeps the file's digest. Sending the file at every `up` would have undone later changes by `larkspur settings`.
 
 **Test.** `UpSettingsTest.theFeedsPropertiesAreSentAgainOnlyOnceTheirFileIsEdited`.
+
+## What the fix broke
+
+A model tester found both faults on real processes.
+
+- Once a file that names `config.providers` had been edited, every `up` failed with 400, since only the cluster's secret may send those. `up` has that secret, and now uses it for such a file.
+- `up` closes its folder to other users only if it wrote all that is in it, and did not count the digest as its own. It does now.
+
+`configProvidersAreSentWithTheClustersSecret` and `theirDigestDoesNotKeepTheFolderOpenToOtherUsers` failed without these changes.

@@ -174,10 +174,16 @@ class JudgeTest(unittest.TestCase):
                 self.assertEqual(excused, "D5" not in judge(record).broken)
 
     def test_order_unknown_is_a_denial_too(self) -> None:
-        for kind, expected in (("foreign", set()), ("read", {"P2", "D5"})):
+        for kind, expected in (("foreign", {"D5"}), ("read", {"P2", "D5"})):
             record = honest_record()
             record.calls.append(call(kind, 50, order="good", status=503, code="order_unknown"))
             self.assertEqual(expected, {*judge(record).broken})
+
+    def test_another_customers_id_may_be_unknown_only_if_it_is_of_the_same_bucket(self) -> None:
+        record = honest_record()
+        order = "ord_345f66a9c1c006608768"
+        record.calls.append(call("foreign", 50, order=order, status=503, code="order_unknown"))
+        self.assertEqual(set(), {*judge(record).broken})
 
     def test_added_lines_are_caught(self) -> None:
         for number, (promise, words, lines) in enumerate(ADDED):

@@ -1,6 +1,7 @@
 """Promises that the answers keep among themselves, whatever the ledgers say."""
 
 import math
+import zlib
 from bisect import bisect_left
 from collections import defaultdict
 from collections.abc import Iterable
@@ -18,7 +19,7 @@ REFUSALS = ("backlog_full", "storage_full")
 DOCUMENTED = {
     "place": {(202, None), (422, "key_reused"), (503, "backlog_full"), (503, "storage_full")},
     "challenged": {(409, "stale_token")},
-    "foreign": {(404, "not_found"), (503, "order_unknown")},
+    "foreign": {(404, "not_found")},
     "forbidden": {(403, "forbidden")},
     "replay": {(202, None)},
     "replay_all": {(202, None)},
@@ -269,7 +270,13 @@ def answers_are_documented(evidence: Evidence, verdicts: Verdicts) -> None:
         answer = call.status, call.code
         if call.status:
             known = answer in UNDECIDED or answer in DOCUMENTED.get(call.kind, {(200, None)})
+            known = known or (answer == (503, "order_unknown") and _could_be_its_own(call))
             verdicts.expect("D5", known, "an answer that this request should not get", call)
+
+
+def _could_be_its_own(call: Call) -> bool:
+    """An id ends with its customer's bucket, so only a customer of that bucket could have lost such an order."""
+    return call.kind == "foreign" and call.order.endswith(f"{zlib.crc32(call.customer.encode()) & 0xFFFF:04x}")
 
 
 def unavailable_has_a_cause(evidence: Evidence, verdicts: Verdicts) -> None:

@@ -83,6 +83,11 @@ final class LocalCluster {
         return new Api(plan.nodeUrls(), secrets.firstOperatorKey(), trust());
     }
 
+    Api apiBySecret() {
+        return new Api(
+                plan.nodeUrls(), ClusterSecret.of(secrets.clusterSecret()).settingsKey(), trust());
+    }
+
     Readiness readiness() {
         return readiness(plan);
     }

@@ -44,7 +44,8 @@ final class UpCommand implements Callable<Integer> {
     static final String SERVICE_NODES = "--service-nodes";
     private static final String DRILL = "--drill-poison-customer";
     /** What `up`, its processes and `load` write into the cluster's folder. */
-    private static final String OWN_NAMES = "data|logs|pids|histories|up\\.lock|cluster\\.json|secrets\\.properties";
+    static final String OWN_NAMES =
+            "data|logs|pids|histories|up\\.lock|cluster\\.json|secrets\\.properties|feed-properties\\.sha256";
 
     @Spec
     private CommandSpec spec;
@@ -213,7 +214,8 @@ final class UpCommand implements Callable<Integer> {
             throws IOException, InterruptedException {
         try {
             List<Member> started = cluster.up(out);
-            UpSettings.send(dir, before.nodeOptions(), cluster.plan().nodeOptions(), cluster.api());
+            UpSettings.send(
+                    dir, before.nodeOptions(), cluster.plan().nodeOptions(), cluster.api(), cluster.apiBySecret());
             return started;
         } catch (Failure failure) {
             if (!before.nodeOptions().equals(cluster.plan().nodeOptions())) {

@@ -9,6 +9,7 @@ import java.util.Arrays;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import larkspur.feed.ProducerSettings;
 import larkspur.node.ClusterOption;
 import larkspur.platform.Seal;
 
@@ -24,7 +25,7 @@ final class UpSettings {
     }
 
     /** An option that the last {@code up} had too is not sent, or a script that starts the cluster would undo later changes. */
-    static void send(Path dir, Map<String, String> before, Map<String, String> options, Api api)
+    static void send(Path dir, Map<String, String> before, Map<String, String> options, Api api, Api bySecret)
             throws IOException, InterruptedException {
         Map<String, String> texts = new TreeMap<>(options);
         texts.entrySet()
@@ -36,7 +37,8 @@ final class UpSettings {
             texts.put(PROPERTIES, propertiesIn(options));
         }
         if (!texts.isEmpty()) {
-            var _ = SettingsCommand.change(api, texts);
+            boolean needsSecret = ProducerSettings.hasConfigProviders(texts.getOrDefault(PROPERTIES, ""));
+            var _ = SettingsCommand.change(needsSecret ? bySecret : api, texts);
         }
     }
 

@@ -126,8 +126,11 @@ record SettingsEditor(
     }
 
     private void change(Map<String, String> texts, boolean asFounder, Consumer<Topology.Result> then) {
+        String checkedAgainst = live.text(ClusterOption.OPERATOR_KEY);
         directory.refresh(current -> {
-            if (current && !live.awaitsFounder()) {
+            // A node that was cut off may learn only now that the caller's key has been replaced.
+            boolean keyStands = asFounder || checkedAgainst.equals(live.text(ClusterOption.OPERATOR_KEY));
+            if (current && keyStands && !live.awaitsFounder()) {
                 check(texts, asFounder, then);
             } else {
                 then.accept(new Topology.NoAnswer());

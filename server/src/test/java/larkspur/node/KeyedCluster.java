@@ -169,13 +169,14 @@ final class KeyedCluster {
     }
 
     HttpResponse changeSettings(int node, String key, String json) {
+        return write(node, "PATCH", "/v1/settings", key, json);
+    }
+
+    HttpResponse write(int node, String method, String path, String key, String json) {
+        Headers headers = Headers.of("authorization", "Bearer " + key);
         return await(send(
                 node,
-                HttpRequest.of(
-                        "PATCH",
-                        "/v1/settings",
-                        Headers.of("authorization", "Bearer " + key),
-                        json.replace('\'', '"').getBytes(UTF_8))));
+                HttpRequest.of(method, path, headers, json.replace('\'', '"').getBytes(UTF_8))));
     }
 
     private RecordedExchange send(int node, String path, String key) {

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static larkspur.node.KeyedCluster.OPERATOR_KEY;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -238,6 +239,42 @@ class LiveSettingsTest {
         List<Integer> statuses = cluster.statuses(List.of(2), OLD);
 
         KnownFailure.of(() -> assertThat(statuses).doesNotContain(200));
+    }
+
+    @Test
+    void aReplacedKeyCannotPutItselfBackThroughANodeThatWasCutOff() {
+        KeyedCluster cluster = justBeforeNode2HearsOfANewOperatorKey();
+        String old = KeyedCluster.OPERATOR_KEY;
+
+        int status = cluster.changeSettings(2, old, "{'operator_key': '" + old + "'}")
+                .status();
+        cluster.run(5);
+
+        assertOnlyKey(cluster, FOUNDERS, NEW, old);
+        assertThat(status).isEqualTo(503);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Its key was checked before the node could hear of the change",
+            withExceptions = KnownFailure.class)
+    void aRequestThatWaitsAtACutOffNodeDoesNothingUnderAReplacedKey() {
+        int status = justBeforeNode2HearsOfANewOperatorKey()
+                .write(2, "POST", "/v1/customers/ada/erase", KeyedCluster.OPERATOR_KEY, "")
+                .status();
+
+        KnownFailure.of(() -> assertThat(status).isNotEqualTo(202));
+    }
+
+    private static KeyedCluster justBeforeNode2HearsOfANewOperatorKey() {
+        KeyedCluster cluster = new KeyedCluster(3);
+        cluster.network().isolate(2);
+        cluster.run(5);
+        assertThat(cluster.changeSettings(0, "{'operator_key': '" + NEW + "'}").status())
+                .isEqualTo(200);
+        cluster.run(60);
+        cluster.simulation.loop().schedule(Duration.ofMillis(500), cluster.network()::heal);
+        return cluster;
     }
 
     @Test
