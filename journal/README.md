@@ -168,6 +168,7 @@ Each bug that was fixed has its story in [bugs](bugs/).
 - [A group keeps three members](third-member.md)
 - [A sole witness is not believed](sole-witness.md)
 - [Other systems' failures, as tests](known-failures.md)
+- [Seeds with extras](seeds-with-extras.md)
 - [Faults on real processes](chaos.md)
 - [What the outside check found](outside-check.md)
 - [How a simulator stores and serves its calls](simulators.md)

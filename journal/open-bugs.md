@@ -74,6 +74,7 @@ So the build fails if the test passes, or fails in another way. Whoever fixes a 
 | K46: [a dead shard keeps its loans](bugs/bug-borrowed-allowance-stays.md) | `BacklogLimitTest.aBorrowerThatGoesDownInTheOutageLeavesTheOtherShardsTheirShares` |
 | K89: a silent OAuth server, and dead brokers | None yet. It needs a real Kafka producer |
 | K110, in part: [a lost index from before cluster version 5](bugs/bug-archive-copy-serves-nothing.md) | None in the build, since it needs 0.4.0's processes. `version_4_never_checks_a_move.py` in [the finds](../experiments/finds/archive/REPORT.md) shows it |
+| [A shard that was split off looks lost in a backup that lags](bugs/bug-lagging-child-looks-lost.md) | `BackupTest.aChildThatWasNeverStoredDoesNotLookLostAtClusterVersion4`. The case after a recovery has no script yet |
 | A new cluster is not ready after 90 s | None. Two scripts met it once each, at 793c9586 and c0dc1d05, and kept no logs. Over 180 further starts under load passed |
 
 ## Delays

@@ -7,6 +7,8 @@ import larkspur.backup.v1.EntryId;
 import larkspur.backup.v1.ShippedFences;
 import larkspur.backup.v1.ShippedFences.Run;
 import larkspur.replication.Store;
+import larkspur.replication.v1.Fork;
+import larkspur.replication.v1.LogPosition;
 import larkspur.spi.Bytes;
 import larkspur.spi.Fence;
 
@@ -48,10 +50,15 @@ record Ancestry(Store store) {
                 .isPresent();
     }
 
+    /** A chain counts a fork as a write, and the store doesn't. */
     EntryId lastWrite() {
+        LogPosition last = store.lastFork()
+                .map(Fork::getPosition)
+                .filter(fork -> fork.getIndex() > store.lastWrite().getIndex())
+                .orElseGet(store::lastWrite);
         return EntryId.newBuilder()
-                .setTerm(store.lastWrite().getTerm())
-                .setIndex(store.lastWrite().getIndex())
+                .setTerm(last.getTerm())
+                .setIndex(last.getIndex())
                 .build();
     }
 

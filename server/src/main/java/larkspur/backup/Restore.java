@@ -148,8 +148,7 @@ public final class Restore {
                             state ->
                                     state.getName().isEmpty() || state.getName().equals(name));
             if (point.isEmpty() || !splits().canTake(point.get())) {
-                if (points.values().stream().anyMatch(other -> other.state().getStoredSplit() >= child.shard())
-                        && !hasUndone(parent, child.shard())) {
+                if (isCountedOn(child.shard()) && !hasUndone(parent, child.shard())) {
                     choice.onDamage()
                             .accept(
                                     new DamagedBackup(
@@ -160,6 +159,26 @@ public final class Restore {
             }
             points.put(child, point.get());
         }
+    }
+
+    /**
+     * Whether the store has had both halves of this split, or has nothing from before it. A chain that begins afresh names its group's last
+     * split before it has seen the other half, so it is a witness only once it has been found whole.
+     */
+    private boolean isCountedOn(int split) throws IOException {
+        // Release 0.4.0 doesn't say whether a chain is whole.
+        Predicate<ChainState> isWitness = state -> state.getStoredSplit() >= split
+                && (state.hasWholeInTimeline() || state.getShape().getClusterVersion() < Releases.VERSION_5);
+        for (RestorePoint point : points.values()) {
+            GroupFolder folder = point.chain().folder();
+            if (point.state().getStoredSplit() >= split
+                    && (latestWhere(folder, isWitness).isPresent()
+                            || latestWhere(folder, state -> state.getStoredSplit() < split)
+                                    .isEmpty())) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** Whether an earlier restore went back to before this split. Shards that have not shipped since then still count on it. */

@@ -45,6 +45,7 @@ import larkspur.platform.Buckets;
 import larkspur.platform.Disk;
 import larkspur.platform.Network.Topic;
 import larkspur.platform.Releases;
+import larkspur.platform.v1.Release;
 import larkspur.providers.LimiterWatch;
 import larkspur.providers.PaymentClocks;
 import larkspur.providers.RegionGates;
@@ -113,6 +114,7 @@ public record Node(
 
     /** Opens the node's stores and sets to work. Call it on the loop. */
     public static Node start(
+            Release release,
             NodeSettings own,
             NodeContext world,
             Stores stores,
@@ -131,7 +133,7 @@ public record Node(
                 new LocalNode(
                         own.id(),
                         own.profile(),
-                        Releases.CURRENT,
+                        release,
                         world.loop(),
                         world.network(),
                         world.random(),
@@ -232,7 +234,7 @@ public record Node(
         reports.add(report ->
                 report.setDoubt(directory.doubt().or(live::doubt).orElse("")).setRebuilding(directory.isRebuilding()));
         reports.add(live::report);
-        reports.add(report -> report.setRelease(Releases.CURRENT)
+        reports.add(report -> report.setRelease(release)
                 .setVersionMismatch(world.network().versionMismatch().orElse("")));
         reports.add(report -> report.setBackup(backup.status()).setArchiveTrouble(archive.trouble()));
         reports.add(new FenceReport(saga)::addTo);

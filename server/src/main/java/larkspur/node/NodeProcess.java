@@ -29,6 +29,7 @@ import larkspur.pages.Pages;
 import larkspur.platform.Disk;
 import larkspur.platform.Folders;
 import larkspur.platform.MemoryBudget;
+import larkspur.platform.Releases;
 import larkspur.replication.DiskStores;
 import larkspur.replication.Stores;
 import larkspur.transport.Halt;
@@ -193,6 +194,7 @@ final class NodeProcess {
                 admission.map(given -> given.welcome().getFirstHand()).orElse(true));
         ProviderClients providers = new ProviderClients(settings, regions, list, security.providers(), loop, network);
         Node node = Node.start(
+                Releases.CURRENT,
                 settings,
                 new NodeContext(
                         settings.id(),

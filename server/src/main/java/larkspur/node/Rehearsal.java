@@ -31,6 +31,7 @@ import larkspur.engine.transactions.NodeContext;
 import larkspur.feed.FeedSettings;
 import larkspur.feed.KafkaSink;
 import larkspur.platform.Disk;
+import larkspur.platform.Releases;
 import larkspur.replication.DiskStores;
 import larkspur.replication.Limits;
 import larkspur.transport.Http2Client;
@@ -162,6 +163,7 @@ final class Rehearsal {
         folders.add(stores);
         MapFile.found(stores.disk(), FOLDER);
         Node node = Node.start(
+                Releases.CURRENT,
                 settings,
                 new NodeContext(settings.id(), loop, loop.ticker(), network, InstantSource.system(), random),
                 stores.stores(),

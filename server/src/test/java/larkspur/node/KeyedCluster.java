@@ -37,6 +37,7 @@ import larkspur.engine.transactions.NodeContext;
 import larkspur.feed.FeedSettings;
 import larkspur.feed.KafkaSink;
 import larkspur.platform.ClusterSecret;
+import larkspur.platform.Releases;
 import larkspur.replication.Stores;
 import larkspur.testkit.SimulatedCluster;
 import larkspur.testkit.SimulatedDisk;
@@ -210,6 +211,7 @@ final class KeyedCluster {
         InstantSource wallClock = InstantSource.fixed(clock);
         HttpClient silent = (_, _, _) -> {};
         Node node = Node.start(
+                Releases.CURRENT,
                 new NodeSettings(
                         number,
                         profile(number),

@@ -32,6 +32,7 @@ import larkspur.feed.FeedSettings;
 import larkspur.feed.KafkaSink;
 import larkspur.intake.v1.Reply;
 import larkspur.intake.v1.Request;
+import larkspur.platform.Releases;
 import larkspur.replication.Assignment;
 import larkspur.replication.GroupId;
 import larkspur.replication.Store;
@@ -91,6 +92,7 @@ final class LoneNode {
                                 }
                             });
                     cluster = Node.start(
+                                    Releases.CURRENT,
                                     settings(poisonCustomer, backlogLimit),
                                     surroundings(process),
                                     holding(rows, stores),

@@ -3,6 +3,10 @@ package larkspur.intake.archive;
 import com.google.protobuf.ByteString;
 import java.util.Collections;
 import java.util.List;
+import java.util.Set;
+import larkspur.events.Events;
+import larkspur.events.OrderEvent.HoldRenewed;
+import larkspur.events.OrderEvent.PaymentAuthorized;
 import larkspur.events.OrderRef;
 import larkspur.intake.backlog.Backlogs;
 import larkspur.intake.orders.ArchiveLookups;
@@ -25,6 +29,8 @@ import larkspur.spi.Transaction;
 
 /** Answers an archivist. Each answer is a short piece of work, since it runs between two customers' requests. */
 public final class ArchiveRequests {
+    private static final Set<Integer> NEWS_OF_A_HOLD =
+            Set.of(Events.typeOf(PaymentAuthorized.class), Events.typeOf(HoldRenewed.class));
     private static final int MOST_ROWS = 512;
     private static final int MOST_BYTES = 256 << 10;
 
@@ -122,7 +128,14 @@ public final class ArchiveRequests {
 
     /** An order that recovery has yet to decide may lack changes, and only the nodes can withhold it. */
     private static boolean mayLeave(Transaction tx, ByteString key, OrderRow row) {
-        return StoredOrder.isFinished(key, row) && !UndecidedOrders.has(tx, new OrderRef(key));
+        return StoredOrder.isFinished(key, row)
+                && !UndecidedOrders.has(tx, new OrderRef(key))
+                && !awaitsReference(tx, key, row);
+    }
+
+    /** News that has failed has no dead letter yet. A recovery drops it, and reads the providers' records only into orders on the nodes. */
+    private static boolean awaitsReference(Transaction tx, ByteString key, OrderRow row) {
+        return row.getPaymentReference().isEmpty() && tx.isRetrying(key, NEWS_OF_A_HOLD);
     }
 
     /** The only place where an order is deleted. One that has changed since it was copied stays, and hides its copy. */

@@ -10,11 +10,11 @@ import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
 import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
+import larkspur.platform.StorageFailure;
 import larkspur.replication.Limits;
 import larkspur.replication.Machine;
 import larkspur.replication.RaftStores;
 import larkspur.replication.Stores;
-import larkspur.storage.Corruption;
 
 /**
  * Nodes that run the real {@link Stores} on simulated disks.
@@ -123,7 +123,7 @@ public final class SimulatedCluster {
         Stores stores;
         try {
             stores = new RaftStores(wrap.apply(machine), limits);
-        } catch (Corruption refusal) {
+        } catch (StorageFailure refusal) {
             process.kill();
             throw refusal;
         }

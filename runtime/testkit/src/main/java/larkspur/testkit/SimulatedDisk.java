@@ -44,6 +44,7 @@ public final class SimulatedDisk implements Disk {
     private int changesBeforeError;
     private long capacityBytes = Long.MAX_VALUE;
     private boolean hasRoomForNames = true;
+    private boolean mayHaltWhenFull;
 
     public SimulatedDisk(RandomGenerator random) {
         this.random = random;
@@ -75,7 +76,7 @@ public final class SimulatedDisk implements Disk {
         changesBeforeError = count;
     }
 
-    static boolean wasAskedFor(@Nullable Throwable failure) {
+    public static boolean wasAskedFor(@Nullable Throwable failure) {
         return failure != null
                 && (failure instanceof PowerCut || failure instanceof IoError || wasAskedFor(failure.getCause()));
     }
@@ -118,6 +119,19 @@ public final class SimulatedDisk implements Disk {
     /** A write that would take the files past this size fails. A tenth of it is not {@link #spareBytes spare}. */
     public void setCapacity(long bytes) {
         capacityBytes = bytes;
+    }
+
+    /** From now on a process may halt for want of room, as after an error. Otherwise that fails the simulation. */
+    public void allowHaltsWhenFull() {
+        mayHaltWhenFull = true;
+    }
+
+    private DiskFull full() {
+        DiskFull full = new DiskFull("No space left on the disk");
+        if (mayHaltWhenFull) {
+            full.initCause(new IoError("grow"));
+        }
+        return full;
     }
 
     /** Without it no file can be made, though those that exist can still be written. */
@@ -175,7 +189,7 @@ public final class SimulatedDisk implements Disk {
     @Override
     public File open(String path) {
         if (!hasRoomForNames && !files.containsKey(path)) {
-            throw new DiskFull("No space left on the disk");
+            throw full();
         }
         return files.computeIfAbsent(path, _ -> new MemoryFile(new byte[0]));
     }
@@ -283,7 +297,7 @@ public final class SimulatedDisk implements Disk {
         private void put(long offset, ByteString bytes) {
             long end = offset + bytes.size();
             if (capacityBytes < Long.MAX_VALUE && end > size() && usedBytes() + end - size() > capacityBytes) {
-                throw new DiskFull("No space left on the disk");
+                throw full();
             }
             unreadableAt = unreadableAt >= offset && unreadableAt < end ? -1 : unreadableAt;
             cached = grown(cached, (int) end);

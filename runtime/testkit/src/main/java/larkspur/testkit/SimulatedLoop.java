@@ -17,6 +17,7 @@ final class SimulatedLoop implements Loop {
     private Consumer<IllegalStateException> onHalt = halt -> {
         throw halt;
     };
+    private Runnable afterFailingOnItsDisk = () -> {};
     private @Nullable LoadMonitor load;
     private long busyUntilNanos;
     private long handOverNanos;
@@ -74,6 +75,7 @@ final class SimulatedLoop implements Loop {
                 }
                 // The process died, or halted, in the middle of its task.
                 kill();
+                afterFailingOnItsDisk.run();
             } catch (IllegalStateException halt) {
                 onHalt.accept(halt);
             }
@@ -89,6 +91,10 @@ final class SimulatedLoop implements Loop {
 
     void onHalt(Consumer<IllegalStateException> handler) {
         onHalt = handler;
+    }
+
+    void afterFailingOnItsDisk(Runnable task) {
+        afterFailingOnItsDisk = task;
     }
 
     private void wake() {

@@ -37,6 +37,11 @@ public final class SimulatedProcess {
         loop.onHalt(handler);
     }
 
+    /** Runs the task if a fault of the disk ends the process. */
+    public void afterFailingOnItsDisk(Runnable task) {
+        loop.afterFailingOnItsDisk(task);
+    }
+
     public Ticker ticker() {
         return ticker;
     }

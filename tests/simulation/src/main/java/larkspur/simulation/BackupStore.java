@@ -37,6 +37,7 @@ final class BackupStore implements ObjectStore {
     private final NavigableMap<String, byte[]> files = new TreeMap<>();
     private final NavigableSet<String> partials = new TreeSet<>();
     private final Set<String> unsynced = new HashSet<>();
+    private final Set<String> damaged = new HashSet<>();
     private int mounts;
     private Trouble trouble = Trouble.NONE;
     private List<String> refused = List.of();
@@ -53,6 +54,10 @@ final class BackupStore implements ObjectStore {
     /** The files of which a failed write has left a part. */
     Set<String> partials() {
         return partials;
+    }
+
+    boolean hasDamaged(String name) {
+        return damaged.contains(name);
     }
 
     void losePower() {
@@ -112,6 +117,7 @@ final class BackupStore implements ObjectStore {
                 return;
             }
             stored[dice.below(stored.length)] ^= 1;
+            damaged.add(name);
         }
         files.put(name, stored);
         unsynced.add(name);

@@ -12,7 +12,6 @@ import java.util.TreeMap;
 import larkspur.backup.BackupFiles;
 import larkspur.backup.Restore;
 import larkspur.load.history.Micros;
-import larkspur.testkit.MemoryEngine;
 import larkspur.testkit.SimulatedDisk;
 
 /** Copies all nodes' disks, and starts nodes on such a copy: in the cluster's place, or beside it. */
@@ -23,16 +22,21 @@ final class Backups {
     /** Every node's disk at one instant. */
     record Copy(long micros, SortedMap<Integer, SimulatedDisk> disks) {}
 
+    /** @param members takes the nodes and their caretaker back to the time of the copy */
+    record CopyWithMembers(Copy copy, Runnable members) {}
+
     private final World world;
     private final Story story;
     private final Fleet fleet;
     private final List<Fork> forks = new ArrayList<>();
+    private final Runnable founders;
     private Duration downtime = UNTIL_ALL_IS_QUIET;
 
     Backups(World world) {
         this.world = world;
         this.story = world.story;
         this.fleet = world.fleet;
+        this.founders = fleet.noteMembers();
     }
 
     Forks forks() {
@@ -52,6 +56,33 @@ final class Backups {
         return new Copy(story.micros(), disks);
     }
 
+    CopyWithMembers takeWithMembers() {
+        List<Runnable> steps = List.of(fleet.noteMembers(), world.caretaker.noteWishes());
+        return new CopyWithMembers(take(), () -> steps.forEach(Runnable::run));
+    }
+
+    /** Nodes that have joined since the copy are left out, and those that have been switched off since are back. */
+    void restore(CopyWithMembers taken) {
+        goBackTo(taken.members);
+        restore(taken.copy);
+        story.count("restores among joins and drains", 1);
+    }
+
+    /** Restores the founders alone from the continuous backup. */
+    void restoreFounders(Restore.Choice choice) {
+        goBackTo(() -> {
+            founders.run();
+            world.caretaker.forgetWishes();
+        });
+        restoreFromStore(choice);
+    }
+
+    private void goBackTo(Runnable members) {
+        fleet.inService().forEach(fleet.cluster()::kill);
+        fleet.leaders().forgetTerms(fleet.all());
+        members.run();
+    }
+
     /** The founders' disks as {@code larkspur restore --from} makes them from the continuous backup. They need no mark. */
     Copy fromStore(Restore.Choice choice) throws IOException {
         return fromStore(choice, world.plan.founders());
@@ -65,8 +96,8 @@ final class Backups {
                 fleet.founding(),
                 restore.settings(),
                 disks.entrySet().stream()
-                        .map(disk ->
-                                new Restore.Folder(disk.getKey(), disk.getValue(), new MemoryEngine(disk.getValue())))
+                        .map(disk -> new Restore.Folder(
+                                disk.getKey(), disk.getValue(), fleet.plant().engineOfARestore(disk.getValue())))
                         .toList(),
                 world.plan.storage(),
                 Runnable::run,

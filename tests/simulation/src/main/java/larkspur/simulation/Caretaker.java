@@ -74,6 +74,24 @@ final class Caretaker {
         wishes.put(node, wish);
     }
 
+    /** Returns what takes it back to today's wishes. */
+    Runnable noteWishes() {
+        SortedMap<Integer, Wish> wished = new TreeMap<>(wishes);
+        Map<Profile, Integer> joining = new LinkedHashMap<>(joiners);
+        return () -> {
+            forgetWishes();
+            wishes.putAll(wished);
+            joiners.putAll(joining);
+        };
+    }
+
+    void forgetWishes() {
+        wishes.clear();
+        joiners.clear();
+        awaited.values().forEach(Loop.Timer::cancel);
+        awaited.clear();
+    }
+
     Wish wishFor(int node) {
         return wishes.getOrDefault(node, Wish.ACTIVE);
     }

@@ -1,5 +1,8 @@
 package larkspur.simulation;
 
+import java.util.EnumSet;
+import java.util.List;
+
 /** The kinds of trouble in a schedule. {@link FaultSchedule} plays them. */
 enum Fault {
     KILL,
@@ -60,5 +63,18 @@ enum Fault {
     /** For one node or all, it is down or is an empty folder. */
     ARCHIVE_AWAY,
     /** It acknowledges writes that it drops or damages. */
-    ARCHIVE_LOSES_WRITES
+    ARCHIVE_LOSES_WRITES,
+    /** Writes that need room fail. A node that halts is started again, on the disk as it is. */
+    FULL_DISK,
+    /** One write, sync, rename or delete fails halfway. */
+    DISK_ERROR,
+    /** Any {@link BackupStore.Trouble}. */
+    BACKUP_TROUBLE,
+    /** Its calls fail at random, also once they have had some or all of their effect. */
+    ARCHIVE_FAILS_HALFWAY,
+    /** Some steps of the {@link Upgrade}. */
+    UPGRADE;
+
+    /** The others come with an {@link Extra}. */
+    static final List<Fault> OF_ANY_SEED = List.copyOf(EnumSet.range(KILL, ARCHIVE_LOSES_WRITES));
 }

@@ -47,6 +47,8 @@ final class FaultSchedule {
     private final ObjectStores objectStores;
     private final Caretaker caretaker;
     private final LostDisks lostDisks;
+    private final BackupStore backupStore;
+    private final Upgrade upgrade;
     private final Set<Runnable> lifts = new LinkedHashSet<>();
     private final Map<Integer, SimulatedDisk> backups = new HashMap<>();
 
@@ -63,7 +65,11 @@ final class FaultSchedule {
     }
 
     FaultSchedule(World world, LostDisks lostDisks) {
-        this.plan = world.plan;
+        this(world, world.plan, lostDisks);
+    }
+
+    FaultSchedule(World world, Plan plan, LostDisks lostDisks) {
+        this.plan = plan;
         this.loop = world.simulation.loop();
         this.dice = new Dice(world.simulation.newRandom());
         this.story = world.story;
@@ -76,6 +82,8 @@ final class FaultSchedule {
         this.objectStores = world.objectStores;
         this.caretaker = world.caretaker;
         this.lostDisks = lostDisks;
+        this.backupStore = world.backupStore;
+        this.upgrade = new Upgrade(world, dice);
     }
 
     void start() {
@@ -95,6 +103,9 @@ final class FaultSchedule {
         if (!moves.isEmpty()) {
             repeat(Duration.ofSeconds(10), () -> play(dice.pick(moves), anyNode()));
         }
+        plan.faults().stream()
+                .filter(fault -> !Fault.OF_ANY_SEED.contains(fault))
+                .forEach(extra -> repeat(Duration.ofSeconds(8), () -> play(extra, anyNode())));
     }
 
     void end() {
@@ -270,6 +281,24 @@ final class FaultSchedule {
                                 ObjectStores.Trouble.UNMOUNTED,
                                 ObjectStores.Trouble.HANGING));
             case ARCHIVE_LOSES_WRITES -> archive(fault, node, ObjectStores.Trouble.LOSING_WRITES);
+            case ARCHIVE_FAILS_HALFWAY -> archive(fault, node, ObjectStores.Trouble.FAILING_HALFWAY);
+            case BACKUP_TROUBLE -> {
+                BackupStore.Trouble trouble = dice.oneOf(BackupStore.Trouble.values());
+                yield told(
+                        fault,
+                        ": " + trouble,
+                        () -> backupStore.setTrouble(trouble),
+                        () -> backupStore.setTrouble(BackupStore.Trouble.NONE));
+            }
+            case FULL_DISK -> fillDisks(dice.chance(0.6) ? List.of(node) : fleet.inService());
+            case DISK_ERROR -> {
+                SimulatedDisk disk = cluster.disk(node);
+                yield told(fault, node, () -> disk.failAtChange(dice.between(1, 60)), () -> {
+                    disk.failAtChange(0);
+                    restartOnceHalted(node);
+                });
+            }
+            case UPGRADE -> told(fault, "", () -> upgrade.goOn(() -> raging), () -> {});
             case BROKEN_PROXY ->
                 told(
                         fault,
@@ -277,6 +306,35 @@ final class FaultSchedule {
                         () -> providers.setBrokenProxy(provider, true),
                         () -> providers.setBrokenProxy(provider, false));
         };
+    }
+
+    private Runnable fillDisks(List<Integer> nodes) {
+        List<SimulatedDisk> disks = nodes.stream().map(cluster::disk).toList();
+        // Below zero, another program takes the room that the node frees.
+        int room = dice.oneOf(-1 << 20, 0, 500, 5000, 50_000);
+        boolean roomForNames = dice.chance(0.7);
+        return told(
+                Fault.FULL_DISK,
+                " on nodes " + nodes + ", with room for " + room + " bytes" + (roomForNames ? "" : " and no file"),
+                () -> disks.forEach(disk -> {
+                    disk.allowHaltsWhenFull();
+                    disk.setCapacity(disk.usedBytes() + room);
+                    disk.setRoomForNames(roomForNames);
+                }),
+                () -> {
+                    for (SimulatedDisk disk : disks) {
+                        disk.setCapacity(Long.MAX_VALUE);
+                        disk.setRoomForNames(true);
+                    }
+                    nodes.forEach(this::restartOnceHalted);
+                });
+    }
+
+    /** A node that is paused or stalled hears of a failed write only later. */
+    private void restartOnceHalted(int node) {
+        story.count("nodes that were down after a disk's failure", fleet.isAlive(node) ? 0 : 1);
+        cluster.process(node).afterFailingOnItsDisk(() -> loop.execute(() -> fleet.startIfDead(node)));
+        fleet.startIfDead(node);
     }
 
     private Runnable archive(Fault fault, int node, ObjectStores.Trouble trouble) {

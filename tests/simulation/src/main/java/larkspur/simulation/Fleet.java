@@ -9,7 +9,9 @@ import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.EnumSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -45,6 +47,9 @@ import larkspur.node.SettingCodec;
 import larkspur.platform.ClusterSecret;
 import larkspur.platform.Loop;
 import larkspur.platform.Network;
+import larkspur.platform.Releases;
+import larkspur.platform.StorageFailure;
+import larkspur.platform.v1.Release;
 import larkspur.replication.Machine;
 import larkspur.replication.Stores;
 import larkspur.simulators.Provider;
@@ -75,6 +80,7 @@ final class Fleet {
         /** The map that a member gave it when it joined. A founder has none. */
         final News welcome;
 
+        Release release;
         int clockSteps;
         boolean poisoned;
 
@@ -90,7 +96,8 @@ final class Fleet {
         @Nullable
         Node node;
 
-        Host(Profile profile, News welcome) {
+        Host(Profile profile, News welcome, Release release) {
+            this.release = release;
             this.profile = profile;
             this.welcome = welcome;
         }
@@ -115,6 +122,10 @@ final class Fleet {
     /** Those that the cluster has yet to be given. */
     private final Set<ClusterOption> unsent = EnumSet.noneOf(ClusterOption.class);
 
+    /** Those that a restore has left out. Requests may still be on their way to them. */
+    private final Map<Integer, Host> formerHosts = new HashMap<>();
+
+    private Release releaseOfNewNodes;
     private ClusterSettings settings;
     private ClusterSettings lastOptions;
 
@@ -138,7 +149,8 @@ final class Fleet {
         this.wire = wire;
         this.cues = cues;
         this.providers = providers;
-        this.settings = settings(plan, plan.backlogLimit(), KEY_WINDOW, BackupSettings.OFF);
+        this.settings = settings(plan, plan.backlogLimit(), KEY_WINDOW, plant.firstBackup());
+        this.releaseOfNewNodes = plant.firstRelease();
         this.lastOptions = options(FeedSettings.NONE);
         this.poison = new Poison(new Dice(simulation.newRandom()));
         this.closures = new Closures(plan, story);
@@ -163,6 +175,10 @@ final class Fleet {
 
     SimulatedCluster cluster() {
         return cluster;
+    }
+
+    Plant plant() {
+        return plant;
     }
 
     Poison poison() {
@@ -191,6 +207,7 @@ final class Fleet {
                 objectStores,
                 backupStore);
         twin.settings = settings(plan, plan.backlogLimit(), KEY_WINDOW, settings.backup());
+        twin.releaseOfNewNodes = releaseOfNewNodes;
         twin.closures.giveCause();
         copies.forEach((node, copy) -> twin.putBack(node, copy, announced));
         copies.keySet().forEach(node -> twin.add(node, profile(node), host(node).welcome));
@@ -207,6 +224,10 @@ final class Fleet {
         if (announced) {
             RestoreCount.mark(cluster.disk(node));
         }
+    }
+
+    List<Integer> all() {
+        return List.copyOf(hosts.keySet());
     }
 
     /** Those that are up, or are to be started again. */
@@ -267,8 +288,8 @@ final class Fleet {
 
     /** Starts a node for the first time. */
     void add(int node, Profile profile, News welcome) {
-        hosts.put(node, new Host(profile, welcome));
-        cluster.start(node);
+        hosts.put(node, new Host(profile, welcome, releaseOfNewNodes));
+        start(node);
     }
 
     /** Kills a node, which no end of a fault starts again. */
@@ -303,8 +324,57 @@ final class Fleet {
     void startIfDead(int node) {
         if (isInService(node) && !isAlive(node)) {
             story.tell("node " + node + " starts");
-            cluster.start(node);
+            start(node);
         }
+    }
+
+    private void start(int node) {
+        try {
+            cluster.start(node);
+        } catch (StorageFailure failure) {
+            if (!SimulatedDisk.wasAskedFor(failure)) {
+                throw failure;
+            }
+            story.tell("node " + node + " can't start: " + failure.getMessage());
+            story.count("starts that failed on a full disk", 1);
+            cluster.kill(node);
+        }
+    }
+
+    List<Integer> onTheEarlierRelease() {
+        return hosts.keySet().stream()
+                .filter(node -> !host(node).release.equals(Releases.CURRENT))
+                .toList();
+    }
+
+    void upgrade(int node) {
+        story.tell("node " + node + " is upgraded");
+        releaseOfNewNodes = Releases.CURRENT;
+        host(node).release = Releases.CURRENT;
+        boolean ran = isAlive(node);
+        host(node).processes.forEach(SimulatedProcess::kill);
+        if (ran) {
+            start(node);
+        }
+    }
+
+    /** Returns what makes today's nodes the members again, once all are down. Those that have joined since lose their disks. */
+    Runnable noteMembers() {
+        Set<Integer> known = Set.copyOf(hosts.keySet());
+        List<Integer> serving = inService();
+        return () -> {
+            for (int node : List.copyOf(hosts.keySet())) {
+                host(node).retired = !serving.contains(node);
+                if (!known.contains(node)) {
+                    formerHosts.put(node, hosts.remove(node));
+                    cluster.disk(node).wipe();
+                }
+            }
+        };
+    }
+
+    BackupSettings backup() {
+        return settings.backup();
     }
 
     void stepClock(int node, int steps) {
@@ -330,7 +400,7 @@ final class Fleet {
         if (host(node).poisoned != poisoned) {
             host(node).poisoned = poisoned;
             cluster.kill(node);
-            cluster.start(node);
+            start(node);
         }
     }
 
@@ -367,7 +437,7 @@ final class Fleet {
         changed.addAll(unsent);
         lastOptions = options;
         inService().forEach(cluster::kill);
-        inService().forEach(cluster::start);
+        inService().forEach(this::start);
     }
 
     /** Options change no setting. This goes past the API's checks, which would refuse times that are short enough for a run. */
@@ -393,7 +463,7 @@ final class Fleet {
     }
 
     private Host host(int node) {
-        return Objects.requireNonNull(hosts.get(node));
+        return Objects.requireNonNull(hosts.getOrDefault(node, formerHosts.get(node)));
     }
 
     private boolean isKeptFromNews(int node) {
@@ -425,6 +495,7 @@ final class Fleet {
             MapFile.saveWelcome(cluster.disk(node), host.welcome);
         }
         host.node = Node.start(
+                host.release,
                 new NodeSettings(
                         node,
                         host.profile,

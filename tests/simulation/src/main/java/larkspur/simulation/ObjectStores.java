@@ -46,7 +46,9 @@ final class ObjectStores {
         /** The node sees an empty folder of its own. */
         UNMOUNTED,
         /** Some writes that it acknowledges are dropped or damaged. */
-        LOSING_WRITES
+        LOSING_WRITES,
+        /** Some calls fail. A write may have been stored by then, and a delete may have taken some of its files. */
+        FAILING_HALFWAY
     }
 
     private final Story story;
@@ -232,6 +234,7 @@ final class ObjectStores {
             }
             story.count("archive files written", 1);
             afterWrite.run();
+            failByChance();
         }
 
         @Override
@@ -239,6 +242,7 @@ final class ObjectStores {
             var _ = folder();
             uploads.add(name);
             afterUploadBegins.run();
+            failByChance();
             return new Upload() {
                 @Override
                 public void complete(byte[] bytes) throws IOException {
@@ -257,6 +261,7 @@ final class ObjectStores {
 
         @Override
         public void cancelUploads(String folder) throws IOException {
+            failByChance();
             if (folder().equals(shared)) {
                 uploads.removeIf(name -> name.startsWith(folder + "/"));
             }
@@ -273,6 +278,7 @@ final class ObjectStores {
 
         @Override
         public List<String> list(String folder) throws IOException {
+            failByChance();
             return folder().keySet().stream()
                     .filter(name -> name.startsWith(folder + "/"))
                     .sorted()
@@ -295,6 +301,7 @@ final class ObjectStores {
                         && !name.startsWith(StoreProbe.FOLDER)) {
                     throw new AssertionError("the archive has deleted " + name + ", which nothing replaces");
                 }
+                failByChance();
             }
             story.count("archive files deleted", names.size());
         }
@@ -303,11 +310,19 @@ final class ObjectStores {
         public byte[] read(String name, int offset, int length) throws IOException {
             reads += name.endsWith(".zst") ? 1 : 0;
             duringRead.accept(name);
+            failByChance();
             byte[] file = folder().get(name);
             if (file == null) {
                 throw new NoSuchFileException(name);
             }
             return Arrays.copyOfRange(file, offset, Math.min(file.length, offset + length));
+        }
+
+        private void failByChance() throws IOException {
+            if (troubles.get(node) == Trouble.FAILING_HALFWAY && dice.chance(0.3)) {
+                story.count("archive calls that failed halfway", 1);
+                throw new IOException("Input/output error");
+            }
         }
 
         private Map<String, byte[]> folder() throws IOException {

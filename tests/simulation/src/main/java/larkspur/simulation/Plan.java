@@ -57,7 +57,7 @@ record Plan(
         int nodes = dice.oneOf(3, 3, 3, 4, 5, 6, 7);
         int shards = dice.chance(0.05) ? nodes : dice.oneOf(1, 1, 1, 2, 2, 3, 4);
         double faultShare = dice.oneOf(0.15, 0.4, 1.0);
-        Fault certain = dice.oneOf(Fault.values());
+        Fault certain = dice.pick(Fault.OF_ANY_SEED);
         int zones = dice.oneOf(0, 0, 0, 2, 3, 3, 4);
         boolean inTurn = dice.chance(0.5);
         return new Plan(
@@ -75,8 +75,10 @@ record Plan(
                 dice.oneOf(1, 2, 4, 12),
                 dice.oneOf(10, 20, 40, 100),
                 Duration.ofSeconds(dice.between(6, 30)),
-                Stream.of(Fault.values())
-                        .filter(fault -> fault == certain || dice.chance(faultShare))
+                Stream.concat(
+                                Fault.OF_ANY_SEED.stream().filter(fault -> fault == certain || dice.chance(faultShare)),
+                                Extra.of(seed).stream().flatMap(extra -> extra.faults.stream()))
+                        .distinct()
                         .toList());
     }
 

@@ -1,14 +1,19 @@
 package larkspur.simulation;
 
 import larkspur.archive.ObjectStore;
+import larkspur.backup.BackupSettings;
 import larkspur.feed.FeedSettings;
 import larkspur.feed.Sink;
 import larkspur.platform.Disk;
 import larkspur.platform.Loop;
 import larkspur.platform.Network;
+import larkspur.platform.Releases;
+import larkspur.platform.v1.Release;
 import larkspur.replication.Machine;
 import larkspur.replication.Store;
 import larkspur.replication.Stores;
+import larkspur.storage.Database;
+import larkspur.testkit.MemoryEngine;
 import larkspur.transport.HttpClient;
 
 /** Wraps what a node is given: to plant a bug, which shows that the simulation would catch it, or to measure. */
@@ -43,6 +48,19 @@ interface Plant {
 
     default ObjectStore objectStore(ObjectStore objectStore) {
         return objectStore;
+    }
+
+    /** It must be of the kind that {@link #machine} gives. */
+    default Database.Engine engineOfARestore(Disk disk) {
+        return new MemoryEngine(disk);
+    }
+
+    default BackupSettings firstBackup() {
+        return BackupSettings.OFF;
+    }
+
+    default Release firstRelease() {
+        return Releases.CURRENT;
     }
 
     /** Asked at each start of a node. */

@@ -102,7 +102,7 @@ final class Recollection {
                 call.getOrder(), _ -> placings.get(List.of(call.getClientKeyDigest(), call.getAmount()))));
     }
 
-    private static String keyDigestOf(Exchange placing) {
+    static String keyDigestOf(Exchange placing) {
         return HexFormat.of()
                 .formatHex(ClientKeys.digestOf(
                                 placing.getCustomer(), placing.getPlace().getKey())

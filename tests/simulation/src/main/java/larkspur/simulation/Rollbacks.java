@@ -71,6 +71,9 @@ final class Rollbacks {
     /** Puts the copy back once or twice, announced or not. */
     void restore(Backups.Copy copy) {
         world.backups.setDowntime(dice.millis(1000, 35_000));
+        if (restoreFromTheBackup(copy)) {
+            return;
+        }
         Optional<String> alone = world.plan.serviceOnNodesOfItsOwn().filter(_ -> dice.chance(0.7));
         if (alone.isPresent()) {
             world.simulation.runFor(dice.millis(1, 20_000));
@@ -97,6 +100,18 @@ final class Rollbacks {
         }
     }
 
+    /** Most runs that have the continuous backup restore that: its latest state, or that at the time of the copy. Returns whether this one has. */
+    boolean restoreFromTheBackup(Backups.Copy copy) {
+        if (!world.plan.faults().contains(Fault.BACKUP_TROUBLE) || dice.chance(0.2)) {
+            return false;
+        }
+        boolean isKept = world.story.micros() - copy.micros()
+                < world.fleet.backup().keep().toNanos() / 1000;
+        new BackupRestore(world, isKept && dice.chance(0.4) ? copy.micros() / 1000 : Long.MAX_VALUE)
+                .play(() -> recoverInTrouble(() -> {}));
+        return true;
+    }
+
     /** An adapter loses its fences in one region. Its rows are rebuilt, and then the operator recovers the cluster. */
     void loseFences() {
         Provider provider = dice.oneOf(Provider.values());
@@ -115,7 +130,7 @@ final class Rollbacks {
     }
 
     /** Shoppers send their keys again, nodes crash in the middle of the recovery, and half of the time there is another storm. */
-    private void recoverInTrouble(Runnable firstStep) {
+    void recoverInTrouble(Runnable firstStep) {
         Duration time = dice.millis(1000, 15_000);
         world.recoveries.stayAway();
         firstStep.run();

@@ -19,7 +19,7 @@ record Run(long seed, Plan plan, Story story, List<String> failures, long finger
     private static final int MOST_PACKETS_A_SECOND = 100_000;
 
     static Run of(long seed) {
-        return of(seed, Plan.of(seed), Plant.NONE, world -> Twists.weather(seed, world));
+        return of(seed, Plan.of(seed), new Outfit(seed), world -> Twists.weather(seed, world));
     }
 
     static Run of(long seed, Plan plan, Plant plant) {
@@ -33,6 +33,9 @@ record Run(long seed, Plan plan, Story story, List<String> failures, long finger
         try {
             script.accept(world);
             Closing.run(world, failures);
+            if (failures.isEmpty() && Extra.EXPIRING_KEYS.isIn(seed)) {
+                failures.addAll(new ExpiringKeys(world).play());
+            }
         } catch (RuntimeException | AssertionError | StorageFailure crash) {
             world.story.tell("the run stops");
             StringWriter trace = new StringWriter();

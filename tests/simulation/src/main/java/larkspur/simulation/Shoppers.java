@@ -1,11 +1,14 @@
 package larkspur.simulation;
 
 import java.time.Duration;
+import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import larkspur.load.history.OrderJson;
 import larkspur.load.v1.Contents;
@@ -24,6 +27,7 @@ final class Shoppers {
     /** Each of these characters means something in a path, a query, JSON or a dead letter's id. Scripts keep plain names. */
     private static final String AWKWARD = "|a+b/c~d e%2F?#\"ë🌸";
 
+    private static final String PLAIN_KEY = "key-";
     private static final int MOST_RESENDS = 5;
     private static final int MOST_LOOKS = 12;
     private static final int LARGEST_BURST = 40;
@@ -35,6 +39,7 @@ final class Shoppers {
     private final SecondThoughts secondThoughts;
     private final Map<String, Integer> keysUsed = new HashMap<>();
     private final List<Exchange.Builder> orders = new ArrayList<>();
+    private IntFunction<String> keys = key -> PLAIN_KEY + key;
     private int baskets;
     private long walks;
     private boolean placing = true;
@@ -90,7 +95,18 @@ final class Shoppers {
     /** A new order that nothing in it will get rejected. Customers use the same keys, which must not merge their orders. */
     Exchange.Builder newOrder(String customer) {
         int key = keysUsed.merge(customer, 1, Integer::sum);
-        return Exchange.newBuilder().setCustomer(customer).setPlace(newBasket().setKey("key-" + key));
+        return Exchange.newBuilder().setCustomer(customer).setPlace(newBasket().setKey(keys.apply(key)));
+    }
+
+    /** From now on every other key is a UUIDv7. */
+    void dateHalfOfTheKeys(InstantSource clock) {
+        keys = key -> key % 2 == 0
+                ? PLAIN_KEY + key
+                : new UUID(clock.millis() << 16 | 0x7000, Long.MIN_VALUE | key).toString();
+    }
+
+    static boolean isDated(String key) {
+        return !key.startsWith(PLAIN_KEY);
     }
 
     /** Fetches a customer's pages, to the last or to one that is not answered. */

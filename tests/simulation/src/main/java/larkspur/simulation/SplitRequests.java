@@ -6,8 +6,11 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Consumer;
 import larkspur.platform.Loop;
 import larkspur.platform.ShardMap;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
 
 /** The operator who asks for more shards in a storm, and the faults that hit the steps of those splits. */
 final class SplitRequests {
@@ -72,6 +75,28 @@ final class SplitRequests {
                 : Optional.empty();
     }
 
+    /** The continuous backup has no request, so the operator makes it again after such a restore. */
+    void repeat() {
+        if (grantedMicros > 0) {
+            world.awaitRecovery();
+            if (world.fleet.leaders().shards() < wanted) {
+                world.<JsonNode>insist("a split", then -> send(wanted, then));
+                grantedMicros = world.story.micros();
+            }
+        }
+    }
+
+    /** Asks once, for no fewer than before. */
+    void askForMore() {
+        if (world.plan.serviceNodes().isEmpty()) {
+            send(Math.max(wanted, world.fleet.leaders().shards() + dice.between(1, 2)), _ -> {});
+        }
+    }
+
+    private void send(int shards, Consumer<@Nullable JsonNode> then) {
+        world.clients.operate("POST", "/v1/shards/split", "{\"to\":" + shards + "}", then);
+    }
+
     /** Asks until it is answered. */
     void askFor(int shards) {
         wanted = shards;
@@ -79,7 +104,7 @@ final class SplitRequests {
     }
 
     private void ask() {
-        world.clients.operate("POST", "/v1/shards/split", "{\"to\":" + wanted + "}", answer -> {
+        send(wanted, answer -> {
             if (answer != null) {
                 world.story.tell("the shards are to split to " + wanted);
                 grantedMicros = world.story.micros();

@@ -16,10 +16,14 @@ final class Twists {
     /** A copy has the disks of the nodes that were members then, and the caretaker's wishes are not in it. */
     static final Set<Fault> CHANGING_MEMBERS = Set.of(Fault.JOIN, Fault.DRAIN, Fault.DESTROYED_NODE);
 
+    /** Once the backup has one, no restore may be refused. */
+    private static final Duration FIRST_FULL_COPY = Duration.ofSeconds(10);
+
     /** What only {@code recover} mends. */
     private enum Mishap {
         NONE,
         RESTORE,
+        SEVERAL_RESTORES,
         TWIN,
         LOST_FENCES
     }
@@ -28,12 +32,16 @@ final class Twists {
     private final Dice dice;
     private final List<Backups.Copy> copies = new ArrayList<>();
     private final Rollbacks rollbacks;
+    private final SeveralRestores severalRestores;
+    private final long seed;
     private long twinEndsNanos;
 
     private Twists(long seed, World world) {
         this.world = world;
         this.dice = new Dice(new SplittableRandom(Long.reverse(seed) + 1));
         this.rollbacks = new Rollbacks(world, dice);
+        this.severalRestores = new SeveralRestores(world, dice, rollbacks);
+        this.seed = seed;
     }
 
     /** Plays the plan's storm, with the twists that this seed draws. */
@@ -43,6 +51,12 @@ final class Twists {
 
     private void play() {
         List<Fault> faults = world.plan.faults();
+        if (Extra.FAILING_STORES.isIn(seed)) {
+            world.simulation.runFor(FIRST_FULL_COPY);
+        }
+        if (Extra.EXPIRING_KEYS.isIn(seed)) {
+            world.shoppers.dateHalfOfTheKeys(world.story::now);
+        }
         boolean shortHolds = dice.chance(0.25);
         if (shortHolds) {
             world.story.count("runs with short holds", 1);
@@ -50,13 +64,18 @@ final class Twists {
             // After the run's settings, which arrive first.
             world.simulation.loop().schedule(Duration.ofMillis(1), () -> setHoldLifetime(dice.oneOf(4, 8, 20)));
         }
-        Mishap mishap = Collections.disjoint(faults, CHANGING_MEMBERS)
-                ? dice.oneOf(Mishap.NONE, Mishap.RESTORE, Mishap.RESTORE, Mishap.RESTORE, Mishap.TWIN)
-                : dice.chance(0.1) ? Mishap.LOST_FENCES : Mishap.NONE;
+        Mishap mishap = Extra.SEVERAL_RESTORES.isIn(seed)
+                ? Mishap.SEVERAL_RESTORES
+                : Collections.disjoint(faults, CHANGING_MEMBERS)
+                        ? dice.oneOf(Mishap.NONE, Mishap.RESTORE, Mishap.RESTORE, Mishap.RESTORE, Mishap.TWIN)
+                        : dice.chance(0.1) ? Mishap.LOST_FENCES : Mishap.NONE;
         boolean copiesInARenewal = shortHolds && mishap == Mishap.RESTORE && dice.chance(0.3);
         world.splits.start();
         if (!copiesInARenewal && !world.splits.offerStep(() -> begin(mishap))) {
             world.simulation.loop().schedule(dice.upTo(world.plan.storm()), () -> begin(mishap));
+        }
+        if (mishap == Mishap.SEVERAL_RESTORES) {
+            severalRestores.copyTwiceWithin(world.plan.storm());
         }
         Run.weather(world);
         world.splits.end();
@@ -73,7 +92,7 @@ final class Twists {
 
     private void begin(Mishap mishap) {
         switch (mishap) {
-            case NONE -> {}
+            case NONE, SEVERAL_RESTORES -> {}
             case RESTORE -> {
                 if (dice.chance(0.3)) {
                     rollbacks.copyADroppedWrite(copies::add);
@@ -100,6 +119,7 @@ final class Twists {
                         Math.max(0, twinEndsNanos - world.simulation.loop().nanoTime())));
                 rollbacks.restartAfterTwin();
             }
+            case SEVERAL_RESTORES -> severalRestores.play();
             case LOST_FENCES -> rollbacks.recoverLostFences();
         }
     }

@@ -25,6 +25,7 @@ import larkspur.backup.Restore;
 import larkspur.directory.ClusterId;
 import larkspur.load.v1.Exchange;
 import larkspur.load.v1.SeenOrder;
+import larkspur.platform.v1.Release;
 import larkspur.replication.Stores;
 import larkspur.simulation.BackupStore.Trouble;
 import larkspur.simulators.Provider;
@@ -718,6 +719,94 @@ class BackupTest {
 
             assertWhole(shop, safe);
         });
+    }
+
+    @Test
+    void aParentsNewBaseDoesNotMakeAChildThatWasNeverStoredLookLost() {
+        Shop.run(ONE_SHARD, Plant.NONE, shop -> {
+            turnOn(shop, WEEK, false);
+            List<Exchange> safe = shop.place(20);
+            shop.idle(3);
+            shop.world.backupStore.refuse("/orders-1/");
+            shop.splitTo(2);
+            beginAfresh(shop);
+
+            restore(shop, Restore.Choice.LATEST);
+
+            assertThat(shop.get("/v1/shards").get("count").asInt()).isEqualTo(1);
+            assertWhole(shop, safe);
+        });
+    }
+
+    @Test
+    void aParentsNewBaseDoesNotHideTheLossOfAChildThatWasStored() {
+        Shop.run(ONE_SHARD, Plant.NONE, shop -> {
+            turnOn(shop, WEEK, false);
+            shop.splitTo(2);
+            shop.idle(15);
+            Map<String, byte[]> files = shop.world.backupStore.files();
+            Map<String, byte[]> all = Map.copyOf(files);
+            shop.world.backupStore.refuse("/orders-1/");
+            named(shop, "/orders-1/").forEach(files::remove);
+            beginAfresh(shop);
+
+            assertThatThrownBy(() -> shop.world.backups.fromStore(Restore.Choice.LATEST))
+                    .hasMessageContaining("/orders-1 is missing");
+
+            all.forEach(files::putIfAbsent);
+            shop.world.backupStore.refuse();
+        });
+    }
+
+    @Test
+    @ExpectedToFail(value = "Release 0.4.0 doesn't say whether a chain is whole", withExceptions = KnownFailure.class)
+    void aChildThatWasNeverStoredDoesNotLookLostAtClusterVersion4() {
+        Shop shop = new Shop(new World(1, ONE_SHARD, new Plant() {
+            @Override
+            public Release firstRelease() {
+                return Upgrade.EARLIER;
+            }
+        }));
+        shop.awaitNodes();
+        turnOn(shop, WEEK, false);
+        shop.world.backupStore.refuse("/orders-1/");
+        shop.splitTo(2);
+        beginAfresh(shop);
+
+        KnownFailure.of(() -> assertThatCode(() -> shop.world.backups.fromStore(Restore.Choice.LATEST))
+                .doesNotThrowAnyException());
+    }
+
+    @Test
+    void aPowerCutClosesNoShardWhoseLastEntryInTheBackupIsItsFork() {
+        Shop.run(ONE_SHARD, Plant.NONE, shop -> {
+            turnOn(shop, WEEK, false);
+            List<Exchange> sold = shop.place(5);
+            List<Integer> nodes = shop.world.plan.founders();
+            shop.askForShards(2);
+            shop.world.simulation.runUntil(
+                    () -> nodes.stream()
+                            .flatMap(node -> shop.world.fleet.replicas(node).stream())
+                            .anyMatch(replica -> replica.id().shard() == 1),
+                    Duration.ofMinutes(1));
+            nodes.forEach(shop.world.simulation.network()::isolate);
+            shop.idle(3);
+
+            shop.cutPower(shop.world.simulation.network()::heal);
+
+            assertWhole(shop, sold);
+        });
+    }
+
+    /** The store is down for longer than the nodes' logs keep. */
+    private static void beginAfresh(Shop shop) {
+        List<String> bases = named(shop, "/manifest");
+        shop.world.backupStore.setTrouble(Trouble.DOWN);
+        shop.sell(8);
+        shop.world.backupStore.setTrouble(Trouble.NONE);
+        shop.world.fleet.restartAll();
+        shop.idle(20);
+        assertThat(named(shop, "/manifest")).hasSizeGreaterThan(bases.size());
     }
 
     @Test

@@ -4,11 +4,38 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import larkspur.load.v1.SeenOrder;
 import larkspur.simulators.v1.Call;
 import org.junit.jupiter.api.Test;
 
 class PaymentReferenceTest {
+    @Test
+    void anOrderThatFinishesWhileTheNewsOfItsHoldWaitsForARetryHasItsReferenceAfterARestore() {
+        Shop.run(Shop.small(Duration.ofMinutes(15), Duration.ofSeconds(1), 1), Plant.NONE, shop -> {
+            shop.world.objectStores.neverStall();
+            ArchiveTest.archiveAfter(shop, Optional.of(Duration.ofMillis(1)));
+            shop.fail("refuse authorize");
+            SeenOrder order = shop.ask(shop.world.shoppers.newOrder(Fleet.POISONED_CUSTOMER))
+                    .getOrders(0);
+            shop.world.fleet.poison().set("intake", 1);
+            shop.fail("refuse reserve");
+            shop.idle(35);
+            shop.world.fleet.poison().set("intake", 0);
+            shop.heal();
+            shop.await(
+                    Clients.pathOf(order),
+                    read -> read.path("charge").asString().equals("charged"));
+            shop.idle(5);
+            assertThat(shop.read(order).getPaymentReference()).isEmpty();
+
+            shop.restore(shop.world.backups.take());
+            shop.awaitRest();
+
+            assertThat(shop.read(order).getPaymentReference()).isNotEmpty();
+        });
+    }
+
     @Test
     void aHoldThatRecoveryFoundVoidedDoesNotKeepItsPlaceFromTheOneThatIsCaptured() {
         Shop.run(Shop.small(Duration.ofSeconds(5), Duration.ofSeconds(1), 2), Plant.NONE, shop -> {

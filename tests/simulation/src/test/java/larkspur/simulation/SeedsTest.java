@@ -30,7 +30,7 @@ class SeedsTest {
                 .map(Map.Entry::getKey)
                 .distinct()
                 .toList();
-        assertThat(reached).filteredOn(what -> what.startsWith("fault ")).hasSameSizeAs(Fault.values());
+        assertThat(reached).filteredOn(what -> what.startsWith("fault ")).hasSameSizeAs(Fault.OF_ANY_SEED);
         assertThat(reached)
                 .contains(
                         "orders confirmed",

@@ -1,0 +1,38 @@
+package larkspur.simulation;
+
+import java.util.List;
+import java.util.stream.Stream;
+
+/** What only seeds of a billion or more do. The billions of a seed are a set of bits, one for each of these. */
+enum Extra {
+    /** Writes fail on disks that are full or faulty. Some of these seeds have the real engine's sorted files. */
+    FAILING_DISKS(1, Fault.FULL_DISK, Fault.DISK_ERROR),
+    /** The backup is on, both object stores fail, and a restore is from the backup. */
+    FAILING_STORES(2, Fault.BACKUP_TROUBLE, Fault.ARCHIVE_FAILS_HALFWAY, Fault.ARCHIVE_AWAY),
+    /** See {@link Upgrade}. */
+    UPGRADE(4, Fault.UPGRADE),
+    /** See {@link SeveralRestores}. */
+    SEVERAL_RESTORES(8, Fault.JOIN, Fault.DRAIN, Fault.ARCHIVE_AWAY),
+    /** See {@link ExpiringKeys}. */
+    EXPIRING_KEYS(16, Fault.ARCHIVE_AWAY);
+
+    private static final long SEEDS_OF_A_KIND = 1_000_000_000;
+
+    @SuppressWarnings("ImmutableEnumChecker") // List.of can't be changed.
+    final List<Fault> faults;
+
+    private final int billions;
+
+    Extra(int billions, Fault... faults) {
+        this.billions = billions;
+        this.faults = List.of(faults);
+    }
+
+    static List<Extra> of(long seed) {
+        return Stream.of(values()).filter(extra -> extra.isIn(seed)).toList();
+    }
+
+    boolean isIn(long seed) {
+        return seed / SEEDS_OF_A_KIND / billions % 2 == 1;
+    }
+}

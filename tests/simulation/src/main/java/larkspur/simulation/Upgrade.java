@@ -1,0 +1,53 @@
+package larkspur.simulation;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BooleanSupplier;
+import larkspur.api.Topology;
+import larkspur.directory.ClusterVersion;
+import larkspur.platform.Releases;
+import larkspur.platform.v1.Release;
+
+/**
+ * The operator who restarts the nodes of a cluster at version 4 on the new release, one at a time, and then raises its version. The earlier
+ * release is today's code, which says that it knows only version 4.
+ */
+final class Upgrade {
+    static final Release EARLIER = Releases.of("0.4.0", 4, 4);
+
+    private final World world;
+    private final Dice dice;
+
+    Upgrade(World world, Dice dice) {
+        this.world = world;
+        this.dice = dice;
+    }
+
+    /** Takes the next steps, until the upgrade is over or is to pause. */
+    void goOn(BooleanSupplier atWork) {
+        Fleet fleet = world.fleet;
+        if (!atWork.getAsBoolean() || ClusterVersion.in(fleet.newestMap().settings()) != EARLIER.getNewestVersion()) {
+            return;
+        }
+        List<Integer> left = fleet.onTheEarlierRelease();
+        if (left.isEmpty()) {
+            int node = dice.pick(fleet.inService());
+            fleet.cluster()
+                    .process(node)
+                    .loop()
+                    .execute(() -> fleet.node(node)
+                            .cluster()
+                            .settingsAccess()
+                            .change(Map.of("cluster_version", "5"), result -> {
+                                if (result instanceof Topology.Done) {
+                                    world.story.tell("the cluster version is raised");
+                                    world.story.count("cluster versions raised", 1);
+                                }
+                            }));
+        } else {
+            fleet.upgrade(dice.pick(left));
+        }
+        world.simulation.loop().schedule(dice.upTo(Duration.ofSeconds(1)), () -> goOn(atWork));
+    }
+}
