@@ -37,6 +37,7 @@ So the build fails if the test passes, or fails in another way. Whoever fixes a 
 | K23, in part: [a hash that looks dated](bugs/bug-hash-looks-dated.md) | `ClientKeysTest.aShardWithOrdersOfAnEarlierVersionTakesAHashThatLooksLikeAnOldDatedKey` |
 | K20: [a status goes back in a restore](what-no-provider-witnesses.md) | `UnwitnessedTest.aStuckOrderIsNotPendingAgainAfterARestore`, `anOrdersReplaysDoNotFallInARestore` |
 | [Two histories' orders are listed by their clocks](what-no-provider-witnesses.md#what-is-left) | `UnwitnessedTest.ordersOfTwoHistoriesAreListedNewestFirstThoughAClockWasAhead` |
+| [A recovered order's time at cluster version 4](seeds-with-extras.md#what-they-found) | `UnwitnessedTest.aRecoveredOrderKeepsItsTimeAtClusterVersion4` |
 | K22, in part: [lost replays and partitions in the feed](what-no-provider-witnesses.md#what-is-left) | `FeedPartitionsTest.alsoIfARestoreHasLostItAndTheTopicsGrowth`. K20's second test shows a lost replay |
 | In part: [orders get in while a backlog drains towards a lowered limit](bugs/bug-lowered-backlog-limit.md#uneven-drains) | None. What is left was read in the code, and one try did not show it |
 | [A forgotten loan is used during a recovery](bugs/bug-restore-makes-backlog-allowance.md) | None. It was read in the code, and never seen |

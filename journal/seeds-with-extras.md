@@ -19,6 +19,7 @@ A seed with all five takes about 5 s of a core, so three cores gave far fewer ru
 |---|---|---|
 | Each of the first four kinds alone | About 60 each | None |
 | Mixed, while the harness still changed | About 900 | [A missing payment reference](bugs/bug-archived-without-its-reference.md), [a sound backup that was refused](bugs/bug-lagging-child-looks-lost.md) and [a shard that closed without cause](bugs/bug-power-cut-after-a-fork-closes-the-shard.md) |
+| With those fixes, all five kinds, and all but several restores | 135 each | In seed 31000000373, a lost order came back with the time of a clock that had been ahead. Calls name the true time only from cluster version 5, so this stays open |
 
 None lost an order or charged twice.
 

@@ -41,6 +41,13 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The continuous backup, in clusters that lose every disk. Each run ends with a judgement of every promise. */
 class BackupTest {
+    static final Plant AT_VERSION_4 = new Plant() {
+        @Override
+        public Release firstRelease() {
+            return Upgrade.EARLIER;
+        }
+    };
+
     private static final Duration WEEK = Duration.ofDays(7);
     private static final Plan ONE_SHARD = Shop.small(Duration.ofSeconds(5), Duration.ofSeconds(1), 2000);
 
@@ -761,12 +768,7 @@ class BackupTest {
     @Test
     @ExpectedToFail(value = "Release 0.4.0 doesn't say whether a chain is whole", withExceptions = KnownFailure.class)
     void aChildThatWasNeverStoredDoesNotLookLostAtClusterVersion4() {
-        Shop shop = new Shop(new World(1, ONE_SHARD, new Plant() {
-            @Override
-            public Release firstRelease() {
-                return Upgrade.EARLIER;
-            }
-        }));
+        Shop shop = new Shop(new World(1, ONE_SHARD, AT_VERSION_4));
         shop.awaitNodes();
         turnOn(shop, WEEK, false);
         shop.world.backupStore.refuse("/orders-1/");

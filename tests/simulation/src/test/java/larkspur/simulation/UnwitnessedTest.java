@@ -50,7 +50,19 @@ class UnwitnessedTest {
 
     @Test
     void aRecoveredOrderKeepsItsTimeThoughTheClocksHadBeenSetBack() {
-        List<String> beforeAndAfter = BeyondARestoreTest.outcome(PLAN, Plant.NONE, shop -> {
+        assertSameTime(timesAroundARestore(Plant.NONE));
+    }
+
+    @Test
+    @ExpectedToFail(value = "Calls name the time only from cluster version 5", withExceptions = KnownFailure.class)
+    void aRecoveredOrderKeepsItsTimeAtClusterVersion4() {
+        List<String> times = timesAroundARestore(BackupTest.AT_VERSION_4);
+
+        KnownFailure.of(() -> assertSameTime(times));
+    }
+
+    private static List<String> timesAroundARestore(Plant plant) {
+        return BeyondARestoreTest.outcome(PLAN, plant, shop -> {
             PLAN.founders().forEach(node -> shop.world.fleet.stepClock(node, 1));
             shop.place(1);
             PLAN.founders().forEach(node -> shop.world.fleet.stepClock(node, -1));
@@ -64,7 +76,9 @@ class UnwitnessedTest {
             shop.restore(copy);
             return List.of(before, shop.get(path).required("accepted_at").asString());
         });
+    }
 
+    private static void assertSameTime(List<String> beforeAndAfter) {
         assertThat(Instant.parse(beforeAndAfter.getLast()))
                 .isCloseTo(Instant.parse(beforeAndAfter.getFirst()), within(1, ChronoUnit.SECONDS));
     }
