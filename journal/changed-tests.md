@@ -526,7 +526,9 @@ That model loosened two rules of the outside check, which had [failed a sound ru
 The outside check also takes `order_unknown` for another customer's id, and counts it as a loss for any other. Nobody else has read those changes.
 ## Deliberate acts
 
-Nobody else has read these changes to a model tester's scripts.
+A model that wrote none of it read these changes to a model tester's scripts. Both still fail on their bugs. The shop's `--control` would now pass if the page never said "not placed", but `shop.test.js` demands that answer.
+It found the other changes in 9f980238, f2cc32b4 and 941b8a9b as strict or stricter: `RecoverCommandTest` only shares its node, `JobsTest` expects one more field, `LateRequestTest` and `OperatorActionsTest` lost marks and kept their assertions,
+`WarehouseBackendTest` also checks a plan's fields, `console.test.js` first waits for a healthy cluster, and `WarehouseAdapter.java` uses the new kind of failure.
 
 | Change | Why |
 |---|---|

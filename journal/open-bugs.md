@@ -23,6 +23,7 @@ So the build fails if the test passes, or fails in another way. Whoever fixes a 
 | K70, in part: [a restore, and a try without a token](refusals-that-stand.md#what-is-left) | `LateRequestTest.aTryWithoutATokenMakesNoOrderAfterARefusalAndARestore` |
 | K15, in part: [a booking after its hold](bugs/bug-13-holds-and-clocks.md#a-delay-behind-the-adapter-k15) | `HoldExpiryTest.aSlowBookingDoesNotExecuteLateAtAWarehouseThatIgnoresItsDeadlineAndRefusesLookUps` |
 | K17, in part: [the card is declined after its hold has ended](bugs/bug-06-shipped-unpaid.md#without-an-operator-k17) | `CostOfAnOutageTest.goodsThatHaveShippedArePaidForThoughTheCardIsNowDeclined` |
+| In part: [a console refund that is entered again](bugs/bug-console-refund-keys.md#what-is-left) | "expected to fail: a refund on its way is paid once after a storefront's refund and a reload" in `console.test.js`, where `assert.throws` is the mark |
 | K112, in part: [a lost replay's new card, of which the provider has no trace](bugs/bug-unasked-replay-goes-by-history.md#what-a-restore-still-loses) | `RecoveredChangesTest.theOldCardIsNotChargedAfterALostReplayThatLeftNoTrace` |
 | K118, in part: [an old directory starts without the other nodes](bugs/bug-one-service-rolled-back.md#what-is-left) | `OldStepTest.theOthersRejoinAnOldDirectoryThatHasStartedWithoutThem` |
 | Keys that a release before 0.4.0 accepted after a copy | None. It needs that release's processes |

@@ -483,6 +483,49 @@ test("a refund that arrives late is not paid beside one entered after a reload, 
   );
 });
 
+/** A refund of $10 stalls, $3 is refunded by the API, and the $10 is entered again. Returns what was refunded. */
+async function enterAgainAfterOtherRefund(customer, leaveDialog) {
+  const order = await cluster.place(customer);
+  const page = await visit(order);
+  const late = (await stallRefund(page, "10")).request();
+  await leaveDialog(page);
+  const headers = { ...late.headers(), "idempotency-key": "postage" };
+  await page.request.fetch(late, { headers, data: { amount: 300 } });
+  await sees(page, "$3.00 has been refunded");
+  await refund(page, "10");
+  await sees(page, "$13.00 has been refunded");
+  await page.request.fetch(late);
+  return (await cluster.ask(`/v1/orders/${order.id}`)).refunds.map((each) => each.amount);
+}
+
+test("a refund on its way is paid once, though a storefront's refund comes before it is entered again", async () => {
+  const amounts = await enterAgainAfterOtherRefund("overtaken", (page) => button(page, "Go back").click());
+
+  assert.deepEqual(amounts, [300, 1000]);
+});
+
+test("expected to fail: a refund on its way is paid once after a storefront's refund and a reload", async () => {
+  const amounts = await enterAgainAfterOtherRefund("forgetful", (page) => page.reload());
+
+  assert.throws(() => assert.deepEqual(amounts, [300, 1000]), { actual: [300, 1000, 1000] });
+});
+
+test("a refund that another tab's has displaced says so, also after a refused amount", async () => {
+  const order = await cluster.place("mistyping");
+  const page = await visit(order);
+  await Promise.all([page.waitForResponse("**/refunds"), refund(page, "100")]);
+  const other = await visit(order, 2);
+  await refund(other, "10");
+  await sees(other, "$10.00 has been refunded");
+
+  await page.getByLabel("Amount in USD").fill("10");
+  await button(page, "Refund order").click();
+  const warnings = () => showing(page, "A refund of this amount had already been accepted.");
+  await until(async () => (await warnings()) > 0 || (await page.locator("dialog").count()) === 0);
+  assert.equal(await warnings(), 1);
+  assert.equal(await showing(page.locator("dialog"), "is paid"), 0);
+});
+
 test("an order whose undo was refused can be dismissed, but not with a letter that its dialog lacks", async () => {
   const order = await cluster.place("undone", { payment_token: "tok_decline" });
   const page = await visit(order);

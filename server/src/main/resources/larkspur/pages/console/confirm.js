@@ -46,6 +46,8 @@ export const VERBS = {
   },
 };
 
+export const isInDoubt = (failure) => failure.status === 0 || failure.status >= 500;
+
 /** What each dialog has sent and has had no answer to, in words. */
 const underWay = new Map();
 
@@ -74,7 +76,7 @@ export async function confirm(verb, title, prepare) {
       trouble = (await work()) ?? "";
     } catch (failure) {
       trouble =
-        isAction && (failure.status === 0 || failure.status >= 500)
+        isAction && isInDoubt(failure)
           ? notice(
               "warn",
               "It may have started.",

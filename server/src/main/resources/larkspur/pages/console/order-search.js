@@ -4,17 +4,19 @@ import { Failure, newKey, url } from "../http.js";
 import { html } from "../lit-html.js";
 import { message, receipt, steps, timeline } from "../order-card.js";
 import { awaits, isFinal, refundSum, standing } from "../wording.js";
-import { confirm, VERBS } from "./confirm.js";
+import { confirm, isInDoubt, VERBS } from "./confirm.js";
 import { isRefusal, letterNotices, readLetters, requireNoNewLetter } from "./order-letters.js";
 import { badge, empty, notice, orderLink, section, table } from "./parts.js";
 import { acted, api, changed } from "./session.js";
 
-const SEE_THE_ORDER = "Only that one is paid. Go back to see it, and to make any further one.";
+const SEE_THE_ORDER = "No second one was made. Go back to see how it stands, and to make any further one.";
 
 /** The last answer, with the path that it is for. */
 let found = {};
 /** The customer who was erased in this view. */
 let erased = null;
+/** The refunds that this page has sent, and that may yet arrive. */
+let unanswered = [];
 
 /** The address has the customer if known, then an order's id, or else nothing and a cursor. */
 function pathOf([customer, id, cursor = ""]) {
@@ -70,10 +72,31 @@ function proposeErasure(customer) {
 /**
  * The key names the refunds that the dialog shows. So of all that are entered without sight of each other, in whichever dialog, tab or
  * node's console, at most one is paid. A restore can lose an earlier refund and keep a later one, so the count alone could recur.
+ * A storefront's refund would change the key, so an unanswered one keeps it until a refund of its amount shows.
  */
+function refundKey({ id, refunds }) {
+  const isUnseen = (sent) => sent.id === id && refunds.slice(sent.shown).every((each) => each.amount !== sent.amount);
+  return unanswered.find(isUnseen)?.key ?? `console-refund-${refunds.length}-after-${refunds.at(-1)?.id ?? "none"}`;
+}
+
+async function sendRefund(order, options) {
+  const sent = { id: order.id, key: options.key, amount: options.body.amount, shown: order.refunds.length };
+  const hasOtherKey = (each) => each.id !== sent.id || each.key !== sent.key;
+  unanswered.push(sent);
+  try {
+    await api(`${pathOf([order.customer, order.id])}/refunds`, options);
+    unanswered = unanswered.filter(hasOtherKey);
+  } catch (failure) {
+    if (!isInDoubt(failure)) {
+      unanswered = unanswered.filter(failure.code === "key_reused" ? hasOtherKey : (each) => each !== sent);
+    }
+    throw failure;
+  }
+}
+
 function proposeRefund(order) {
-  const key = `console-refund-${order.refunds.length}-after-${order.refunds.at(-1)?.id ?? "none"}`;
-  let sent = false;
+  const key = refundKey(order);
+  let mayBeOwn = false;
   let typed = "";
   const onInput = (event) => {
     typed = event.target.value;
@@ -86,14 +109,13 @@ function proposeRefund(order) {
     if (amount === null || amount === 0) {
       throw new Failure(400, `Give an amount of ${order.currency} above zero, with a point before any decimals.`);
     }
-    const isFirstPress = !sent;
-    sent = true;
     let remark;
     const onRepeat = () => {
-      remark = isFirstPress && notice("warn", "A refund of this amount had already been accepted.", SEE_THE_ORDER);
+      remark = !mayBeOwn && notice("warn", "A refund of this amount had already been accepted.", SEE_THE_ORDER);
     };
     const options = { method: "POST", key, body: { amount }, onRepeat };
-    await api(`${pathOf([order.customer, order.id])}/refunds`, options).catch((failure) => {
+    await sendRefund(order, options).catch((failure) => {
+      mayBeOwn ||= isInDoubt(failure);
       throw failure.code === "key_reused"
         ? new Failure(
             422,
