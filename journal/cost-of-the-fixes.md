@@ -26,3 +26,15 @@ The virtual machine waited for its host in three of the six runs, so each figure
 | Seconds that its cores waited for the host | 63, 114, 2 | 4, 64, 0 |
 
 Again no cost shows. In its disturbed run 1966bb87 left 4 of 431,246 orders unaccepted, all outside the window. The providers were simulators, so the Stripe adapter's new locks, queries and fourth request for each order are not timed.
+
+## Gaps, reservations and last tries
+
+These fixes put the key's digest on each reservation, compare each new stamp with the history's gaps, and look for one more header. The same command ran e7dad023 and 98eba1e9 in turn.
+
+| | e7dad023 | 98eba1e9 |
+|---|---|---|
+| CPU an order, in µs | 171.0, 176.3, 184.9 | 175.8, 157.6, 215.2 |
+| Accept p99 in the window, in ms | 21.8, 21.8, 26.1 | 23.3, 20.6, 28.5 |
+| Seconds that its cores waited for the host | 0, 0, 10 | 0, 0, 18 |
+
+The medians of CPU are equal, and every run accepted and settled all 431,246 orders.
