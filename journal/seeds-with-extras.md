@@ -1,6 +1,6 @@
 # Seeds with extras
 
-No seed filled a disk, let a key expire, restored among joins, troubled the backup's store or raised the cluster version. [Seeds of a billion or more](../tests/simulation/README.md#seeds-of-a-billion-or-more) now do.
+No seed filled a disk, let a key expire, restored among joins, troubled the backup's store or raised the cluster version. Seeds of a billion or more (`tests/simulation/README.md`) now do.
 
 ## Options
 
