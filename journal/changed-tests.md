@@ -490,7 +490,11 @@ Its search for the other customer's data failed once in CI, when a node deleted 
 
 ## A sole witness
 
-Nobody else has read these changes.
+A model that wrote none of it has read these changes. All three are as strict as before about lost orders. None demands any longer that such a shard opens by itself, which is a weaker promise and a known issue.
+
+- `ThirdMemberTest` keeps its assertions, but its time now counts from the word. It does not assert the wait, which `SoleWitnessTest` does.
+- The script still demands 200 for every order. If a stand-in accepted any, it gives no word, so a node that waits fails it.
+- The simulation's operator answers whoever asks. So no seed would notice a needless request after a plain restart. Only `SoleWitnessTest` and `two_nodes_restart.py` look for that.
 
 | Change | Why |
 |---|---|

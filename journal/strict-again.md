@@ -64,4 +64,7 @@ The scenarios ran one at a time on three cores, partly beside builds. `backup` b
 `holds`, `feed`, `restore`, `archive`, `rollback` and `outage` held. Two failures at 5fc18540 are not settled, and need a run on idle cores.
 
 - `resharding` broke D13 with a p99 of 0.57 s. Each splitting shard kept its orders for up to 0.8 s, with Kafka on the same three cores.
-- `crashes` broke D8, with leaders spread 10, 5 and 10. Forty seconds after its rows were damaged, a node was still taking its shards back, and paused for 10 s between two of them. The cause of that pause is not known.
+- `crashes` broke D8, with leaders spread 10, 5 and 10. Forty seconds after its rows were damaged, a node was still taking its shards back, and paused for 10 s between two of them.
+
+A model tester read that run's logs. The 10 s are the check's own patience: it then stopped the load, and the node took its next shard within half a second, and the last within two. All its snapshots had been installed 9 s before the pause began.
+A node takes no shard back while its loop would be over 60% busy, or while it is slower than the leader. With three nodes, both providers and 340 orders a second on three cores, one of those is the likely cause. The logs don't say which. Accepts kept a median of about 20 ms throughout.

@@ -251,6 +251,8 @@ test("each trouble that status prints raises an alarm", () => {
   for (const field of ["archive_trouble", "version_mismatch", "doubt"]) {
     assert.match(raised({ [field]: "its cause" }), /its cause/, field);
   }
+  const nodes = ["No map.", "No map.", "One peer."].map((doubt, id) => ({ id, up: true, gates: [], doubt }));
+  assert.match(raised({}, { nodes }), /Node 0: No map. Node 2: One peer./);
   assert.equal(raised({ feed_trouble: "no brokers" }), "");
   assert.match(raised({ feed_trouble: "no brokers" }, { feed: { shards_on: 3 } }), /no brokers/);
   assert.match(raised({}, { shards_without_archive: 3 }), /archive=PLACE/);

@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
 """One failed node must not hold up the others (N1, N7), and reads must go on at storage_full (O2).
 Under a light load, syncs on one node's stores/ begin to take $DELAY_MS (8000), and another program fills that disk. The other two nodes are sound.
---hang: the syncs hang. --control: the disk is only slow. --only-full: it is only full."""
+--hang: the syncs hang. --control: the disk is only slow. --only-full: it is only full.
+--all-short: the other two have only a fifth of their disks free, so they refuse orders too."""
 from base import *
 own_namespaces()
 
@@ -24,7 +25,9 @@ def story(c):
         threading.Thread(target=reader, args=(o,), daemon=True).start()
     time.sleep(8)
     if "--only-full" not in sys.argv: c.disk(1, HANG if "--hang" in sys.argv else DELAY, SYNC, c.data(1) + "/stores/*", int(os.environ.get("DELAY_MS", 8000)))
-    if not CONTROL: subprocess.run(["fallocate", "-l", str(shutil.disk_usage(c.data(1)).free - (25 << 20)), c.data(1) + "-filler"], check=True)
+    leave = lambda n, mib: subprocess.run(["fallocate", "-l", str(shutil.disk_usage(c.data(n)).free - (mib << 20)), c.data(n) + "-filler"], check=True)
+    if "--all-short" in sys.argv: leave(0, 120), leave(2, 120)
+    if not CONTROL: leave(1, 25)
     began = time.time()
     time.sleep(int(os.environ.get("SECONDS_EACH", 45)))
     ended = time.time()

@@ -53,7 +53,21 @@ record NodeStatus(JsonNode json) {
         }
         String awaited = Table.few(replicasAwaitingPeers()
                 .flatMap(replica -> replica.path("waiting_for").valueStream()));
-        return awaited.isEmpty() ? "catching up" : "waiting for node " + awaited;
+        if (!awaited.isEmpty()) {
+            return "waiting for node " + awaited;
+        }
+        return doubt().isEmpty() || isCopying() ? "catching up" : "not ready";
+    }
+
+    private boolean isCopying() {
+        return replicas()
+                .anyMatch(replica -> !replica.path("ready").asBoolean(false)
+                        && replica.path("leader").isNumber());
+    }
+
+    /** Its own words for why it is not ready, or an empty text. Time alone may not mend that. */
+    String doubt() {
+        return json.hasNonNull("doubt") ? json.path("doubt").asString() : "";
     }
 
     /** The flags for which the cluster has other values, or an empty text. */

@@ -4,7 +4,9 @@ import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
 
 import java.io.PrintWriter;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.function.UnaryOperator;
@@ -75,13 +77,17 @@ final class StatusCommand implements Callable<Integer> {
         }
         nodes.forEach(node -> describeWaits(node, out));
         describeDifferingOptions(nodes, out);
-        nodes.stream()
-                .map(NodeStatus::json)
-                .filter(node -> node.hasNonNull("doubt"))
-                .findFirst()
-                .ifPresent(node -> out.printf(
-                        "Node %s is not ready. %s%n",
-                        node.path("id"), node.path("doubt").asString()));
+        describeDoubts(nodes, out);
+    }
+
+    /** Each one once, since one node's may be only the result of another's. */
+    private static void describeDoubts(List<NodeStatus> nodes, PrintWriter out) {
+        Set<String> told = new HashSet<>();
+        for (NodeStatus node : nodes) {
+            if (!node.doubt().isEmpty() && told.add(node.doubt())) {
+                out.printf("Node %s is not ready. %s%n", node.json().path("id"), node.doubt());
+            }
+        }
     }
 
     static void describeDifferingOptions(List<NodeStatus> nodes, PrintWriter out) {

@@ -40,6 +40,22 @@ class StatusTest {
     }
 
     @Test
+    void aWaitForAnOperatorIsNeitherCatchingUpNorHiddenByAnotherNodesDoubt() {
+        var text = new StringWriter();
+        StatusCommand.describe(Json.MAPPER.readTree("""
+                {"nodes": [{"id": 0, "url": "http://n", "state": "active", "up": true, "ready": false, "gates": [], "doubt": "Its map may be old.",
+                   "replicas": [{"service": "orders", "shard": 0, "ready": true, "leader": null, "waiting_for": []}]},
+                  {"id": 1, "url": "http://n", "state": "active", "up": true, "ready": false, "gates": [], "doubt": "Put its folder back.",
+                   "replicas": [{"service": "orders", "shard": 0, "ready": false, "leader": null, "waiting_for": []}]}],
+                 "moves": {"moving": 0, "repairing": 0, "degraded": 0, "groups": []}, "backlog": {"unanswered_shards": []}}
+                """), new PrintWriter(text));
+
+        assertThat(text.toString())
+                .contains("Node 0 is not ready. Its map may be old.", "Node 1 is not ready. Put its folder back.")
+                .doesNotContain("catching up");
+    }
+
+    @Test
     void namesRefusalsAndAProviderThatFailedItsLastCalls() {
         var text = new StringWriter();
 

@@ -16,6 +16,9 @@ final class Followers {
     private static final int FRESH_PULSES = RaftClock.PER_SECOND / 2;
     private static final int SILENT_PULSES = 2 * RaftClock.PER_SECOND;
 
+    /** How much longer than any other a leader that is short of disk waits for an overdue voter. It may soon need that voter. */
+    private static final int SHORT_LEADERS_GRACE_PULSES = 2 * RaftClock.PER_SECOND;
+
     private static final class Follower {
         long heardAt;
         long answeredAt;
@@ -23,6 +26,7 @@ final class Followers {
         long willingAt = Long.MIN_VALUE;
         boolean notYet;
         int penaltyMillis;
+        long overdueSince;
         Room room = Room.ROOM_ENOUGH;
     }
 
@@ -47,6 +51,9 @@ final class Followers {
             follower.answeredAt = pulse.now();
         }
         follower.notYet = message.getNotYet();
+        if (!LeaderPenalty.isOfFullDisk(follower.penaltyMillis)) {
+            follower.overdueSince = pulse.now();
+        }
         follower.penaltyMillis = message.getHandicapMillis();
         follower.room = message.getRoom();
         if (!message.getCanLead()) {
@@ -100,7 +107,7 @@ final class Followers {
 
     /**
      * The room that the group has, given the leader's own. A voter that is making room is waited for. One that has none for good is
-     * not, while a majority can go on without it. Nor is one that takes too long, unless the leader is short too, and so may soon need that voter.
+     * not, while a majority can go on without it. Nor is one that takes too long.
      */
     Room room(Room own, boolean leaderIsShort) {
         List<Integer> voters = group.members().getVotersList();
@@ -113,8 +120,7 @@ final class Followers {
         boolean majorityHasRoom = 2 * Collections.frequency(rooms, Room.ROOM_ENOUGH) > voters.size();
         if (own == Room.ROOM_ENOUGH
                 && majorityHasRoom
-                && !leaderIsShort
-                && nodes().stream().noneMatch(this::isWorthWaitingFor)) {
+                && nodes().stream().noneMatch(node -> isWorthWaitingFor(node, leaderIsShort))) {
             return own;
         }
         if (rooms.contains(Room.ROOM_LOG_WAITS)) {
@@ -126,11 +132,12 @@ final class Followers {
         return rooms.contains(Room.ROOM_NONE) && !majorityHasRoom ? Room.ROOM_NONE : own;
     }
 
-    private boolean isWorthWaitingFor(int node) {
+    private boolean isWorthWaitingFor(int node, boolean leaderIsShort) {
         Follower follower = followers.get(node);
         return follower != null
                 && follower.room != Room.ROOM_ENOUGH
-                && !LeaderPenalty.isOfFullDisk(follower.penaltyMillis);
+                && (!LeaderPenalty.isOfFullDisk(follower.penaltyMillis)
+                        || (leaderIsShort && pulse.now() - follower.overdueSince < SHORT_LEADERS_GRACE_PULSES));
     }
 
     /** Also true in a term's first moments, when none has spoken yet. */

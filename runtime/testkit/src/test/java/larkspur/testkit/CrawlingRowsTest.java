@@ -9,6 +9,8 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.Executor;
 import larkspur.replication.Machine;
+import larkspur.storage.Database;
+import larkspur.storage.Position;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -16,6 +18,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** The disk of a node's rows takes seconds for each piece of work, while its log is fast. */
 class CrawlingRowsTest {
     private final Set<Integer> crawling = new HashSet<>();
+    private boolean allShort;
     private final Office office = new Office(1, 3, Office.TINY, this::withSlowCheckpoints);
 
     @Test
@@ -56,6 +59,30 @@ class CrawlingRowsTest {
         office.checkEveryReplica();
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void theyPauseOnlyOnceIfItsPeersAreShortOfDiskToo(int node) {
+        office.awaitLeader(0);
+        office.run(5);
+        allShort = true;
+        crawling.add(node);
+        SimulatedDisk disk = office.cluster.disk(node);
+        disk.setCapacity(disk.usedBytes() * 3 / 2);
+
+        Duration waited = Duration.ZERO;
+        for (int second = 0; second < 15; second++) {
+            office.run(1);
+            waited = waited.plus(office.awaitAnswer(office.histories.getFirst()));
+            assertThat(waited).isLessThan(Duration.ofSeconds(5));
+        }
+
+        allShort = false;
+        crawling.clear();
+        disk.setCapacity(Long.MAX_VALUE);
+        office.run(240);
+        office.checkEveryReplica();
+    }
+
     @Test
     void nothingIsLostIfAllDisksCrawl() {
         office.awaitLeader(0);
@@ -75,10 +102,34 @@ class CrawlingRowsTest {
                 real.network(),
                 real.random(),
                 real.disk(),
-                real.engine(),
+                shortAtWill(real.engine()),
                 name -> name.equals("checkpoints")
                         ? slowed(real, real.threads().apply(name))
                         : real.threads().apply(name));
+    }
+
+    private Database.Engine shortAtWill(Database.Engine real) {
+        return new Database.Engine() {
+            @Override
+            public Database open(String folder, Runnable onDamage) {
+                return real.open(folder, onDamage);
+            }
+
+            @Override
+            public void verify(String folder, Runnable onDamage) {
+                real.verify(folder, onDamage);
+            }
+
+            @Override
+            public Position lastCheckpoint(String folder) {
+                return real.lastCheckpoint(folder);
+            }
+
+            @Override
+            public boolean isShortWith(long bytes, long databaseBytes) {
+                return allShort;
+            }
+        };
     }
 
     private Executor slowed(Machine machine, Executor thread) {

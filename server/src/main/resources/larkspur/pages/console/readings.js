@@ -178,10 +178,16 @@ const NODE_TROUBLES = [
   [(node) => node.doubt, "warn", "A node is not ready."],
 ];
 
+const MOST_TROUBLES_OF_A_KIND = 3;
+
 function reportedAlarms({ nodes, feed }) {
   return NODE_TROUBLES.flatMap(([troubleOf, tone, headline]) => {
-    const node = nodes.find((each) => troubleOf(each, feed));
-    return node ? { tone, headline, detail: `Node ${node.id}: ${troubleOf(node, feed)}` } : [];
+    // One node's trouble may be only the result of another's.
+    const troubles = nodes.map((node) => troubleOf(node, feed));
+    const details = [...new Set(troubles.filter(Boolean))]
+      .slice(0, MOST_TROUBLES_OF_A_KIND)
+      .map((trouble) => `Node ${nodes[troubles.indexOf(trouble)].id}: ${trouble}`);
+    return details.length > 0 ? { tone, headline, detail: details.join(" ") } : [];
   });
 }
 
