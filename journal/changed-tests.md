@@ -577,3 +577,6 @@ A model that wrote none of it read 7a23bd62, d3e66ef4, a6983c0f, 8187acf1, 6b5e4
 | `ArchiveMoveTest`, `ApiTest`, `StatusTest`, `ClientKeysTest` and `LiveSettingsTest` | Stricter | They only gained cases |
 
 That model also moved the set-up of `UpSettingsTest` out of its test, and kept the assertion. Nobody else has read that, or the narrowing.
+
+A model that wrote none of it read that change (98eba1e9), b75ddfcf, 191d1c7e and 4d165bad, and ran none of their tests. All are as strict as before.
+The two waits still demand an exact count. The three tests that lost their marks keep their scripts and bounds, and `FullDiskTest`'s older cases still wait 90 s.
