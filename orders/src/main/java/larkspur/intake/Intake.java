@@ -368,8 +368,8 @@ public final class Intake implements RequestHandler<Request, Reply> {
     }
 
     @Override
-    public Optional<Reply> insteadOfDenial(Request request, Reply reply) {
-        return Withholding.insteadOfDenial(request, reply);
+    public Optional<Reply> insteadOfDenial(Request request, Reply reply, boolean providersSilent) {
+        return Withholding.insteadOfDenial(request, reply, providersSilent);
     }
 
     @Override

@@ -54,14 +54,20 @@ public final class Withholding {
     }
 
     /** An export denies every order that it leaves out. So does a list, but customers must see their orders while a provider is down. */
-    public static Optional<Reply> insteadOfDenial(Request request, Reply reply) {
+    public static Optional<Reply> insteadOfDenial(Request request, Reply reply, boolean providersSilent) {
         OrderSearch search = request.getSearch();
         boolean foundNowhere = search.hasStamp()
                 && reply.getOrders().getOrdersCount() == 0
                 && reply.getSearchedTo().equals(OrderKeys.startOf(search.getEndBucket()));
-        return findsNothing(reply) || reply.getRefusal() == Refusal.TOO_BUSY || search.hasSpan() || foundNowhere
+        return findsNothing(reply) || deniesKey(reply.getRefusal(), providersSilent) || search.hasSpan() || foundNowhere
                 ? Optional.of(Storefront.refuse(Refusal.NOT_RECONCILED).build())
                 : Optional.empty();
+    }
+
+    /** A full shop must refuse orders while one provider is down. The other one knows of every order that was charged. */
+    private static boolean deniesKey(Refusal refusal, boolean providersSilent) {
+        return refusal == Refusal.TOO_BUSY
+                || (providersSilent && (refusal == Refusal.BACKLOG_FULL || refusal == Refusal.STORAGE_FULL));
     }
 
     /** Whether the shard lacks what was asked for. A reply without a refusal also gives {@code NOT_FOUND} as its refusal. */

@@ -362,6 +362,11 @@ public final class GroupFence {
         return vouched || (holdsAll && isOpen() && !siblings.paused() && backupVouches.getAsBoolean());
     }
 
+    /** Whether the group calls providers, and none has taken its fence. */
+    public boolean holdsNone() {
+        return !regions.isEmpty() && regions.stream().noneMatch(RegionFence::isHeld);
+    }
+
     private boolean isAtVersion5() {
         return clusterVersion.getAsInt() >= Releases.VERSION_5;
     }

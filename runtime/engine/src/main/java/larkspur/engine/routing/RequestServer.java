@@ -261,7 +261,8 @@ public final class RequestServer<Q extends MessageLite, R extends MessageLite> {
         }
 
         private boolean withholdsDenial(OpenTransaction tx, R reply) {
-            Optional<R> instead = service.insteadOfDenial(request, reply);
+            Optional<R> instead =
+                    service.insteadOfDenial(request, reply, store.fence().holdsNone());
             if (instead.isEmpty()) {
                 return false;
             }
