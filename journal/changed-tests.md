@@ -541,7 +541,10 @@ It found the other changes in 9f980238, f2cc32b4 and 941b8a9b as strict or stric
 ## A last try after `overloaded`
 
 `OrderClientTest.anOverloadedLeaderGetsTheTimeThatItAsksForAndNoDetour` expected two tries, and now expects a third, which alone has `Last-Try`. That one [does not wait for `Retry-After`](refusing-under-overload.md).
-`CrowdTest`'s first test shares its steps with a new one, and keeps its assertions. Nobody else has read these changes.
+`CrowdTest`'s first test shares its steps with a new one, and keeps its assertions.
+
+A model that wrote none of it has read both. `CrowdTest` is as strict as before. `OrderClientTest` was weaker, since it let a try ignore `Retry-After` against its own name.
+It is back as it was, as is `verify`'s list of refusals, since that commit has been undone.
 
 ## Orders of a fast clock leave the nodes
 

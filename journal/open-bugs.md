@@ -33,6 +33,7 @@ So the build fails if the test passes, or fails in another way. Whoever fixes a 
 
 | Bug | Its test, or why it has none |
 |---|---|
+| [An old copy refuses a key that has an order](bugs/bug-old-copy-refuses-a-key.md) | `FullOldCopyTest.aKeyThatOnlyPaymentKnowsIsNotRefusedWhilePaymentIsDown` |
 | K7, in part: [a dropped key gets a second order](bugs/bug-forgotten-charge-is-repeated.md) | `ClientKeysTest.aKeyLastsForAsLongAsItsOrderCanBeRead` |
 | [A slow clock takes a forgotten UUIDv7](bugs/bug-slow-clock-takes-a-forgotten-key.md) | `ClientKeysTest.aForgottenDatedKeyIsRefusedThoughTheClockFallsBehind` |
 | K23, in part: [a hash that looks dated](bugs/bug-hash-looks-dated.md) | `ClientKeysTest.aShardWithOrdersOfAnEarlierVersionTakesAHashThatLooksLikeAnOldDatedKey` |
@@ -83,7 +84,7 @@ So the build fails if the test passes, or fails in another way. Whoever fixes a 
 
 | Bug | Its test, or why it has none |
 |---|---|
-| K49, and K50 in part: [cold or overloaded nodes leave orders undecided](refusing-under-overload.md#what-is-left) | `LastTryTest.aWholeCrowdGetsDecisions`, `CrowdTest.aCrowdThatAllComesBackGetsDecisions`. How long that lasts has none, since simulated nodes never run short of CPU |
+| K49, K50: [overloaded or cold nodes decide nothing](refusing-under-overload.md) | `CrowdTest.aCrowdThatAllComesBackGetsDecisions`. How long that lasts has none, since simulated nodes never run short of CPU |
 | K48, in part: [a slow drain](bugs/bug-drain-crowds-out-new-orders.md) | None. A test of it would be timed |
 | K52: a slow link | None. It was seen only on real processes, where a test of it would be timed |
 | K53, in part: [a hold stands behind a hung booking](bugs/bug-hold-stands-behind-a-hung-call.md) | `CostOfAnOutageTest.aCancelledOrdersHoldIsVoidedWhileItsBookingHangs` |

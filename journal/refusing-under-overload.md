@@ -1,5 +1,7 @@
 # Refusing orders under overload
 
+These refusals were built in commit 9c1f63b3, and [then undone](#why-it-was-undone).
+
 ## The problem
 
 A node [sheds](overload.md) an order before it reads it, so `overloaded` can't say whether an earlier try made one. Every order that an overloaded or cold cluster did not take therefore ended undecided (K49, K50).
@@ -12,7 +14,7 @@ A refusal that is true needs the key looked up, and [made to stand](refusals-tha
 | Call `overloaded` a refusal if every try of a call got it | Not built. An earlier call with the same key may have made the order |
 | Refuse every order that is shed | Not built. A short spell would refuse orders that a resend gets through, and every retry without a token would meet `stale_token` |
 | Answer `backlog_full` | Not built. It would be untrue |
-| **Refuse only a try whose caller says that it is the last** | Built. Older callers send no `Last-Try`, and so never meet the new code `too_busy`. An older leader ignores the field |
+| **Refuse only a try whose caller says that it is the last** | Built, and undone. Older callers send no `Last-Try`, and so never meet the new code `too_busy`. An older leader ignores the field |
 
 The Java client sends that try at once when it would otherwise give up on `overloaded`. The leader finds the key's order if it has one. A shard that may be an old copy refuses nothing this way, since that would deny an order.
 
@@ -50,8 +52,16 @@ Milder overload is nearly all decided. These are the first 30 s of a sale on new
 **Cold nodes accepted fewer orders, and needed up to 12 s longer to take them all.** We suspect that the first refusal throws compiled code away, and did not profile it. A rehearsal that includes refusals is untried.
 After a refusal, other orders of that shard can meet `stale_token`, and cost one more request. An order that is taken pays for one more look at its headers.
 
+## Why it was undone
+
+A model tester killed all nodes at 6,250 orders a second, with and without that commit in turn. [The report](../experiments/finds/last-tries/REPORT.md) has each run.
+It accepted fewer orders in two pairs of three. The median run left 120,000 unaccepted with it and 95,000 without, and about as many undecided.
+The machine was shared, and the worst run of all was one without it, so this is no proof. But it agrees with the runs above, and shows no gain in the restart that the commit was meant to help.
+
+Refusing nothing in a node's first minute was not tried. It would not help a sale that starts later on code that is still cold, where the table above shows the same loss.
+Whoever tries again should keep that design, whose answers held through every fault, and first profile a cold node.
+
 ## What is left
 
-- Past the bound on refusals, a last try still gets `overloaded` (`LastTryTest.aWholeCrowdGetsDecisions`).
-- A caller that sends no `Last-Try` gets no decision (`CrowdTest.aCrowdThatAllComesBackGetsDecisions`).
+- An overloaded node decides nothing about the orders that it turns away (`CrowdTest.aCrowdThatAllComesBackGetsDecisions`).
 - Nobody can decide an order while all of its shard's nodes are down, which was about 13 s of each run above. Cold nodes then answer too slowly for another 15 s. **So K49 is not mended.**

@@ -6,7 +6,7 @@
 
 **Cause.** An overloaded node had only the answer `overloaded`, which decides nothing.
 
-**Fix, in part.** An order with `Last-Try: true` is accepted, found, or refused with `too_busy`, as far as the node has time. The Java client sends that before it gives up.
-[Refusing orders under overload](../refusing-under-overload.md) has the runs, the cost, and what is still open.
+**A fix that was undone.** Commit 9c1f63b3 refused an order's last try with `too_busy`. Its answers were true, but a restart under load then lost more orders and left no fewer undecided.
+[Refusing orders under overload](../refusing-under-overload.md) has the runs.
 
-**Tests.** `LastTryTest` and `OrderClientTest.anOrderThatAnOverloadedLeaderKeepsTurningAwayEndsRefused` fail without it. The former also fails if the refusal is not fenced, or is given by a shard that may be an old copy.
+**Test.** `CrowdTest.aCrowdThatAllComesBackGetsDecisions` is expected to fail.

@@ -14,7 +14,6 @@ import org.jspecify.annotations.Nullable;
 final class Answer implements Consumer<Try> {
     private final CompletableFuture<Try> last = new CompletableFuture<>();
     volatile boolean earlierTryInDoubt;
-    volatile boolean earlierTryMayArrive;
 
     @Override
     public void accept(Try ended) {
@@ -22,9 +21,6 @@ final class Answer implements Consumer<Try> {
             last.complete(ended);
         } else if (!(ended.result() instanceof HttpClient.NotSent)) {
             earlierTryInDoubt = true;
-            if (ended.problem() == null || !ended.problem().overloaded()) {
-                earlierTryMayArrive = true;
-            }
         }
     }
 

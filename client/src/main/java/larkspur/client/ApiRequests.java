@@ -22,15 +22,6 @@ public final class ApiRequests {
         return HttpRequest.post(orders(customer), posting.with("idempotency-key", keyHeader(key)), json);
     }
 
-    static boolean placesAnOrder(HttpRequest request) {
-        return request.method().equals("POST") && request.path().endsWith("/orders");
-    }
-
-    /** Asks an overloaded node to refuse the order, and not to leave it undecided. */
-    public static HttpRequest asLastTry(HttpRequest order) {
-        return HttpRequest.post(order.path(), order.headers().with("last-try", "true"), order.body());
-    }
-
     /**
      * A comma or semicolon is safe only in quotes. A key with a quote or backslash goes as it is, as from earlier releases, so that
      * it finds its order if it has one. The node refuses it otherwise.

@@ -83,7 +83,7 @@ public final class OrderClient implements AutoCloseable {
         Problem problem = answer.problem();
         // Another call with this key may still get through, as when a shopper presses again before the first has
         // returned.
-        if (problem != null && problem.refused() && alone && !answer.earlierTryMayArrive) {
+        if (problem != null && problem.refused() && alone && !answer.earlierTryInDoubt) {
             return new Placement.Refused(problem.code(), problem.retryAfter());
         }
         if (problem != null && (problem.refused() || leavesDoubt(problem, answer))) {

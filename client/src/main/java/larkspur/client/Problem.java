@@ -22,7 +22,7 @@ public record Problem(int status, String code, String detail, String field, Dura
             invalid_request unauthorized token_expired forbidden not_found method_not_allowed request_timeout not_cancellable
             not_dismissible capture_not_failed stale_token unsafe too_large tls_required unsupported_media_type key_reused
             key_expired not_charged refund_too_large too_many_refunds not_confirmed too_many_shipments not_erasable
-            internal_error backlog_full storage_full too_busy overloaded unavailable order_unknown""".split("\\s"));
+            internal_error backlog_full storage_full overloaded unavailable order_unknown""".split("\\s"));
 
     /** Of a result that is not a success. */
     public static Problem of(HttpClient.Result result) {
@@ -49,7 +49,7 @@ public record Problem(int status, String code, String detail, String field, Dura
 
     /** No order exists under the key. */
     public boolean refused() {
-        return status == 503 && (code.equals("backlog_full") || code.equals("storage_full") || code.equals("too_busy"));
+        return status == 503 && (code.equals("backlog_full") || code.equals("storage_full"));
     }
 
     /**
@@ -66,11 +66,6 @@ public record Problem(int status, String code, String detail, String field, Dura
     /** The cluster has no such order, but may have lost it. Asking again helps only after an operator has acted. */
     public boolean orderUnknown() {
         return code.equals("order_unknown");
-    }
-
-    /** A node has turned the request away, so it is no longer on its way. */
-    boolean overloaded() {
-        return code.equals("overloaded");
     }
 
     @Override

@@ -131,8 +131,6 @@ public final class Router implements AutoCloseable {
         private int detours;
         private int renewals;
         private long giveUpNanos;
-        /** An order that would end as {@code overloaded} is sent once more, to be accepted or refused. */
-        private boolean lastTry;
 
         Call(String customer, Supplier<Sending> next, Consumer<Try> listener) {
             this.customer = customer;
@@ -149,8 +147,7 @@ public final class Router implements AutoCloseable {
             long sentNanos = loop.nanoTime();
             int shard = routes.topology().shardOf(customer);
             Sending sending = next.get();
-            HttpRequest request = lastTry ? ApiRequests.asLastTry(sending.request) : sending.request;
-            routes.server(node).send(tokens.addTo(request, shard), sending.timeout, result -> {
+            routes.server(node).send(tokens.addTo(sending.request, shard), sending.timeout, result -> {
                 routes.learnFrom(result, shard);
                 if (tokens.renewFrom(result, shard) && renewals++ < MOST_RENEWALS) {
                     send(node);
@@ -168,7 +165,7 @@ public final class Router implements AutoCloseable {
                 // Time that the node was asked to take was not spent failing.
                 giveUpNanos += Math.min(loop.nanoTime() - sentNanos, sending.waiting.toNanos());
                 int resend = resends;
-                boolean again = problem != null && problem.undecided() && resendLater(node, sending.request, problem);
+                boolean again = problem != null && problem.undecided() && resendLater(node, problem);
                 listener.accept(new Try(resend, node, sentNanos, result, problem, !again));
             });
         }
@@ -186,35 +183,25 @@ public final class Router implements AutoCloseable {
         }
 
         /** An overloaded leader gets the time that it asks for, and no detour: any other node would only forward to it. */
-        private boolean resendLater(String node, HttpRequest request, Problem problem) {
-            boolean overloaded = problem.overloaded();
+        private boolean resendLater(String node, Problem problem) {
+            boolean overloaded = problem.code().equals("overloaded");
             if (!overloaded) {
                 routes.refreshSoon();
             }
-            if (lastTry || routes.closed()) {
+            if (resends == PAUSES.size() || routes.closed()) {
                 return false;
-            }
-            Optional<Duration> pause = nextPause(overloaded ? problem.retryAfter() : Duration.ZERO);
-            lastTry = pause.isEmpty();
-            if (lastTry && !(overloaded && ApiRequests.placesAnOrder(request))) {
-                return false;
-            }
-            resends++;
-            renewals = 0;
-            loop.schedule(pause.orElse(Duration.ZERO), () -> send(routes.choose(customer, overloaded ? "" : node)));
-            return true;
-        }
-
-        /** Nothing once the tries or the time have run out. */
-        private Optional<Duration> nextPause(Duration askedFor) {
-            if (resends == PAUSES.size()) {
-                return Optional.empty();
             }
             if (resends == 0) {
                 giveUpNanos = loop.nanoTime() + PATIENCE.toNanos();
             }
-            return Optional.of(Routes.jittered(PAUSES.get(resends)).plus(askedFor))
-                    .filter(pause -> loop.nanoTime() + pause.toNanos() - giveUpNanos <= 0);
+            Duration pause =
+                    Routes.jittered(PAUSES.get(resends)).plus(overloaded ? problem.retryAfter() : Duration.ZERO);
+            if (loop.nanoTime() + pause.toNanos() - giveUpNanos > 0) {
+                return false;
+            }
+            resends++;
+            loop.schedule(pause, () -> send(routes.choose(customer, overloaded ? "" : node)));
+            return true;
         }
     }
 }

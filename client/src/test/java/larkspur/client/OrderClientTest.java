@@ -88,23 +88,10 @@ class OrderClientTest {
 
     @Test
     void anOverloadedLeaderGetsTheTimeThatItAsksForAndNoDetour() {
-        HttpResponse forLong = problem(503, "overloaded").with("retry-after", "3600");
-        answer(problem(503, "overloaded"), forLong, forLong);
+        answer(problem(503, "overloaded"), problem(503, "overloaded").with("retry-after", "3600"));
 
         assertThat(place(FIRST)).isInstanceOf(Placement.Undecided.class);
-        assertThat(cluster.nodesSeen()).containsExactly(0, 0, 0);
-        assertThat(cluster.seen)
-                .extracting(seen -> seen.request().headers().get("last-try"))
-                .containsExactly(null, null, "true");
-    }
-
-    @Test
-    void anOrderThatAnOverloadedLeaderKeepsTurningAwayEndsRefused() {
-        answer(
-                problem(503, "overloaded").with("retry-after", "3600"),
-                problem(503, "too_busy").with("retry-after", "7"));
-
-        assertThat(place(FIRST)).isEqualTo(new Placement.Refused("too_busy", Duration.ofSeconds(7)));
+        assertThat(cluster.nodesSeen()).containsExactly(0, 0);
     }
 
     @Test

@@ -385,13 +385,6 @@ public final class Intake implements RequestHandler<Request, Reply> {
     }
 
     @Override
-    public Optional<Request> withoutNewWork(Request request) {
-        return request.getLastTry()
-                ? Optional.of(request.toBuilder().setTooBusy(true).build())
-                : Optional.empty();
-    }
-
-    @Override
     public int keyHashOf(Request request) {
         return Objects.hash(request.getPlace().getCustomer(), request.getPlace().getIdempotencyKey());
     }

@@ -37,11 +37,6 @@ public interface Cluster {
     /** For how long this node has been turning new orders away, or nothing if it has room for one now. */
     Optional<Duration> overloadedFor();
 
-    /** Whether this node, though overloaded, has the time to refuse an order for good. */
-    default boolean mayDecide() {
-        return false;
-    }
-
     /** Whether an overloaded node takes an order all the same, because it has turned this key away before. */
     boolean makesRoomFor(int keyHash);
 

@@ -53,9 +53,8 @@ final class OrderEndpoints {
     }
 
     Runnable place(Call call) {
-        boolean lastTry = isLastTry(call.headers());
         // Overload is checked before the body is parsed, since parsing would double the cost of a refusal.
-        Optional<Duration> spell = shards.overloadedFor(call, lastTry);
+        Optional<Duration> spell = shards.overloadedFor(call);
         if (spell.isPresent()) {
             call.skipBody();
             return () -> call.shed(spell.get());
@@ -72,8 +71,7 @@ final class OrderEndpoints {
                 .setTraceparent(Traceparent.read(call.headers()));
         order.setRepeatOnly(order.getRepeatOnly() || key.flaw() != null);
         tokens.readForOrder(call.headers()).ifPresent(order::setFencingToken);
-        return new Question(
-                call, customer, Request.newBuilder().setPlace(order).setLastTry(lastTry), Duration.ZERO, ACCEPTED);
+        return new Question(call, customer, Request.newBuilder().setPlace(order), Duration.ZERO, ACCEPTED);
     }
 
     Runnable read(Call call) {
@@ -166,14 +164,6 @@ final class OrderEndpoints {
                 loop,
                 shards,
                 latest -> new Question(call, customer, request.setAfterAction(latest), Duration.ZERO, ACCEPTED).run());
-    }
-
-    private static boolean isLastTry(Headers headers) {
-        String text = headers.get("last-try");
-        if (text != null && !text.equalsIgnoreCase("true") && !text.equalsIgnoreCase("false")) {
-            throw Problem.invalid("Last-Try", "must be true or false");
-        }
-        return Boolean.parseBoolean(text);
     }
 
     private static UUID requireKeyDigest(Call call, String keyed) {

@@ -116,7 +116,6 @@ final class Problem extends RuntimeException {
                         .in(IdempotencyKey.NAME);
             case BACKLOG_FULL -> refused("backlog_full", "Too many orders are waiting to settle.");
             case STORAGE_FULL -> refused("storage_full", "There is no room to store the order.");
-            case TOO_BUSY -> refused("too_busy", "The cluster is overloaded.");
             case STALE_TOKEN ->
                 new Problem(
                         409,

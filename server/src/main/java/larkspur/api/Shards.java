@@ -33,12 +33,13 @@ final class Shards {
         return cluster.shards();
     }
 
-    Optional<Duration> overloadedFor(Call order, boolean lastTry) {
+    Optional<Duration> overloadedFor(Call order) {
         Optional<Duration> spell = cluster.overloadedFor();
-        return spell.filter(_ -> lastTry
-                ? !cluster.mayDecide()
-                : !cluster.makesRoomFor(
-                        Objects.hash(order.customer(), order.headers().get("idempotency-key"))));
+        return spell.isEmpty()
+                        || cluster.makesRoomFor(
+                                Objects.hash(order.customer(), order.headers().get("idempotency-key")))
+                ? Optional.empty()
+                : spell;
     }
 
     int of(String customer) {

@@ -75,11 +75,6 @@ record ClusterView(
     }
 
     @Override
-    public boolean mayDecide() {
-        return intake.mayDecide();
-    }
-
-    @Override
     public Optional<Duration> overloadedFor() {
         return intake.overloadedFor();
     }

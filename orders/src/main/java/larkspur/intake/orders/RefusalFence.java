@@ -38,7 +38,6 @@ public final class RefusalFence {
     private static final Set<Refusal> PASSING = EnumSet.of(
             Refusal.BACKLOG_FULL,
             Refusal.STORAGE_FULL,
-            Refusal.TOO_BUSY,
             Refusal.NOT_CHARGED,
             Refusal.REFUND_TOO_LARGE,
             Refusal.TOO_MANY_REFUNDS,

@@ -75,9 +75,6 @@ public final class Storefront {
         if (storageFull || backlogs.isFull(tx)) {
             return refuse(storageFull ? Refusal.STORAGE_FULL : Refusal.BACKLOG_FULL);
         }
-        if (whole.getTooBusy()) {
-            return refuse(Refusal.TOO_BUSY);
-        }
         Optional<Reply.Builder> stale = RefusalFence.challenge(tx, whole);
         if (stale.isPresent()) {
             return stale.get();

@@ -59,15 +59,12 @@ public final class Withholding {
         boolean foundNowhere = search.hasStamp()
                 && reply.getOrders().getOrdersCount() == 0
                 && reply.getSearchedTo().equals(OrderKeys.startOf(search.getEndBucket()));
-        return findsNothing(reply) || deniesKey(reply.getRefusal(), providersSilent) || search.hasSpan() || foundNowhere
+        // A full shop must refuse orders while one provider is down. The other one knows of every charged order.
+        boolean deniesKey = providersSilent
+                && (reply.getRefusal() == Refusal.BACKLOG_FULL || reply.getRefusal() == Refusal.STORAGE_FULL);
+        return findsNothing(reply) || deniesKey || search.hasSpan() || foundNowhere
                 ? Optional.of(Storefront.refuse(Refusal.NOT_RECONCILED).build())
                 : Optional.empty();
-    }
-
-    /** A full shop must refuse orders while one provider is down. The other one knows of every order that was charged. */
-    private static boolean deniesKey(Refusal refusal, boolean providersSilent) {
-        return refusal == Refusal.TOO_BUSY
-                || (providersSilent && (refusal == Refusal.BACKLOG_FULL || refusal == Refusal.STORAGE_FULL));
     }
 
     /** Whether the shard lacks what was asked for. A reply without a refusal also gives {@code NOT_FOUND} as its refusal. */

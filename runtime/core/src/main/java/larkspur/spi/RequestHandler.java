@@ -26,11 +26,6 @@ public interface RequestHandler<Q extends MessageLite, R extends MessageLite> ex
     /** Whether it brings new work, and so is the first to be turned away when a node is overloaded. */
     boolean isSheddable(Q request);
 
-    /** If a sheddable request needs a decision even from an overloaded node: one that is refused wherever this one would bring work. */
-    default Optional<Q> withoutNewWork(Q request) {
-        return Optional.empty();
-    }
-
     /** The bucket whose shard alone may answer it, or {@link #NO_BUCKET} if it is meant for whichever shard it is sent to. */
     default int bucketOf(Q request) {
         return NO_BUCKET;

@@ -19,8 +19,7 @@ public enum Outcome {
         }
         if (status == 503
                 && (placing.getProblem().equals("backlog_full")
-                        || placing.getProblem().equals("storage_full")
-                        || placing.getProblem().equals("too_busy"))) {
+                        || placing.getProblem().equals("storage_full"))) {
             return REFUSED;
         }
         return status / 100 == 4 ? INVALID : UNKNOWN;

@@ -32,8 +32,6 @@ public final class Admission {
     private static final double OVERDRAFT_SECONDS = 0.05;
 
     private static final double LEAST_OVERDRAFT = 10;
-    /** Callers that were turned away together give up within a few seconds of each other. */
-    private static final double DECISIONS_BURST_SECONDS = 2;
 
     /** Ten seconds' worth under heavy overload, in a megabyte. A prime, so that similar keys spread. */
     private static final int REFUSALS_REMEMBERED = 262_139;
@@ -51,9 +49,6 @@ public final class Admission {
     private int[] refusedKeys = {};
     private double reserve;
     private double credit = Double.POSITIVE_INFINITY;
-    /** Those that time has not yet made up for. */
-    private double decisions;
-
     private long countedAt;
     private boolean inSpell;
     private long spellBeganAt;
@@ -106,23 +101,9 @@ public final class Admission {
         takenPerSecond += 1 / MEMORY_SECONDS;
     }
 
-    /** Whether work for which {@link #hasRoom} has found no room may be refused for good, which costs more than turning it away unread. */
-    public boolean mayDecide() {
-        return decisions < decisionsPerSecond() * DECISIONS_BURST_SECONDS;
-    }
-
-    public void decide() {
-        decisions++;
-    }
-
     /** For how long most work has been turned away. While most is taken, those who come back soon add little to the load. */
     public Duration spell() {
         return inSpell ? Duration.ofNanos(refusedAt - spellBeganAt) : Duration.ZERO;
-    }
-
-    /** A refusal that stands costs up to half as much as an order. Without a bound, a crowd's refusals would leave no time for orders. */
-    private double decisionsPerSecond() {
-        return Math.max(floorPerSecond, takenPerSecond);
     }
 
     private double overdraft() {
@@ -149,7 +130,6 @@ public final class Admission {
         double fading = 1 + seconds / MEMORY_SECONDS;
         takenPerSecond /= fading;
         refusedPerSecond /= fading;
-        decisions = Math.max(0, decisions - decisionsPerSecond() * seconds);
         if (!load.isSaturated()) {
             // A surge drains it before the saturation shows.
             double full = Math.max(LEAST_RESERVE_SECONDS * floorPerSecond, RESERVE_SECONDS * takenPerSecond);

@@ -107,12 +107,11 @@ public final class RequestServer<Q extends MessageLite, R extends MessageLite> {
             return;
         }
         Backpressure backpressure = store.backpressureOn(service.weightOf(request));
-        Q admitted = admit(backpressure, request);
-        if (admitted == null || (waitNanos > 0 && waitingCount >= Requests.MOST_WAITING)) {
+        if (!admits(backpressure, request) || (waitNanos > 0 && waitingCount >= Requests.MOST_WAITING)) {
             requester.trouble(Trouble.OVERLOADED);
         } else {
             // Even a read may write, and its reply would wait for the same commits anyway.
-            backpressure.whenRoom(new Visit(store, admitted, term, waitNanos, requester));
+            backpressure.whenRoom(new Visit(store, request, term, waitNanos, requester));
         }
     }
 
@@ -126,28 +125,16 @@ public final class RequestServer<Q extends MessageLite, R extends MessageLite> {
                 && !forwarded.computeIfAbsent(store, _ -> new ForwardedWrites()).add(question);
     }
 
-    /** Returns what is to be served for the request, or null if it is turned away. */
-    private @Nullable Q admit(Backpressure backpressure, Q request) {
+    private boolean admits(Backpressure backpressure, Q request) {
         if (!service.isSheddable(request)) {
-            return request;
+            return true;
         }
-        if (backpressure.isBackedUp()) {
-            return null;
+        boolean room = !backpressure.isBackedUp()
+                && (admission.hasRoom() || admission.makesRoomFor(service.keyHashOf(request)));
+        if (room) {
+            admission.take();
         }
-        if (!admission.hasRoom()) {
-            Optional<Q> harmless = service.withoutNewWork(request);
-            if (harmless.isPresent() && admission.mayDecide()) {
-                admission.decide();
-                return harmless.get();
-            }
-            // A last try has not waited its turn. If it went ahead of newcomers, they would all be turned away, and
-            // come back too.
-            if (harmless.isPresent() || !admission.makesRoomFor(service.keyHashOf(request))) {
-                return null;
-            }
-        }
-        admission.take();
-        return request;
+        return room;
     }
 
     private final class Visit implements Runnable {

@@ -132,11 +132,6 @@ public final class Requests<Q extends MessageLite, R extends MessageLite> {
         return admission.makesRoomFor(keyHash);
     }
 
-    /** See {@link Admission#mayDecide}. */
-    public boolean mayDecide() {
-        return admission.mayDecide();
-    }
-
     /** See {@link LoadMonitor#recentPause}. */
     public Duration recentPause() {
         return load.recentPause();

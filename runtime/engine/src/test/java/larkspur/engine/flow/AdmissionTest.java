@@ -43,21 +43,6 @@ class AdmissionTest {
     }
 
     @Test
-    void aCrowdGetsOnlyOneDecisionForEachOrderThatIsTaken() {
-        slow = true;
-        offer(4, 10_000);
-        int decided = 0;
-        for (int milli = 0; milli < 10_000; milli++) {
-            offer(4, 1);
-            for (; admission.mayDecide(); decided++) {
-                admission.decide();
-            }
-        }
-
-        assertThat(decided).as("the floor, and one burst").isBetween(3500, 3800);
-    }
-
-    @Test
     void aHiccupTurnsNobodyAway() {
         offer(4, 2000);
         queued = 130 * CAPACITY_A_MILLI;
