@@ -156,6 +156,23 @@ describe("with a long retry budget", () => {
     assert.equal(await showing(page, "We can't reach the shop"), 0);
   });
 
+  test("so is one that old folders may have lost, and its card goes", async () => {
+    const older = await cluster.place("ruth");
+    // About a minute after the shard's last order.
+    const stamp = (BigInt(`0x${older.id.slice(4, 20)}`) + 2n ** 38n).toString(16);
+    const lost = { ...older, id: `ord_${stamp.padStart(16, "0")}${older.id.slice(20)}` };
+    const page = await browser.open("about:blank", PHONE);
+    await page.route("**/orders?*", (route) => route.fulfill({ json: { orders: [lost, older], next_cursor: null } }), {
+      times: 1,
+    });
+    const answer = page.waitForResponse((response) => response.url().includes(lost.id));
+    await page.goto(`${cluster.url(2)}/orders#token=${cluster.token("ruth")}`);
+
+    assert.equal((await answer).status(), 503);
+    await sees(page, "We can no longer find an order");
+    assert.equal(await page.getByRole("article").count(), 1);
+  });
+
   test("an expired hold has words of its own, also on an order whose basket was lost", async () => {
     const order = await cluster.place("wanda");
     const stuck = { ...order, status: "stuck", step: "stock", hold: "unknown" };

@@ -113,11 +113,10 @@ final class Api {
                     var request = request(method, URI.create(node + path), body, TIMEOUT)
                             .header("Idempotency-Key", idempotencyKey);
                     var answer = send(request);
-                    if (UNDECIDED.contains(answer.statusCode())
-                            || (answer.statusCode() >= 500 && !isProblem(json(answer)))) {
+                    if (isUndecided(answer) || (answer.statusCode() >= 500 && !isProblem(json(answer)))) {
                         answerLost.run();
                     }
-                    if (!UNDECIDED.contains(answer.statusCode())) {
+                    if (!isUndecided(answer)) {
                         return answer;
                     }
                     anyAnswered = true;
@@ -137,6 +136,11 @@ final class Api {
                 throw new Failure(trouble);
             }
         }
+    }
+
+    private static boolean isUndecided(HttpResponse<String> answer) {
+        return UNDECIDED.contains(answer.statusCode())
+                && !json(answer).path("code").asString("").equals("order_unknown");
     }
 
     /** If the answer that refused this key was lost, the shard decides anew only with its token. */

@@ -25,6 +25,7 @@ class ApiTest {
     private final List<String> keys = new CopyOnWriteArrayList<>();
     private final List<String> tokens = new CopyOnWriteArrayList<>();
     private final HttpServer proxy = HttpServer.create(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), 0);
+    private String codeOf503 = "unavailable";
 
     ApiTest() throws IOException {}
 
@@ -64,10 +65,19 @@ class ApiTest {
         assertThatThrownBy(() -> api.dryRun(Job.CANCELLATIONS, "{}")).hasMessageNotContaining(DOUBT);
     }
 
-    private static String bodyOf(int status) {
+    @Test
+    void anUnknownOrderIsAskedForOnceAndLeavesNoDoubt() {
+        codeOf503 = "order_unknown";
+
+        assertThatThrownBy(() -> answering(503, 429).post(Job.CANCELLATIONS, "{}"))
+                .hasMessageNotContaining(DOUBT);
+        assertThat(keys).hasSize(1);
+    }
+
+    private String bodyOf(int status) {
         return switch (status) {
             case 202 -> "{\"id\": \"cancel_1\"}";
-            case 503 -> "{\"code\": \"unavailable\", \"detail\": \"No decision\"}";
+            case 503 -> "{\"code\": \"%s\", \"detail\": \"No decision\"}".formatted(codeOf503);
             default -> "<html>";
         };
     }

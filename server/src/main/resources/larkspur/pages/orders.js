@@ -133,8 +133,8 @@ async function read(from, id, query = "") {
     from.trouble = from.trouble === "expired" ? from.trouble : null;
     return answer;
   } catch (failure) {
-    if (id && failure.status === 404 && failure.code === "not_found") {
-      // A restore has lost it. Its last words about money may no longer be true.
+    if (id && ["not_found", "order_unknown"].includes(failure.code)) {
+      // A restore or a rollback has lost it. Its last words about money may no longer be true.
       from.lost ||= from.orders.has(id);
       from.orders.delete(id);
     } else if (bearer === token.get()) {

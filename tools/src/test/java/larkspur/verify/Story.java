@@ -163,6 +163,10 @@ final class Story {
         return add(reading(at, status, id));
     }
 
+    Story readFails(long at, int status, String problem) {
+        return add(reading(at, status, id).setProblem(problem));
+    }
+
     Story page(long at, String cursor, String next, SeenOrder.Builder... orders) {
         Exchange.Builder page = exchange(at, 200)
                 .setList(ListPage.newBuilder().setLimit(2).setCursor(cursor))

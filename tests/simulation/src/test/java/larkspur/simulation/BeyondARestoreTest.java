@@ -39,6 +39,7 @@ class BeyondARestoreTest {
             assertThat(shop.world.story.counts().containsKey("shards recovered"))
                     .isEqualTo(heard);
             assertThat(shop.readOnce(order).getHttpStatus()).isEqualTo(heard ? 200 : 503);
+            assertThat(shop.readOnce(order).getProblem()).isEqualTo(heard ? "" : "order_unknown");
             assertThat(shop.ask(request).getOrders(0).getId().equals(order.getId()))
                     .isEqualTo(heard);
             shop.awaitRest();
