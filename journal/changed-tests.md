@@ -503,12 +503,19 @@ A model that wrote none of it has read these changes. All three are as strict as
 | `upgrade_keeps_two_voters.py` gives the word too, but only if the stand-in accepted nothing | The empty node now waits for it |
 ## Gaps in a history
 
-Nobody else has read these changes.
-
 - `BeyondARestoreTest.aRollbackIsSeenOnlyIfAProviderHasHeardACallSinceTheCopy` demanded the 404 that was K5's bug. It now demands 503.
 - `ErasureTest.newsOfAnUndoThatOutlastedTheErasureBringsNothingBack` needed its one `release` to lose its key, and left that to a coin. One more request to a provider turned the coin. Every `release` now loses its key, and the assertions are the same.
 - `verify` and `load` take `order_unknown` as they take a 404.
 - `OldStepTest`'s storms have their moves and repairs back. They now wait for the nodes in service, since a founder may have left.
+
+A model that wrote none of it gave these verdicts.
+
+| Change | Verdict | Why |
+|---|---|---|
+| `BeyondARestoreTest` | Tightened | Any 503 passed, even that of a shard which serves nobody. It now demands `order_unknown` |
+| `ErasureTest` | Accepted | It must still see the dead letter, and reaches it without a coin |
+| `verify` and `load` | Accepted | Both would otherwise have taken a loss for an outage. `verify`'s rule had no test, and now has a case in `BrokenPromisesTest`. `load`'s has none |
+| `OldStepTest`'s storms | Accepted | They have six more kinds of fault, and still fail if a node in service is not ready. The wider filter can give a seed another plan. The build runs six seeds, and by its author's account intake's seed 18 fails, for want of an operator's word |
 
 ## The rest of c294639e to 557b391d
 

@@ -30,12 +30,15 @@ The code is a new one because asking again does not help. With `unavailable`, th
 My first plan was to draw a fence every few seconds, which [stops calls and begins a new chain in the backup](unseen-rollbacks.md#what-would-narrow-both). But `GET /v1/fences` already gives each caller's highest position.
 A group that finds a higher one than it has ever sent has forgotten a call, and closes. It looks as each term begins, with a call if its last look is 10 s old, and after 30 s without one. No call waits for those looks.
 
-Its recovery lists every call of the present fence. A test showed that a stuck order's old call then passed for the trace of a lost replay, so that the order went on with no operator. The last guard's recoveries had that bug too.
+Its recovery lists every call of the present fence. I found by reading that a stuck order's old call would then pass for the trace of a lost replay, so that the order would go on with no operator. By the code, the last guard's recoveries had that bug too.
+I never saw its test fail. A model tester later took the fix out, and `aStuckOrderStaysStuckThroughTheRecoveryOfAResumedShard` then found the order confirmed.
 
 ## What is left
 
 - Lists and exports lack the lost order, as [K5's proofs](bugs/bug-folders-under-mount-points.md#what-is-left-and-why) say. `SilentWitnessTest.noExportLeavesOutAnOrderThatNoWitnessKnows` is expected to fail.
 - An id is still denied if its leader's clock was over an hour ahead, or if a second cluster made it over an hour after this one's start and this one has accepted a later order.
+- A resumed shard [denies an order that no witness knows](bugs/bug-resumed-shard-denies-an-unwitnessed-order.md) once it has accepted another.
+- During an upgrade, a node of 0.4.0 turns the new answer into `unavailable`, and into 404 for a search by id.
 - A resumed group goes unseen if its first call passes the lost ones' position before its look is answered. Under a steady load and with no election, that takes a rollback of under 10 s. Its calls go on for up to 10 s in any case, so `WANT_FRESH_VERDICTS` in `rollback.pml` still fails.
 
 ## Cost

@@ -10,6 +10,7 @@ So the build fails if the test passes, or fails in another way. Whoever fixes a 
 | K1, in part: [resumed nodes call before they notice](gaps-in-a-history.md#what-is-left) | None in the build, since simulated nodes can't keep their term through a rollback. `WANT_FRESH_VERDICTS` in `rollback.pml` shows the booking |
 | K2, in part: [a restored adapter that does not ask its provider](bugs/bug-restored-adapter-charges-twice.md) | `BeyondARestoreTest.noCallIsRepeatedAtAnAdapterThatWasRestoredWithItsFences`. A planted bug stands for the lost rows |
 | K3, in part: [two nodes that both go back to one moment](sole-witness.md#what-is-left) | `TwinsTest.twoVotersLoseNothingIfAReplacedProcessAnswersAPeerThatWentBackToItsFreeze` |
+| [A resumed shard denies an order that no witness knows](bugs/bug-resumed-shard-denies-an-unwitnessed-order.md) | `DuplicatesTest.aResumedShardDeniesNoUnwitnessedOrderAfterItHasAcceptedAnother` |
 | K4: an upgrade on an old log | `UpgradedLogTest.anOldLogThatIsLaterThanEveryCheckpointIsRefused`, `anOldLogBesideStoresThatAreAsOldIsRefused` |
 | K5, in part: [old folders that no witness can expose](bugs/bug-folders-under-mount-points.md) | `SilentWitnessTest.noExportLeavesOutAnOrderThatNoWitnessKnows`, `anOrderOfTheCopyDoesNotGoBackWhileTheProvidersAreDown`, `noListLeavesOutAnOrderThatOnlyPaymentKnowsWhilePaymentIsDown`, `noListLeavesOutAnOrderThatOnlyTheBackupKnowsWhileItsStoreIsDown` |
 | K6: two clusters after a restore | `IdentityTest.restoredNodesServeNothingWhileTheLaterNodesAreOutOfReach` |
