@@ -15,4 +15,4 @@
 
 **Test.** `FileDiskTest.aDiskWithoutInodesIsFullThoughItHasBytesToSpare` failed before. It needs user namespaces, and is skipped without them. In `out_of_inodes_halts_nodes.py` all nodes now go on answering reads.
 
-**Cost.** One more system call at each look at a disk.
+**Cost.** One more system call at each look at a disk. At first it also [closed disks that have few inodes in all](bug-few-inodes-refuse-orders.md).

@@ -14,10 +14,13 @@ import java.util.Optional;
 
 /** How much a disk can still take. Its free bytes are of no use without inodes for new files, and Java has no call that counts those. */
 public final class FreeSpace {
-    /** Each of the last inodes stands for so many bytes, so that they pass the same reserves as a disk's last gibibyte does. */
-    private static final long BYTES_FOR_AN_INODE = 512 << 10;
+    /** Inodes count once they stand for less than this, so that the last ones pass the same reserves as a disk's last gibibyte does. */
+    private static final long AMPLE_BYTES = 1L << 30;
 
-    private static final long AMPLE_INODES = 2048;
+    /** Up to this size, a disk's reserves are fixed parts of it. */
+    private static final long SMALL_DISK_BYTES = 4 * AMPLE_BYTES;
+
+    private static final long LEAST_BYTES_FOR_AN_INODE = 512 << 10;
 
     /** The size of {@code struct statvfs} on 64-bit Linux in words, and the places of {@code f_files} and {@code f_favail} in it. */
     private static final int WORDS = 14;
@@ -32,26 +35,41 @@ public final class FreeSpace {
             .filter(_ -> "Linux".equals(System.getProperty("os.name")) && ADDRESS.byteSize() == Long.BYTES)
             .map(call -> Linker.nativeLinker().downcallHandle(call, FunctionDescriptor.of(JAVA_INT, ADDRESS, ADDRESS)));
 
+    record Inodes(long all, long free) {
+        /** A disk with few inodes keeps the same parts of them free as a small disk does of its bytes. */
+        long limit(long freeBytes, long totalBytes) {
+            long bytesForOne = Math.max(LEAST_BYTES_FOR_AN_INODE, Math.min(totalBytes, SMALL_DISK_BYTES) / all);
+            return free < AMPLE_BYTES / bytesForOne ? Math.min(freeBytes, free * bytesForOne) : freeBytes;
+        }
+
+        private boolean mayBeFew() {
+            return all > 0 && free >= 0 && free < AMPLE_BYTES / LEAST_BYTES_FOR_AN_INODE;
+        }
+    }
+
     private FreeSpace() {}
 
     /** As {@link File#getUsableSpace}, but less if the disk is running out of inodes. */
     public static long usableBytes(File place) {
-        long inodes = freeInodes(place);
         long bytes = place.getUsableSpace();
-        return inodes >= 0 && inodes < AMPLE_INODES ? Math.min(bytes, inodes * BYTES_FOR_AN_INODE) : bytes;
+        return inodesAt(place)
+                .filter(Inodes::mayBeFew)
+                .map(inodes -> inodes.limit(bytes, place.getTotalSpace()))
+                .orElse(bytes);
     }
 
-    /** Negative if that isn't known, or the file system sets no limit. */
-    private static long freeInodes(File place) {
+    /** A file system that sets no limit states none in all, or more than a long holds. */
+    private static Optional<Inodes> inodesAt(File place) {
         if (STATVFS.isEmpty()) {
-            return -1;
+            return Optional.empty();
         }
         try (Arena arena = Arena.ofConfined()) {
             MemorySegment counts = arena.allocate(JAVA_LONG, WORDS);
             boolean told = (int) STATVFS.get().invokeExact(arena.allocateFrom(place.getAbsolutePath()), counts) == 0;
-            return told && counts.getAtIndex(JAVA_LONG, ALL_INODES) > 0
-                    ? counts.getAtIndex(JAVA_LONG, FREE_INODES)
-                    : -1;
+            return told
+                    ? Optional.of(new Inodes(
+                            counts.getAtIndex(JAVA_LONG, ALL_INODES), counts.getAtIndex(JAVA_LONG, FREE_INODES)))
+                    : Optional.empty();
         } catch (Throwable e) {
             throw new AssertionError("statvfs throws nothing", e);
         }
