@@ -29,4 +29,12 @@ The old hold is then captured, or the old card is authorized again if that hold 
 
 No rule of recovery can mend this. The backup and the provider's calls are the same as those of an order whose capture only waited through an outage, and that one must be charged.
 Marking every recovered hold as replaced would stop the second authorization but not the capture, and would leave the expired holds of every restore unpaid.
-The cure is to answer such a replay only once a provider has a note of it, as with a dismissal. That was not tried. `RecoveredChangesTest.theOldCardIsNotChargedAfterALostReplayThatLeftNoTrace` is expected to fail.
+
+**Fix.** A replay with a new card gets its 202 only once the charge has ended, as `charged` or `failed`. Until then it waits for 2 s and gets 503, like a dismissal without its note, and a repeat under its key only waits.
+The replay's own calls are the provider's trace. A note of its own would have needed a new stored wish. The news of the new hold would come one call sooner, but leaves no mark that tells it from an earlier one.
+
+**Tests.** `RecoveredChangesTest.theOldCardIsNotChargedAfterALostReplayThatLeftNoTrace`, and `NewPaymentTokenTest.theReplayIsAnsweredOnceTheChargeHasEndedAndItsRepeatsOnlyWait`.
+
+**Cost.** Such a replay gets 503 while payment is down, or takes over 2 s for its three calls. The command repeats it for 15 s.
+
+**What is left.** A restore can still lose a replay that has only had 503, and then charges the old card. The script shows that. The same goes for one that ended as `failed` because the provider never took its void.

@@ -6,6 +6,7 @@ import larkspur.events.CallRequest;
 import larkspur.intake.v1.Charge;
 import larkspur.intake.v1.Order;
 import larkspur.intake.v1.Refusal;
+import larkspur.intake.v1.Reply;
 import larkspur.intake.v1.Request;
 import larkspur.spi.Bytes;
 import larkspur.spi.v1.Verdict;
@@ -43,6 +44,22 @@ class NewPaymentTokenTest {
         bench.deliverAll();
 
         assertPaidWith("tok_other", failed);
+    }
+
+    @Test
+    void theReplayIsAnsweredOnceTheChargeHasEndedAndItsRepeatsOnlyWait() {
+        Order failed = refuseCapture();
+        Request.Builder replay = replay(failed, "tok_new").setActionKey(7);
+        Reply first = bench.ask(replay);
+        Request.Builder waiting = bench.intakeRules.followUp(replay.build(), first).orElseThrow().toBuilder();
+        assertThat(bench.ask(replay).getRefusal()).isEqualTo(Refusal.NOT_NOTED);
+        assertThat(bench.ask(waiting).getRefusal()).isEqualTo(Refusal.NOT_NOTED);
+
+        bench.payment.answer("voided");
+        bench.payment.answer("declined");
+
+        assertThat(bench.ask(waiting).getOrder().getCharge()).isEqualTo(Charge.FAILED);
+        assertThat(bench.ask(replay).getOrder().getReplays()).isEqualTo(failed.getReplays() + 1);
     }
 
     @Test

@@ -32,11 +32,9 @@ import larkspur.spi.Message;
 import larkspur.spi.RecoveryRules;
 import larkspur.spi.Subject;
 import larkspur.spi.v1.Verdict;
-import larkspur.testkit.KnownFailure;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What recovery makes of an order's cancellation, dismissal, refunds, shipments and new payment token. */
 class RecoveredChangesTest {
@@ -142,9 +140,6 @@ class RecoveredChangesTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "A replay is answered before any provider has heard of it",
-            withExceptions = KnownFailure.class)
     void theOldCardIsNotChargedAfterALostReplayThatLeftNoTrace() {
         confirm();
         bench.deliverAll();
@@ -161,7 +156,7 @@ class RecoveredChangesTest {
 
         boolean capturesOldHold =
                 bench.payment.calls.stream().map(Sent::operation).anyMatch("capture"::equals);
-        KnownFailure.of(() -> assertThat(answered && capturesOldHold).isFalse());
+        assertThat(answered && capturesOldHold).isFalse();
     }
 
     @Test

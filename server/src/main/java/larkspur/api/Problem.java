@@ -155,7 +155,7 @@ final class Problem extends RuntimeException {
                         "The order is confirmed or rejected already, so it can't be cancelled.");
             case NOT_NOTED ->
                 unavailable(
-                        "No provider has taken a note of the cancellation, dismissal, refund or shipment yet. It takes effect once one has. Ask again later, under the same key.");
+                        "No provider has taken a note of the cancellation, dismissal, refund or shipment yet, or the new card is still being charged. It goes on by itself. Ask again later, under the same key.");
             case CAPTURE_NOT_FAILED ->
                 new Problem(
                         409,

@@ -7,6 +7,7 @@ import larkspur.intake.orders.StoredOrder;
 import larkspur.intake.orders.Storefront;
 import larkspur.intake.orders.Wishes;
 import larkspur.intake.v1.Action;
+import larkspur.intake.v1.Charge;
 import larkspur.intake.v1.OrderName;
 import larkspur.intake.v1.Refusal;
 import larkspur.intake.v1.Reply;
@@ -36,7 +37,7 @@ public final class OrderActions {
                 || (repeated
                         && (order.get().awaitsNote()
                                 || Wishes.tookEffect(verb, order.get().show())))) {
-            return outcome(verb, order.get()).setRepeated(repeated);
+            return outcome(verb, order.get(), request).setRepeated(repeated);
         }
         boolean changesNothing = order.get().awaitsNote()
                 || (verb == Verb.REPLAY && order.get().letterCount() == 0)
@@ -51,9 +52,8 @@ public final class OrderActions {
         }
         Optional<Refusal> refusal = OperatorCommands.apply(verb, order.get(), request.getPaymentToken());
         if (refusal.isPresent()) {
-            // A dismissal that waits behind another has made no wish. Like a repeat, it is then asked again as it is.
-            return refuse(refusal.get(), order.get())
-                    .setRepeated(verb == Verb.DISMISS && refusal.get() == Refusal.NOT_NOTED);
+            // A request that waits behind a wish has done nothing yet. Like a repeat, it is then asked again as it is.
+            return refuse(refusal.get(), order.get()).setRepeated(refusal.get() == Refusal.NOT_NOTED);
         }
         if (!repeated) {
             ActionKeys.add(tx, keyed);
@@ -62,7 +62,7 @@ public final class OrderActions {
             ActionLog.record(
                     tx, Action.newBuilder().setVerb(verb).setOrder(name).setSequence(request.getAfterAction()));
         }
-        return outcome(verb, order.get());
+        return outcome(verb, order.get(), request);
     }
 
     /** Recovery brings a dismissal back without its key. One that finds nothing more to dismiss is taken for its repeat. */
@@ -79,15 +79,23 @@ public final class OrderActions {
             return Optional.empty();
         }
         return Optional.of(
-                request.hasReplay() || reply.getRepeated()
+                reply.getRepeated()
                         ? request
                         : request.toBuilder().setWished(true).clearActionKey().build());
     }
 
-    private static Reply.Builder outcome(Verb verb, StoredOrder order) {
-        return verb != Verb.REPLAY && order.awaitsNote()
+    private static Reply.Builder outcome(Verb verb, StoredOrder order, Request request) {
+        return (verb == Verb.REPLAY ? awaitsNewCard(order, request) : order.awaitsNote())
                 ? refuse(Refusal.NOT_NOTED, order)
                 : Wishes.outcome(verb, order.show());
+    }
+
+    /**
+     * Until the provider has heard of a replay with a new card, a restore can lose it without a trace, and then charges the old card. So
+     * it is answered only once the charge has ended.
+     */
+    private static boolean awaitsNewCard(StoredOrder order, Request request) {
+        return !request.getPaymentToken().isEmpty() && order.show().getCharge() == Charge.CHARGING;
     }
 
     private static Reply.Builder refuse(Refusal refusal, StoredOrder order) {
