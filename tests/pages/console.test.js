@@ -484,16 +484,17 @@ test("a refund that arrives late is not paid beside one entered after a reload, 
 });
 
 /** A refund of $10 stalls, $3 is refunded by the API, and the $10 is entered again. Returns what was refunded. */
-async function enterAgainAfterOtherRefund(customer, leaveDialog) {
+async function enterAgainAfterOtherRefund(customer, leaveDialog, otherNode = null) {
   const order = await cluster.place(customer);
   const page = await visit(order);
   const late = (await stallRefund(page, "10")).request();
   await leaveDialog(page);
   const headers = { ...late.headers(), "idempotency-key": "postage" };
   await page.request.fetch(late, { headers, data: { amount: 300 } });
-  await sees(page, "$3.00 has been refunded");
-  await refund(page, "10");
-  await sees(page, "$13.00 has been refunded");
+  const again = otherNode === null ? page : await visit(order, otherNode);
+  await sees(again, "$3.00 has been refunded");
+  await refund(again, "10");
+  await sees(again, "$13.00 has been refunded");
   await page.request.fetch(late);
   return (await cluster.ask(`/v1/orders/${order.id}`)).refunds.map((each) => each.amount);
 }
@@ -504,10 +505,16 @@ test("a refund on its way is paid once, though a storefront's refund comes befor
   assert.deepEqual(amounts, [300, 1000]);
 });
 
-test("expected to fail: a refund on its way is paid once after a storefront's refund and a reload", async () => {
+test("a refund on its way is paid once after a storefront's refund and a reload", async () => {
   const amounts = await enterAgainAfterOtherRefund("forgetful", (page) => page.reload());
 
-  assert.throws(() => assert.deepEqual(amounts, [300, 1000]), { actual: [300, 1000, 1000] });
+  assert.deepEqual(amounts, [300, 1000]);
+});
+
+test("a refund on its way is paid once after a storefront's refund, if it is entered again on another node", async () => {
+  const amounts = await enterAgainAfterOtherRefund("roaming", (page) => page.reload(), 2);
+
+  assert.deepEqual(amounts, [300, 1000]);
 });
 
 test("a refund that another tab's has displaced says so, also after a refused amount", async () => {

@@ -1,7 +1,10 @@
 // The pages' reasoning, for states that a running cluster is seldom in.
 import assert from "node:assert/strict";
+import { createHash } from "node:crypto";
 import { test } from "node:test";
+import { nameUuid } from "../../server/src/main/resources/larkspur/pages/console/name-uuid.js";
 import { alarms, pollIntervalMs, Readings } from "../../server/src/main/resources/larkspur/pages/console/readings.js";
+import { refundKey } from "../../server/src/main/resources/larkspur/pages/console/refund-key.js";
 import { money } from "../../server/src/main/resources/larkspur/pages/format.js";
 import { aboutMoney, mayChange, outlook, stepsDone } from "../../server/src/main/resources/larkspur/pages/wording.js";
 
@@ -61,6 +64,24 @@ test("money has its currency's minor units, and the largest total is exact", () 
     ["123", "1 23", "0 123", "1 23"],
   );
   assert.equal(money(Number.MAX_SAFE_INTEGER, "USD").replace(/\D/g, ""), "9007199254740991");
+});
+
+test("a name's UUID is its MD5 but for the version and the variant, at each length", () => {
+  for (let name = ""; name.length < 200; name += String.fromCharCode(33 + (name.length % 90))) {
+    const digest = createHash("md5").update(name).digest("hex");
+    const pattern = digest.replace(/(.{8})(.{4}).(.{3}).(.{3})/, "$1-$2-3$3-[89ab]$4-");
+    assert.match(nameUuid(name), new RegExp(`^${pattern}$`));
+  }
+});
+
+test("a refund's key follows the last of a console, whatever a storefront has added or a restore has lost", () => {
+  const refund = (key) => ({ id: `ref_${nameUuid(`ord_1${nameUuid(key)}`).replaceAll("-", "")}` });
+  const keyAfter = (...keys) => refundKey({ id: "ord_1", refunds: keys.map(refund) });
+
+  assert.deepEqual([keyAfter(), keyAfter("postage")], ["console-refund-0", "console-refund-0"]);
+  assert.equal(keyAfter("postage", "console-refund-0", "goodwill"), "console-refund-1");
+  assert.equal(keyAfter("console-refund-2", "console-refund-0"), "console-refund-3");
+  assert.equal(keyAfter("console-refund-99", "console-refund-100"), "console-refund-101");
 });
 
 test("a shard that misses a reading leaves a gap, and no dip or burst", () => {

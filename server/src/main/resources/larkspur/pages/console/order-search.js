@@ -7,6 +7,7 @@ import { awaits, isFinal, refundSum, standing } from "../wording.js";
 import { confirm, isInDoubt, VERBS } from "./confirm.js";
 import { isRefusal, letterNotices, readLetters, requireNoNewLetter } from "./order-letters.js";
 import { badge, empty, notice, orderLink, section, table } from "./parts.js";
+import { refundKey } from "./refund-key.js";
 import { acted, api, changed } from "./session.js";
 
 const SEE_THE_ORDER = "No second one was made. Go back to see how it stands, and to make any further one.";
@@ -15,8 +16,6 @@ const SEE_THE_ORDER = "No second one was made. Go back to see how it stands, and
 let found = {};
 /** The customer who was erased in this view. */
 let erased = null;
-/** The refunds that this page has sent, and that may yet arrive. */
-let unanswered = [];
 
 /** The address has the customer if known, then an order's id, or else nothing and a cursor. */
 function pathOf([customer, id, cursor = ""]) {
@@ -69,31 +68,6 @@ function proposeErasure(customer) {
   }));
 }
 
-/**
- * The key names the refunds that the dialog shows. So of all that are entered without sight of each other, in whichever dialog, tab or
- * node's console, at most one is paid. A restore can lose an earlier refund and keep a later one, so the count alone could recur.
- * A storefront's refund would change the key, so an unanswered one keeps it until a refund of its amount shows.
- */
-function refundKey({ id, refunds }) {
-  const isUnseen = (sent) => sent.id === id && refunds.slice(sent.shown).every((each) => each.amount !== sent.amount);
-  return unanswered.find(isUnseen)?.key ?? `console-refund-${refunds.length}-after-${refunds.at(-1)?.id ?? "none"}`;
-}
-
-async function sendRefund(order, options) {
-  const sent = { id: order.id, key: options.key, amount: options.body.amount, shown: order.refunds.length };
-  const hasOtherKey = (each) => each.id !== sent.id || each.key !== sent.key;
-  unanswered.push(sent);
-  try {
-    await api(`${pathOf([order.customer, order.id])}/refunds`, options);
-    unanswered = unanswered.filter(hasOtherKey);
-  } catch (failure) {
-    if (!isInDoubt(failure)) {
-      unanswered = unanswered.filter(failure.code === "key_reused" ? hasOtherKey : (each) => each !== sent);
-    }
-    throw failure;
-  }
-}
-
 function proposeRefund(order) {
   const key = refundKey(order);
   let mayBeOwn = false;
@@ -114,7 +88,7 @@ function proposeRefund(order) {
       remark = !mayBeOwn && notice("warn", "A refund of this amount had already been accepted.", SEE_THE_ORDER);
     };
     const options = { method: "POST", key, body: { amount }, onRepeat };
-    await sendRefund(order, options).catch((failure) => {
+    await api(`${pathOf([order.customer, order.id])}/refunds`, options).catch((failure) => {
       mayBeOwn ||= isInDoubt(failure);
       throw failure.code === "key_reused"
         ? new Failure(
