@@ -10,3 +10,6 @@
 
 **Tests.** `ApiTest.anUnknownOrderIsAskedForOnceAndLeavesNoDoubt`, and "so is one that old folders may have lost" in `tests/pages/truth.test.js`. Both failed without the fix.
 On real processes, `experiments/finds/unknown-orders/unknown_ids_through_an_upgrade.py`.
+
+The console had the same mistake: its dialogs said "It may have started". They now say that the action didn't work, as after a 404.
+"an action on an order that the cluster does not know has not started" in `console.test.js` failed before. The browser is real there, and the answer is planted.

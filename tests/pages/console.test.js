@@ -552,6 +552,33 @@ test("an order whose undo was refused can be dismissed, but not with a letter th
   assert.ok(!browser.requested.some((url) => url.endsWith(`${order.id}/dismiss`)));
 });
 
+test("an action on an order that the cluster does not know has not started", async () => {
+  const page = await visit(await cluster.place("unknown"));
+  const json = { code: "order_unknown", detail: "The cluster has no such order." };
+  await page.route("**/refunds", (route) => route.fulfill({ status: 503, json }));
+  await refund(page, "10");
+
+  await sees(page, json.detail);
+  assert.deepEqual([await showing(page, FAILED), await showing(page, "It may have started.")], [1, 0]);
+});
+
+test("a node that waits for an operator is not said to be catching up", async () => {
+  const page = await openConsole(browser, cluster, 0, DESKTOP);
+  const [first, ...others] = healthy.nodes;
+  let leader = null;
+  await page.route("**/v1/cluster", (route) => {
+    const node = { ...first, ready: false, doubt: "Put its folder back.", replicas: [{ ready: false, leader }] };
+    return route.fulfill({ json: { ...healthy, nodes: [node, ...others] } });
+  });
+  await sees(page, "Put its folder back.");
+  assert.equal(await showing(page, "catching up"), 0);
+  await link(page.getByRole("navigation"), "Nodes").click();
+  await page.getByRole("row", { name: /Node 0.*Not ready/ }).waitFor();
+
+  leader = 1;
+  await page.getByRole("row", { name: /Node 0.*Catching up/ }).waitFor();
+});
+
 test("a stopped job shows the orders that it has taken", async () => {
   const page = await openConsole(browser, cluster, 0, DESKTOP);
   await serveJobs(page, () => ({ jobs: [{ ...JOB, state: "stopped", awaiting: 3 }] }));

@@ -46,7 +46,8 @@ export const VERBS = {
   },
 };
 
-export const isInDoubt = (failure) => failure.status === 0 || failure.status >= 500;
+export const isInDoubt = (failure) =>
+  failure.status === 0 || (failure.status >= 500 && failure.code !== "order_unknown");
 
 /** What each dialog has sent and has had no answer to, in words. */
 const underWay = new Map();
@@ -60,8 +61,8 @@ export function actionsUnderWay() {
 
 /**
  * Opens a dialog. `prepare` gives what it shows, and the `button` and `act` that go ahead, if anything can. The dialog stays open
- * when that fails, so that the same action can be sent again. Only a 4xx says that it was not carried out. It also stays to show
- * any notice that `act` returns.
+ * when that fails, so that the same action can be sent again. Only a 4xx or order_unknown says that it was not carried out.
+ * It also stays to show any notice that `act` returns.
  */
 export async function confirm(verb, title, prepare) {
   const dialog = document.body.appendChild(document.createElement("dialog"));

@@ -3,7 +3,7 @@ import { counted, label, millis, number } from "../format.js";
 import { url } from "../http.js";
 import { html } from "../lit-html.js";
 import { badge, empty, section, table } from "./parts.js";
-import { isFailing, isInService } from "./readings.js";
+import { isCatchingUp, isFailing, isInService } from "./readings.js";
 import { api } from "./session.js";
 
 /** A page after the first. */
@@ -23,7 +23,7 @@ function state(node) {
   if (node.replicas.some((replica) => replica.damaged)) {
     return badge("bad", "Damaged");
   }
-  return node.ready ? badge("good", "Ready") : badge("warn", "Catching up");
+  return node.ready ? badge("good", "Ready") : badge("warn", isCatchingUp(node) ? "Catching up" : "Not ready");
 }
 
 function gate(node, provider) {

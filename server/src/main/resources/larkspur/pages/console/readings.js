@@ -140,6 +140,12 @@ export function providerTrouble(cluster, name) {
   return null;
 }
 
+/** As in `larkspur status`. Time alone may not mend a node that gives a reason, and copies from no leader. */
+export function isCatchingUp(node) {
+  const isCopying = (replica) => !replica.ready && Number.isInteger(replica.leader);
+  return node.ready === false && (!node.doubt || node.replicas.some(isCopying));
+}
+
 function fenceAlarms(closedGroups, cluster) {
   const missing = cluster.nodes.flatMap((node) => node.missing_fences ?? []);
   const distinct = (entries, field) => [...new Set(entries.map((entry) => entry[field]))];
@@ -199,7 +205,7 @@ export function alarms(cluster, stalledSeconds = 0, settledPerSecond = null) {
   const [accepted, turnedAway] = ["accept", "turned_away"].map((kind) => cluster.latency?.[kind]?.count ?? 0);
   const unfinished = backlog.moving + (backlog.finishing ?? 0);
   const damaged = cluster.nodes.filter((node) => node.replicas?.some((replica) => replica.damaged));
-  const behind = cluster.nodes.filter((node) => isInService(node) && node.up && node.ready === false);
+  const behind = cluster.nodes.filter((node) => isInService(node) && node.up && isCatchingUp(node));
   const silent = cluster.nodes.filter((node) => isInService(node) && !node.up).map((node) => node.id);
   const lacking = moves.degraded + moves.repairing;
   // Stuck orders count toward the limit only while their provider is down.
