@@ -15,3 +15,12 @@ The console's page of an order read only payment's letter, so it had the same fa
 ## What is left
 
 The check is the caller's. A letter that is filed between that reading and the request's arrival is still acted on. To close that, the request must name the letters that it has seen, which needs a new field and a new refusal in the API. That was not tried.
+
+We read the code for a way that needs neither, and built none of these:
+
+| Option | Why not |
+|---|---|
+| Send a job, whose guards run in the shard's transaction | Its filter has only a service and a reason, so it would take other orders' letters too |
+| Send a job only if its preview matches this one letter | The gap would stay whenever a cause has two letters. A job also takes no `--payment-token`, and answers with no order |
+| Make the request conditional on the order's version | No action takes a condition, and a refused undo is parked without any change to its order |
+| Read the letters again afterwards | The card has been charged by then, and a dismissed letter is gone |
