@@ -94,6 +94,9 @@ Two more faults of 50 ms in one run at the full rate left none undecided, and `v
 and those groups moved 3 s later. Probably only that heir's link had clogged, so the other follower refused its pre-vote. A follower now also joins an election if its own link to the leader is merely slow.
 With that, two faults of 12 s cost accepts of 1.9 and 0.8 s, none was undecided, and `verify` passed. Their median seconds had p99s of 65 and 51 ms, but the load's own lag was 11 to 16 ms, so that run is void as a test of the limit.
 
+The 2.3 s at 400 ms each way need no clogged connection: the simulation has none, and its slowest accept takes as long (K52). `CutLinkTest.noAcceptTakesTwoSecondsThoughTheLeadersLinkTurnsSlow` is expected to fail.
+Of eight delays from 50 ms to 1.2 s, those of 400 ms, 500 ms and 1.2 s passed 2 s, and only for orders that were sent to the slow node itself. Through the others none took over 1.3 s.
+
 ## Near capacity, the hand-overs were the fault
 
 A climb on three one-core nodes collapsed at about 17,000 orders a second, though the same nodes settle 21,000 when they are offered 34,000. Two traced runs showed two causes, both in these rules.

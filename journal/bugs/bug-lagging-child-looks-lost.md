@@ -15,4 +15,4 @@ So earlier chains are asked too. A store that has nothing from before the split 
 **Test.** `BackupTest.aParentsNewBaseDoesNotMakeAChildThatWasNeverStoredLookLost` fails without the fix. `aParentsNewBaseDoesNotHideTheLossOfAChildThatWasStored` guards the other side. Neither case was run on real processes.
 
 **What is left.** Below cluster version 5 a chain may be from release 0.4.0, which doesn't say whether it is whole. Such a backup is still refused without `--skip-damaged`.
-Seed 31000000246 met that just after a recovery, when only the parent had a base in the new timeline. By the code, that case is refused at version 5 too, since the earlier timeline has a whole chain.
+Seed 31000000246 met that just after a recovery, when only the parent had a base in the new timeline. That case is refused at version 5 too, if the earlier timeline had stored a shard of the same number. `aChildThatWasNeverStoredDoesNotLookLostAfterARecovery` is expected to fail.

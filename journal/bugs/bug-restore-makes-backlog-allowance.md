@@ -13,6 +13,6 @@ Clearing all loans in `restore` was turned down. A full borrower would keep its 
 
 **Tests.** `BacklogLimitTest.aRestoreOfLendersThatHaveForgottenTheirLoansMakesNoAllowance` and `aRestoreThatUndoesASplitEndsTheLoansOfItsChild`.
 
-**What is left.** By the code, a lender that is open can use a forgotten loan again until its borrower has been recovered too. That was not seen.
+**What is left.** A lender that is open can use a forgotten loan again until its borrower has been recovered too. `lendersThatAreRecoveredBeforeTheirBorrowerUseNoLoanThatTheyHaveForgotten` is expected to fail, with 300 orders under a limit of 240.
 
 **Cost.** Two requests for each pair of shards with a loan, once after a recovery. Release 0.4.0 ignores the new fields, and a lender of that release is asked again until it is upgraded.

@@ -10,7 +10,9 @@
 
 **Test.** `UnwitnessedTest.anErasureOutlastsARestore` was expected to fail, and passes. `ErasureTest` has cases for archived orders and two restores, for providers that are down, and for returned files. `erasure_outlasts_a_restore.py` in [the finds](../../experiments/finds/README.md) shows it on real processes.
 
-**What is left.** A recovery without the providers' lists finds no notes. Erasures from before cluster version 5 have none.
+**What is left.** A recovery without the providers' lists finds no notes. Erasures from before cluster version 5 have none. The backup keeps erased data until its files expire, so `erasedDataLeavesTheBackup` is expected to fail.
+
+We had thought that an unanswered undo keeps erased data on the nodes. `anUndoThatTheWarehouseDoesNotAnswerKeepsNoErasedDataOnTheNodes` finds none in the rows or the logs. While a booking is in doubt, the erasure is refused.
 
 **Unsent events of the feed** kept an erased order's metadata for as long as Kafka was down. They are stored by number, so finding one order's would take a number in every order's row. Instead, from cluster version 5, `UnsentMetadata` reads the waiting events in pages after an erasure.
 `ErasureTest.metadataLeavesTheRowsWhileTheFeedIsDown` was expected to fail, and passes. The cost is one reading of the feed's backlog for each run of erasures, and a repeat of `order.placed` may lack the metadata that its first copy had.

@@ -3,10 +3,13 @@ package larkspur.backup;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
 import larkspur.archive.FolderObjectStore;
@@ -19,13 +22,18 @@ import larkspur.backup.v1.LogSegment;
 import larkspur.directory.v1.Settings;
 import larkspur.platform.ShardRange;
 import larkspur.replication.GroupId;
+import larkspur.testkit.KnownFailure;
 import larkspur.testkit.Simulation;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ChainUpkeepTest {
     private static final int DAYS = 10;
+    private static final int PARTS = 3;
+    private static final String CHAIN = "00000000-00000001-0000000000000001_0000000001_000000";
 
     private final Simulation simulation = new Simulation(1);
     private Instant now = Instant.parse("2027-01-01T00:00:00Z");
@@ -36,7 +44,7 @@ class ChainUpkeepTest {
             int version, int jumpDays, @TempDir Path place) throws IOException {
         Destination to = keepingAWeek(place, version);
         GroupFolder folder = new GroupFolder(to.files(), "lineage", new GroupId("orders", 0));
-        Chain chain = folder.chain("00000000-00000001-0000000000000001_0000000001_000000");
+        Chain chain = folder.chain(CHAIN);
         for (int day = 0; day < DAYS; day++) {
             writeBase(chain, day);
             now = now.plus(Duration.ofDays(1));
@@ -53,6 +61,38 @@ class ChainUpkeepTest {
 
         assertThat(chain.bases()).hasSize(7);
         assertThat(chain.firstSegment()).isEqualTo(DAYS - 7);
+    }
+
+    @Test
+    @ExpectedToFail(value = "A check reads only 4 MB", withExceptions = KnownFailure.class)
+    void damageToAnyPartOfALargeBaseIsFoundByTheNextCheck(@TempDir Path place) throws IOException {
+        Destination to = keepingAWeek(place, 5);
+        GroupFolder folder = new GroupFolder(to.files(), "lineage", new GroupId("orders", 0));
+        Chain chain = folder.chain(CHAIN);
+        writeBase(chain, 0);
+        ChainState state =
+                Survey.of(folder, chain.fence(), Optional.empty()).orElseThrow().state();
+        BaseFolder base = BaseFolder.of(folder, state.getBase());
+        base.writeManifest(base.readManifest().toBuilder()
+                .addFiles(BaseManifest.File.newBuilder().setParts(PARTS))
+                .build());
+        byte[] bytes = new byte[4 << 20];
+        for (int part = 0; part < PARTS; part++) {
+            base.writePart(part, bytes);
+        }
+
+        List<Boolean> found = new ArrayList<>();
+        for (int part = 0; part < PARTS; part++) {
+            Files.write(place.resolve(base.path() + "/part-" + part), new byte[9]);
+            ChainUpkeep upkeep = new ChainUpkeep(to, folder, ShardRange.ofNew(1, 0), new BackupAge(to));
+            simulation.runFor(Duration.ofSeconds(61));
+            upkeep.advance(chain, 1, state);
+            simulation.runFor(Duration.ofSeconds(1));
+            found.add(upkeep.hasFoundDamageIn(chain));
+            base.writePart(part, bytes);
+        }
+
+        KnownFailure.of(() -> assertThat(found).containsOnly(true));
     }
 
     private void writeBase(Chain chain, int segment) throws IOException {

@@ -9,6 +9,7 @@ import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Semaphore;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
 import org.apache.kafka.common.message.InitProducerIdResponseData;
@@ -34,9 +35,17 @@ final class FakeBroker implements AutoCloseable {
     /** What each request for metadata has allowed. */
     final List<Boolean> mayCreateTopics = new CopyOnWriteArrayList<>();
 
+    /** Gets a permit for each such request. */
+    final Semaphore metadataRequests = new Semaphore(0);
+
+    /** Runs before each acknowledgement, on its connection's thread. */
+    volatile Runnable onRecords = () -> {};
+
     private final ServerSocket server = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
     /** A broker's id is its port. */
     private volatile int leader = port();
+
+    private volatile int follower = port();
 
     FakeBroker() throws IOException {
         Thread.startVirtualThread(this::acceptAll);
@@ -44,6 +53,10 @@ final class FakeBroker implements AutoCloseable {
 
     int port() {
         return server.getLocalPort();
+    }
+
+    void nameAsFollower(int port) {
+        follower = port;
     }
 
     void nameAsLeader(int port) {
@@ -76,6 +89,9 @@ final class FakeBroker implements AutoCloseable {
                 if (asked.apiKey() == ApiKeys.METADATA) {
                     mayCreateTopics.add(new MetadataRequestData(new ByteBufferAccessor(request), asked.apiVersion())
                             .allowAutoTopicCreation());
+                    metadataRequests.release();
+                } else if (asked.apiKey() == ApiKeys.PRODUCE) {
+                    onRecords.run();
                 }
                 ResponseHeader header = asked.toResponseHeader();
                 ByteBuffer answer = RequestUtils.serialize(
@@ -108,7 +124,7 @@ final class FakeBroker implements AutoCloseable {
 
     private ApiMessage metadata(int leading) {
         var metadata = new MetadataResponseData().setClusterId(CLUSTER);
-        for (int port : List.of(port(), leading)) {
+        for (int port : List.of(port(), leading, follower)) {
             if (metadata.brokers().find(port) == null) {
                 metadata.brokers()
                         .add(new MetadataResponseData.MetadataResponseBroker()

@@ -12,9 +12,11 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import larkspur.events.OrderRef;
 import larkspur.intake.v1.FeedEvent;
+import larkspur.testkit.KnownFailure;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class KafkaSinkTest {
     private static final String HTTP = "HTTP/1.1 400 Bad Request\r\n\r\n";
@@ -59,6 +61,45 @@ class KafkaSinkTest {
 
                 assertThat(outcome.get().unsent()).as(outcome.get().cause()).isEmpty();
             }
+        }
+    }
+
+    /** No time-out can end the wait here, and the producer's requests for metadata stand in for a clock. */
+    @Test
+    @ExpectedToFail(value = "Only its time-out ends a request that has left", withExceptions = KnownFailure.class)
+    void aSendLeavesALeaderThatFallsSilentOnceAnotherIsNamed() throws Exception {
+        try (FakeBroker cutOff = new FakeBroker();
+                FakeBroker heir = new FakeBroker()) {
+            String given = """
+                    request.timeout.ms=3600000
+                    delivery.timeout.ms=7200000
+                    max.block.ms=3600000
+                    max.in.flight.requests.per.connection=1
+                    metadata.max.age.ms=100
+                    """;
+            var arrived = new CompletableFuture<Boolean>();
+            var mended = new CompletableFuture<Boolean>();
+            var outcome = new CompletableFuture<Sink.Outcome>();
+            cutOff.onRecords = () -> {
+                arrived.complete(true);
+                mended.join();
+            };
+            cutOff.nameAsFollower(heir.port());
+            heir.nameAsFollower(cutOff.port());
+            heir.nameAsLeader(cutOff.port());
+            KafkaSink sink = new KafkaSink(new FeedSettings("127.0.0.1:" + heir.port(), FakeBroker.TOPIC, given));
+            sink.send(FakeBroker.CLUSTER, List.of(EVENT), outcome::complete);
+            arrived.get(2, MINUTES);
+
+            heir.nameAsLeader(heir.port());
+            heir.metadataRequests.drainPermits();
+            assertThat(heir.metadataRequests.tryAcquire(20, 2, MINUTES)).isTrue();
+            boolean followed = outcome.isDone();
+            mended.complete(true);
+
+            assertThat(outcome.get(2, MINUTES).unsent()).isEmpty();
+            sink.close();
+            KnownFailure.of(() -> assertThat(followed).isTrue());
         }
     }
 

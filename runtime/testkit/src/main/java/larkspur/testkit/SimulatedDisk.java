@@ -45,6 +45,7 @@ public final class SimulatedDisk implements Disk {
     private long capacityBytes = Long.MAX_VALUE;
     private boolean hasRoomForNames = true;
     private boolean mayHaltWhenFull;
+    private long readBytes;
 
     public SimulatedDisk(RandomGenerator random) {
         this.random = random;
@@ -142,6 +143,10 @@ public final class SimulatedDisk implements Disk {
     /** The names of the log's segments, in order. */
     public List<String> segments() {
         return list("log").stream().filter(name -> name.endsWith(".log")).toList();
+    }
+
+    public long readBytes() {
+        return readBytes;
     }
 
     public long usedBytes() {
@@ -278,6 +283,7 @@ public final class SimulatedDisk implements Disk {
                     || (unreadableAt >= offset && unreadableAt < offset + length)) {
                 throw new Corruption("Could not read a file");
             }
+            readBytes += length;
             return Arrays.copyOfRange(cached, (int) offset, (int) offset + length);
         }
 

@@ -38,6 +38,7 @@ final class BackupStore implements ObjectStore {
     private final NavigableSet<String> partials = new TreeSet<>();
     private final Set<String> unsynced = new HashSet<>();
     private final Set<String> damaged = new HashSet<>();
+    private final Set<Integer> barred = new HashSet<>();
     private int mounts;
     private Trouble trouble = Trouble.NONE;
     private List<String> refused = List.of();
@@ -62,6 +63,11 @@ final class BackupStore implements ObjectStore {
 
     void losePower() {
         files.keySet().removeAll(unsynced);
+    }
+
+    /** The node can't reach the store, if it opens it from now on. */
+    void bar(int node) {
+        barred.add(node);
     }
 
     void refuseBases() {
@@ -89,12 +95,18 @@ final class BackupStore implements ObjectStore {
     }
 
     /** Now and then a write takes long enough for its leader to be deposed meanwhile. */
-    Backup.Setup setup(Loop loop) {
+    Backup.Setup setup(int node, Loop loop) {
         BooleanSupplier hangs = () -> trouble == Trouble.HANGING;
         return new Backup.Setup(
-                _ -> this,
+                _ -> barred.contains(node) ? unreachable() : this,
                 new SimulatedThreads(loop, this::delay, hangs, () -> mounts),
                 new SimulatedThreads(loop, () -> delay().plus(bulkDelay), hangs, () -> mounts));
+    }
+
+    private BackupStore unreachable() {
+        BackupStore store = new BackupStore(dice);
+        store.setTrouble(Trouble.DOWN);
+        return store;
     }
 
     private Duration delay() {

@@ -513,7 +513,7 @@ final class Fleet {
                 new LoadSignals(1, () -> host.shortOfDisk, () -> host.shortOfDisk),
                 objectStores.setup(node, loop),
                 feed -> plant.sink(node, loop, feed),
-                backupStore.setup(loop));
+                backupStore.setup(node, loop));
         host.node.directory().onAbandoned(reason -> simulation.loop().execute(() -> leaveOut(node, reason)));
         HttpApi api = new HttpApi(
                 loop,

@@ -3,6 +3,7 @@ package larkspur.simulation;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
@@ -32,6 +33,7 @@ final class Recoveries {
     private final List<RecoveryReport> reports = new ArrayList<>();
     private boolean attending = true;
     private boolean forgetsLostOrders;
+    private Set<Integer> leftClosed = Set.of();
 
     Recoveries(World world, Fleet fleet) {
         this.loop = world.simulation.loop();
@@ -46,6 +48,11 @@ final class Recoveries {
     void stayAway() {
         attending = false;
         sessions.clear();
+    }
+
+    /** From now on it recovers all shards but these. */
+    void leaveClosed(Set<Integer> shards) {
+        leftClosed = shards;
     }
 
     void attend() {
@@ -89,6 +96,7 @@ final class Recoveries {
             return;
         }
         fleet.closures().closedShards().forEach(shard -> sessions.computeIfAbsent(shard, _ -> new Session()));
+        sessions.keySet().removeAll(leftClosed);
         sessions.forEach((shard, session) -> {
             if (session.askAgainNanos <= loop.nanoTime()) {
                 ask(shard, session, dice.pick(fleet.inService()));

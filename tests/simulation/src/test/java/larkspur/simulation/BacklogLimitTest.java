@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import larkspur.api.Topology;
 import larkspur.archive.StoreAddress;
@@ -261,6 +262,39 @@ class BacklogLimitTest {
         assertThat(accepted).isZero();
     }
 
+    @Test
+    @ExpectedToFail(value = "A new leader has heard of no debt", withExceptions = KnownFailure.class)
+    void noOrderIsAcceptedIfLeadersChangeWhileABacklogDrainsTowardsALowerLimit() {
+        // About half of all seeds show it.
+        boolean accepted = LongStream.rangeClosed(1, 10).anyMatch(BacklogLimitTest::acceptsWhileLeadersChange);
+
+        KnownFailure.of(() -> assertThat(accepted).isFalse());
+    }
+
+    private static boolean acceptsWhileLeadersChange(long seed) {
+        int lower = 3 * ORDERS_A_SECOND;
+        return BeyondARestoreTest.outcome(seed, plan(3, 9, LIMIT), Plant.NONE, shop -> {
+            World world = shop.world;
+            shop.takeDown(PAYMENT);
+            sell(world, 10, 0.7);
+            assertThat(FeedTest.change(shop, Map.of("backlog_limit", Integer.toString(lower))))
+                    .isEqualTo(new Topology.Done());
+            world.providers.put(PAYMENT, "settings", "{'capacity':50}");
+            shop.heal();
+            shop.idle(5);
+
+            int first = world.clients.history().size();
+            for (int node : world.plan.founders()) {
+                world.fleet.cluster().kill(node);
+                sell(world, 1, 0);
+                world.fleet.startIfDead(node);
+                sell(world, 2, 0);
+            }
+            assertThat(shop.backlog("moving")).isGreaterThan(lower);
+            return world.clients.history().stream().skip(first).anyMatch(placing -> placing.getHttpStatus() == 202);
+        });
+    }
+
     private static long acceptedAfterLowering(double busiestShare, boolean draining) {
         return BeyondARestoreTest.outcome(plan(3, 4 * LIMIT), Plant.NONE, shop -> {
             World world = shop.world;
@@ -321,6 +355,30 @@ class BacklogLimitTest {
     }
 
     @Test
+    @ExpectedToFail(
+            value = "Only the borrower knows of the loan, and it is closed",
+            withExceptions = KnownFailure.class)
+    void lendersThatAreRecoveredBeforeTheirBorrowerUseNoLoanThatTheyHaveForgotten() {
+        int limit = 2 * ORDERS_A_SECOND;
+        long backlog = BeyondARestoreTest.outcome(plan(3, limit), Plant.NONE, shop -> {
+            World world = shop.world;
+            Set<String> before = beginBackup(world);
+            sell(world, 1, 1);
+            int borrower = Buckets.shardOf(Buckets.of(world.shoppers.customers().getFirst()), SHARDS);
+            world.recoveries.leaveClosed(Set.of(borrower));
+            restoreOnly(shop, file -> before.contains(file) || file.contains("/orders-" + borrower + "/"));
+            shop.idle(20);
+
+            sell(world, 2, 0);
+            world.recoveries.leaveClosed(Set.of());
+            shop.awaitRecovery();
+            return moving(world);
+        });
+
+        KnownFailure.of(() -> assertThat(backlog).isLessThanOrEqualTo(limit));
+    }
+
+    @Test
     void aRestoreThatUndoesASplitEndsTheLoansOfItsChild() {
         run(3, world -> {
             Shop shop = new Shop(world);
@@ -349,11 +407,7 @@ class BacklogLimitTest {
     /** Restores a backup that had got only these files, lets the backlog drain, and sells more than the limit in another outage. */
     private static void restoreAndFill(World world, Predicate<String> shipped) {
         Shop shop = new Shop(world);
-        shop.idle(3);
-        world.backupStore.files().keySet().removeIf(shipped.negate());
-        // A segment that was never shipped was never noted either.
-        world.backupStore.files().keySet().removeIf(file -> file.endsWith("/end/note"));
-        world.backups.restoreFromStore(Restore.Choice.LATEST);
+        restoreOnly(shop, shipped);
         shop.heal();
         shop.awaitRecovery();
         shop.awaitRest();
@@ -361,14 +415,27 @@ class BacklogLimitTest {
         sell(world, SECONDS_TO_FILL + 10, 0);
     }
 
+    private static void restoreOnly(Shop shop, Predicate<String> shipped) {
+        World world = shop.world;
+        shop.idle(3);
+        world.backupStore.files().keySet().removeIf(shipped.negate());
+        // A segment that was never shipped was never noted either.
+        world.backupStore.files().keySet().removeIf(file -> file.endsWith("/end/note"));
+        world.backups.restoreFromStore(Restore.Choice.LATEST);
+    }
+
     private static void run(int nodes, Consumer<World> script) {
         run(nodes, LIMIT, script);
     }
 
     private static Plan plan(int nodes, int limit) {
+        return plan(nodes, SHARDS, limit);
+    }
+
+    private static Plan plan(int nodes, int shards, int limit) {
         return Plan.scripted(
                 Collections.nCopies(nodes, ""),
-                SHARDS,
+                shards,
                 limit,
                 Duration.ofMinutes(15),
                 Duration.ofSeconds(1),

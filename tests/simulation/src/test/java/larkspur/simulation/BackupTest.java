@@ -302,6 +302,28 @@ class BackupTest {
     }
 
     @Test
+    @ExpectedToFail(value = "A chain's end is noted only every 3 s", withExceptions = KnownFailure.class)
+    void aCopyOfTheStoreFromALeadersLastSecondsIsNotWrittenTo() {
+        int status = BeyondARestoreTest.outcome(ONE_SHARD, Plant.NONE, shop -> {
+            turnOn(shop, WEEK, true);
+            var files = shop.world.backupStore.files();
+            shop.place(1);
+            shop.idle(1);
+            var copy = Map.copyOf(files);
+            shop.place(1);
+            shop.cutPower(() -> {
+                files.clear();
+                files.putAll(copy);
+            });
+            return shop.askOnce(shop.world.shoppers.newOrder(Fleet.POISONED_CUSTOMER))
+                    .getHttpStatus();
+        });
+
+        assertThat(status).isIn(202, 503);
+        KnownFailure.of(() -> assertThat(status).isEqualTo(503));
+    }
+
+    @Test
     @ExpectedToFail(value = "A stop waits only 3 s", withExceptions = KnownFailure.class)
     void aCleanStopLeavesNothingOutOfASlowStore() {
         List<SeenOrder> restored = Shop.outcome(ONE_SHARD, Plant.NONE, shop -> {
@@ -465,6 +487,23 @@ class BackupTest {
                     .as("the record by which release 0.4.0 tells an edited option")
                     .isEqualTo(option);
         });
+    }
+
+    @Test
+    @ExpectedToFail(value = "A store is not told that the backup has left it", withExceptions = KnownFailure.class)
+    void aRestoreFromAStoreThatTheBackupHadLeftUndoesNoLaterChangeOfTheSettings() {
+        String window = BeyondARestoreTest.outcome(ONE_SHARD, Plant.NONE, shop -> {
+            turnOn(shop, WEEK, false);
+            assertThat(FeedTest.change(shop, Map.of("backup", ""))).isEqualTo(new Topology.Done());
+            shop.idle(5);
+            assertThat(FeedTest.change(shop, Map.of("key_window", "9h"))).isEqualTo(new Topology.Done());
+            shop.idle(10);
+
+            restore(shop, Restore.Choice.LATEST);
+            return shop.get("/v1/settings").required("key_window").asString();
+        });
+
+        KnownFailure.of(() -> assertThat(window).isEqualTo("9h"));
     }
 
     @Test
@@ -771,6 +810,27 @@ class BackupTest {
         Shop shop = new Shop(new World(1, ONE_SHARD, AT_VERSION_4));
         shop.awaitNodes();
         turnOn(shop, WEEK, false);
+        shop.world.backupStore.refuse("/orders-1/");
+        shop.splitTo(2);
+        beginAfresh(shop);
+
+        KnownFailure.of(() -> assertThatCode(() -> shop.world.backups.fromStore(Restore.Choice.LATEST))
+                .doesNotThrowAnyException());
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "The earlier timeline had stored a shard of that number",
+            withExceptions = KnownFailure.class)
+    void aChildThatWasNeverStoredDoesNotLookLostAfterARecovery() {
+        Shop shop = new Shop(new World(1, ONE_SHARD, Plant.NONE));
+        shop.awaitNodes();
+        turnOn(shop, WEEK, false);
+        Backups.Copy copy = shop.world.backups.take();
+        shop.splitTo(2);
+        shop.place(10);
+        shop.idle(15);
+        shop.restore(copy);
         shop.world.backupStore.refuse("/orders-1/");
         shop.splitTo(2);
         beginAfresh(shop);
@@ -1232,6 +1292,17 @@ class BackupTest {
             assertThat(accepted).containsExactly(trouble == Trouble.NONE);
             assertThat(shop.world.backupStore.files()).isEmpty();
         });
+    }
+
+    @Test
+    @ExpectedToFail(value = "Only the node that takes the change tries the place", withExceptions = KnownFailure.class)
+    void aNewPlaceMustTakeAWriteFromEveryNode() {
+        Topology.Result result = BeyondARestoreTest.outcome(ONE_SHARD, Plant.NONE, shop -> {
+            shop.world.backupStore.bar(1);
+            return FeedTest.change(shop, Map.of("backup", "/backup"));
+        });
+
+        KnownFailure.of(() -> assertThat(result).isInstanceOf(Topology.Refused.class));
     }
 
     private static void restart(Shop shop, int node) {

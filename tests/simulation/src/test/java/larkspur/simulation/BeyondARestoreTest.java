@@ -6,12 +6,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import larkspur.load.v1.Exchange;
 import larkspur.load.v1.SeenOrder;
+import larkspur.platform.Loop;
+import larkspur.replication.Store;
 import larkspur.simulators.Provider;
 import larkspur.testkit.KnownFailure;
+import larkspur.transport.HttpClient;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -206,6 +210,30 @@ class BeyondARestoreTest {
         });
     }
 
+    @Test
+    @ExpectedToFail(value = "Each provider has its own fence", withExceptions = KnownFailure.class)
+    void aKeyThatIsFreeInTheClusterAndPricedInItsTwinMakesOneOrder() {
+        List<String> executed = outcome(PATIENT, Plant.NONE, shop -> {
+            Exchange.Builder priced = shop.world.shoppers.newOrder(Fleet.POISONED_CUSTOMER);
+            Exchange.Builder free = priced.clone();
+            free.getPlaceBuilder().getContentsBuilder().getLinesBuilder(0).setUnitPrice(0);
+            shop.world.recoveries.stayAway();
+            Backups.Copy copy = shop.world.backups.take();
+            shop.ask(free);
+            shop.awaitRest();
+
+            shop.takeDown(WAREHOUSE);
+            shop.world.clients.shareWith(shop.world.backups.startTwin(copy, false), 1);
+            shop.idle(10);
+            shop.askOnce(priced);
+            shop.idle(5);
+            return shop.executed();
+        });
+
+        assertThat(executed).containsOnlyOnce("reserve", "book");
+        KnownFailure.of(() -> assertThat(executed).doesNotContainSubsequence("book", "authorize"));
+    }
+
     /** The provider that the order waits for is back. The other goes down, with or without a power cut. A reservation needs payment's clock for its deadline. */
     @ParameterizedTest
     @CsvSource({
@@ -267,6 +295,38 @@ class BeyondARestoreTest {
         assertThat(executed).containsOnlyOnce("capture");
     }
 
+    /** The plant stands for the snapshots. A simulated term begins with a look at the fences, which a resumed one lacks, so the plant delays that. */
+    @Test
+    @ExpectedToFail(value = "No call waits for a look at the fences", withExceptions = KnownFailure.class)
+    void nodesThatAreResumedFromSnapshotsOfTheirMemoryBookNothingThatTheyHadReleased() {
+        Plant resumed = new Plant() {
+            @Override
+            public Store store(Store store, Loop loop) {
+                return RecoveryBugs.NO_FENCE_AFTER_A_COLD_START.store(store, loop);
+            }
+
+            @Override
+            public HttpClient providerClient(HttpClient client, Loop loop) {
+                return (request, timeout, then) -> loop.schedule(
+                        Duration.ofSeconds(request.path().equals("/v1/fences") ? 5 : 0),
+                        () -> client.send(request, timeout, then));
+            }
+        };
+        List<String> executed = outcome(PATIENT, resumed, shop -> {
+            SeenOrder order = shop.placeHeldUpBy("refuse book");
+            Backups.Copy copy = shop.world.backups.take();
+            shop.intervene("cancel", order);
+            shop.idle(20);
+            assertThat(shop.executed()).contains("release").doesNotContain("book");
+
+            shop.world.backups.rollBack(copy, shop::heal);
+            shop.idle(20);
+            return shop.executed();
+        });
+
+        KnownFailure.of(() -> assertThat(executed).doesNotContain("book"));
+    }
+
     /** The planted bug stands for the rows that the adapter has lost. */
     @Test
     @ExpectedToFail(value = "Both sides are as if the call had never arrived", withExceptions = KnownFailure.class)
@@ -296,6 +356,35 @@ class BeyondARestoreTest {
             shop.awaitRest();
             return shop.executed();
         });
+    }
+
+    /** The plant stands for a release before 0.4.0. */
+    @Test
+    @ExpectedToFail(value = "No provider knows the first order's key", withExceptions = KnownFailure.class)
+    void aKeyThatNoCallHasNamedIsChargedOnceAcrossARestore() {
+        AtomicBoolean upgraded = new AtomicBoolean();
+        Plant earlierRelease = new Plant() {
+            @Override
+            public HttpClient providerClient(HttpClient client, Loop loop) {
+                HttpClient keyless = RecoveryBugs.changingRequests(client, ",\"client_key_digest\":\"\\w*\"", "");
+                return (request, timeout, then) -> (upgraded.get() ? client : keyless).send(request, timeout, then);
+            }
+        };
+        List<String> executed = outcome(SMALL, earlierRelease, shop -> {
+            Backups.Copy copy = shop.world.backups.take();
+            Exchange placed = shop.place(1).getFirst();
+            shop.awaitRest();
+            assertThat(shop.executed()).containsOnlyOnce("capture");
+
+            upgraded.set(true);
+            shop.world.recoveries.forgetLostOrders();
+            shop.restore(copy);
+            shop.repeat(placed);
+            shop.awaitRest();
+            return shop.executed();
+        });
+
+        KnownFailure.of(() -> assertThat(executed).containsOnlyOnce("capture"));
     }
 
     /** Plays a script without judging the run. One that breaks down throws no assertion's error. */

@@ -2,11 +2,15 @@ package larkspur.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import larkspur.load.v1.Exchange;
+import larkspur.testkit.KnownFailure;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class CutLinkTest {
     private static final List<Integer> INTAKE = List.of(0, 1, 2);
@@ -30,6 +34,29 @@ class CutLinkTest {
             assertThat(shop.read(placed)).allMatch(order -> order.getCharge().equals("charged"));
             shop.world.simulation.network().heal();
         });
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "An order at the old leader crosses its link several times",
+            withExceptions = KnownFailure.class)
+    void noAcceptTakesTwoSecondsThoughTheLeadersLinkTurnsSlow() {
+        Plan plan = Shop.small(Duration.ofMinutes(15), Duration.ofSeconds(10), 2 * Shop.ORDERS_A_SECOND + 1);
+        long slowestMicros = Shop.outcome(plan, Plant.NONE, shop -> {
+            shop.sell(1);
+            int leader = leaderOf(shop, "intake", INTAKE);
+            shop.world.simulation.network().delay(leader, Duration.ofMillis(400));
+            shop.sell(1);
+            shop.idle(5);
+            shop.world.simulation.network().delay(leader, Duration.ZERO);
+            return shop.world.clients.history().stream()
+                    .filter(placing -> placing.getHttpStatus() == 202)
+                    .mapToLong(placing -> placing.getAnsweredMicros() - placing.getSentMicros())
+                    .max()
+                    .orElseThrow();
+        });
+
+        KnownFailure.of(() -> assertThat(slowestMicros).isLessThan(2_000_000));
     }
 
     static int leaderOf(Shop shop, String service, List<Integer> nodes) {

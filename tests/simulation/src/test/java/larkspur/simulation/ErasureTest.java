@@ -10,6 +10,7 @@ import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -28,12 +29,15 @@ import larkspur.load.v1.Contents;
 import larkspur.load.v1.Exchange;
 import larkspur.load.v1.SeenOrder;
 import larkspur.platform.Buckets;
+import larkspur.platform.ClusterSecret;
 import larkspur.platform.Disk;
+import larkspur.platform.Seal;
 import larkspur.simulators.Provider;
 import larkspur.testkit.KnownFailure;
 import larkspur.testkit.SimulatedDisk;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
@@ -565,6 +569,51 @@ class ErasureTest {
         KnownFailure.of(() -> assertThat(seen.getErased()).isTrue());
     }
 
+    /** An order that may have been booked can't be erased yet. */
+    @ParameterizedTest
+    @CsvSource({"lose_reply reserve, 202", "refuse book, 202", "lose_reply book, 409"})
+    void anUndoThatTheWarehouseDoesNotAnswerKeepsNoErasedDataOnTheNodes(String fault, int status) {
+        run(shop -> {
+            shop.fail(fault, "refuse lookup", "refuse unbook", "refuse release");
+            SeenOrder order = place(shop, ERASED, 1).getFirst().getOrders(0);
+            shop.idle(1);
+            shop.intervene("cancel", order);
+            shop.idle(20);
+
+            assertThat(erase(shop, ERASED).getHttpStatus()).isEqualTo(status);
+            shop.idle(2 * WITHIN_SECONDS);
+
+            if (status == 202) {
+                assertThat(shop.world.fleet.leaders().rowsWith(secretOf(ERASED)))
+                        .isEmpty();
+                assertThat(logText(shop).contains(secretOf(ERASED)))
+                        .as("in a log")
+                        .isFalse();
+            }
+            shop.heal();
+        });
+    }
+
+    @Test
+    @ExpectedToFail(value = "No file of the backup is ever rewritten", withExceptions = KnownFailure.class)
+    void erasedDataLeavesTheBackup() {
+        BackupStore store = BeyondARestoreTest.outcome(PLAN, Plant.NONE, shop -> {
+            eraseWithinAMinute(shop);
+            BackupTest.turnOn(shop, Duration.ofDays(7), false);
+            place(shop, ERASED, 1);
+            shop.awaitRest();
+            assertThat(erase(shop, ERASED).getHttpStatus()).isEqualTo(202);
+            shop.idle(3 * WITHIN_SECONDS);
+            return shop.world.backupStore;
+        });
+        List<String> holding = store.files().entrySet().stream()
+                .filter(file -> backedUpText(file.getKey(), file.getValue()).contains(secretOf(ERASED)))
+                .map(Map.Entry::getKey)
+                .toList();
+
+        KnownFailure.of(() -> assertThat(holding).isEmpty());
+    }
+
     @Test
     void metadataLeavesTheRowsWhileTheFeedIsDown() {
         Topic topic = new Topic(1);
@@ -658,11 +707,15 @@ class ErasureTest {
     private static void run(Consumer<Shop> script) {
         Shop.run(PLAN, Plant.NONE, shop -> {
             shop.world.objectStores.neverStall();
-            shop.world.<JsonNode>insist(
-                    "a setting",
-                    then -> shop.world.clients.operate("PATCH", "/v1/settings", "{\"erase_within\": \"1m\"}", then));
+            eraseWithinAMinute(shop);
             script.accept(shop);
         });
+    }
+
+    private static void eraseWithinAMinute(Shop shop) {
+        shop.world.<JsonNode>insist(
+                "a setting",
+                then -> shop.world.clients.operate("PATCH", "/v1/settings", "{\"erase_within\": \"1m\"}", then));
     }
 
     /** Returns those of {@link #ERASED}. */
@@ -711,14 +764,25 @@ class ErasureTest {
     private static String archiveText(Shop shop) {
         return shop.world.objectStores.files().entrySet().stream()
                 .filter(file -> file.getKey().endsWith(".zst"))
-                .map(file -> {
-                    try (InputStream plain = new ZstdInputStream(new ByteArrayInputStream(file.getValue()))) {
-                        return new String(plain.readAllBytes(), ISO_8859_1);
-                    } catch (IOException e) {
-                        throw new UncheckedIOException(e);
-                    }
-                })
+                .map(file -> textOf(file.getValue()))
                 .collect(Collectors.joining());
+    }
+
+    /** The sealed bytes follow a format and a checksum. */
+    private static String backedUpText(String name, byte[] file) {
+        return textOf(ClusterSecret.of(Fleet.CLUSTER_SECRET)
+                .open(
+                        secret -> Seal.ofBackupFile(secret, name),
+                        Arrays.copyOfRange(file, 1 + Integer.BYTES, file.length))
+                .orElseThrow());
+    }
+
+    private static String textOf(byte[] compressed) {
+        try (InputStream plain = new ZstdInputStream(new ByteArrayInputStream(compressed))) {
+            return new String(plain.readAllBytes(), ISO_8859_1);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     private static String logText(Shop shop) {

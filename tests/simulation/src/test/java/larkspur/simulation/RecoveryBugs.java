@@ -123,7 +123,7 @@ enum RecoveryBugs implements Plant {
         this.caughtAs = caughtAs;
     }
 
-    private static HttpClient changingRequests(HttpClient client, String pattern, String replacement) {
+    static HttpClient changingRequests(HttpClient client, String pattern, String replacement) {
         return (request, timeout, callback) -> client.send(
                 HttpRequest.of(
                         request.method(),

@@ -10,11 +10,15 @@ import java.util.Map;
 import java.util.function.Consumer;
 import larkspur.load.v1.Exchange;
 import larkspur.load.v1.SeenOrder;
+import larkspur.platform.Loop;
 import larkspur.spi.v1.RecoveryReport;
+import larkspur.testkit.KnownFailure;
 import larkspur.testkit.SimulatedCluster;
+import larkspur.transport.HttpClient;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Orders whose calls went to another region than the present list gives their customers. */
 class RegionChangeTest {
@@ -134,6 +138,68 @@ class RegionChangeTest {
         });
     }
 
+    @Test
+    @ExpectedToFail(value = "Former regions are kept only from cluster version 5", withExceptions = KnownFailure.class)
+    void earlierOrdersAreRefundedAfterAChangeAtClusterVersion4() {
+        List<SeenOrder> orders =
+                BeyondARestoreTest.outcome(plan(Layout.ONE_SHARD, 2), BackupTest.AT_VERSION_4, shop -> {
+                    List<Exchange> placed = refundable(finished(shop));
+                    change(shop, 0, 1, 2);
+                    shop.read(placed).forEach(order -> shop.refund(order, "refund", 1));
+                    shop.idle(5);
+                    return shop.read(placed);
+                });
+
+        KnownFailure.of(() -> assertThat(orders)
+                .extracting(order -> order.getRefunds(0).getStatus())
+                .containsOnly("refunded"));
+    }
+
+    /** The plant hides the marks, which release 0.4.0 did not leave. */
+    @Test
+    @ExpectedToFail(value = "No region can show that another exists", withExceptions = KnownFailure.class)
+    void aRestoreWithTheListOfItsTimeChargesNoKeyTwiceThoughTheChangeLeftNoMark() {
+        Plant unmarked = new Plant() {
+            @Override
+            public HttpClient providerClient(HttpClient client, Loop loop) {
+                return RecoveryBugs.changingRequests(
+                        client, "\"caller\":\"(?=[^\"]*/regions-)", "\"caller\":\"hidden-");
+            }
+        };
+        List<String> executed = BeyondARestoreTest.outcome(plan(Layout.ONE_SHARD, 2), unmarked, shop -> {
+            Backups.Copy copy = shop.world.backups.take();
+            change(shop, 0, 1, 2);
+            List<Exchange> placed = finished(shop);
+            shop.world.providers.list(0, 1);
+            return executedForKeysAfterARestore(shop, copy, placed);
+        });
+
+        KnownFailure.of(() -> assertThat(executed).doesNotContain("capture"));
+    }
+
+    @Test
+    @ExpectedToFail(value = "It looks like a provider that has lost its fences", withExceptions = KnownFailure.class)
+    void aRestoreChargesNoKeyTwiceAtAProviderThatHasReplacedAnother() {
+        List<String> executed = BeyondARestoreTest.outcome(plan(Layout.ONE_SHARD, 1), Plant.NONE, shop -> {
+            Backups.Copy copy = shop.world.backups.take();
+            List<Exchange> placed = finished(shop);
+            change(shop, 1);
+            return executedForKeysAfterARestore(shop, copy, placed);
+        });
+
+        KnownFailure.of(() -> assertThat(executed).doesNotContain("capture"));
+    }
+
+    /** Each key is repeated only once, since the shard may stay closed. */
+    private static List<String> executedForKeysAfterARestore(Shop shop, Backups.Copy copy, List<Exchange> placed) {
+        int before = shop.executed().size();
+        shop.world.backups.restore(copy);
+        shop.idle(30);
+        placed.forEach(placing -> shop.askOnce(ArchiveTest.again(placing)));
+        shop.idle(5);
+        return shop.executed().stream().skip(before).toList();
+    }
+
     private static void assertStaysClosed(Shop shop, Backups.Copy copy) {
         shop.world.backups.restore(copy);
         shop.idle(30);
@@ -149,15 +215,19 @@ class RegionChangeTest {
         assertThat(shop.read(placed)).extracting(SeenOrder::getCharge).containsOnly("charged");
         assertThat(shop.executed()).filteredOn("capture"::equals).hasSameSizeAs(placed);
 
-        List<Exchange> refundable = placed.stream()
-                .filter(placing -> !placing.getPlace().getPaymentToken().startsWith("tok_norefund"))
-                .toList();
+        List<Exchange> refundable = refundable(placed);
         shop.read(refundable).forEach(order -> shop.refund(order, "refund", 1));
         // The backlog counts no refund, so the cluster is at rest before the last one is paid.
         shop.world.simulation.runFor(Duration.ofMillis(100));
         assertThat(shop.read(refundable))
                 .extracting(order -> order.getRefunds(0).getStatus())
                 .containsOnly("refunded");
+    }
+
+    private static List<Exchange> refundable(List<Exchange> placed) {
+        return placed.stream()
+                .filter(placing -> !placing.getPlace().getPaymentToken().startsWith("tok_norefund"))
+                .toList();
     }
 
     private static List<Exchange> finished(Shop shop) {
@@ -179,8 +249,12 @@ class RegionChangeTest {
     }
 
     private static void run(Layout layout, int regions, Consumer<Shop> script) {
+        Shop.run(plan(layout, regions), Plant.NONE, script);
+    }
+
+    private static Plan plan(Layout layout, int regions) {
         boolean apart = layout == Layout.SERVICES_APART;
-        Plan plan = Plan.scripted(
+        return Plan.scripted(
                         Collections.nCopies(apart ? 6 : 3, ""),
                         layout == Layout.ONE_SHARD ? 1 : 2,
                         1000,
@@ -190,6 +264,5 @@ class RegionChangeTest {
                         41)
                 .with(apart ? Map.of("intake", List.of(0, 1, 2), "payment", List.of(3, 4, 5)) : Map.of(), List.of())
                 .with(new Plan.Regions(regions, regions));
-        Shop.run(plan, Plant.NONE, script);
     }
 }

@@ -5,14 +5,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import larkspur.load.v1.Exchange;
 import larkspur.load.v1.SeenOrder;
 import larkspur.platform.Loop;
 import larkspur.simulators.Provider;
+import larkspur.testkit.KnownFailure;
 import larkspur.transport.HttpClient;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An order's fourth attempt comes by 15 s and its fifth as late as 31 s, so the end of a 20 s budget falls between them. */
 class RetryBudgetTest {
@@ -73,6 +76,40 @@ class RetryBudgetTest {
         });
     }
 
+    /** The old orders' budgets end a second apart, so one ends just after the sweep has passed it. Their calls fail last, which puts them last in the queue. */
+    @Test
+    @ExpectedToFail(value = "The sweep reads 2,560 retries a second", withExceptions = KnownFailure.class)
+    void anOrderBehindThousandsOfRetriesIsParkedOnTime() {
+        HeldAuthorizations held = new HeldAuthorizations();
+        List<String> statuses =
+                BeyondARestoreTest.outcome(Shop.small(Duration.ofSeconds(40), BUDGET, 1000), held, shop -> {
+                    List<SeenOrder> old =
+                            Stream.generate(shop::placeHeldUpBy).limit(8).toList();
+                    List<String> customers = shop.world.shoppers.customers();
+                    for (int order = 0; order < 10_000; order++) {
+                        shop.world.clients.shop(shop.world.shoppers.newOrder(customers.get(10 + order % 990)), _ -> {});
+                        shop.world.simulation.runFor(Duration.ofNanos(20_000));
+                    }
+                    shop.idle(1);
+                    shop.takeDown(Provider.PAYMENT);
+                    held.releaseFrom(old.size());
+                    shop.idle(2);
+                    held.releaseFrom(0);
+
+                    return old.stream()
+                            .map(order -> {
+                                shop.world.simulation.runUntil(
+                                        () -> shop.world.story.micros() > order.getAcceptedMicros() + 43_000_000,
+                                        Duration.ofMinutes(1));
+                                return shop.read(order).getStatus();
+                            })
+                            .toList();
+                });
+
+        assertThat(statuses).isSubsetOf("pending", "stuck");
+        KnownFailure.of(() -> assertThat(statuses).containsOnly("stuck"));
+    }
+
     /** Stock's rules can neither take the order's event nor park it, so stock has no call that it could give up. */
     @Test
     void anOutageCountsNoRoundsPastTheBudgetForAnOrderThatItsStepHasNotTaken() {
@@ -128,5 +165,29 @@ class RetryBudgetTest {
         List<Exchange> orders = shop.place(ORDERS);
         shop.world.simulation.runFor(time.plusSeconds(60));
         return shop.read(orders).stream().map(SeenOrder::getStatus).toList();
+    }
+
+    /** Holds authorizations back until the first are released. */
+    private static final class HeldAuthorizations implements Plant {
+        private final List<Runnable> calls = new ArrayList<>();
+        private boolean holding = true;
+
+        @Override
+        public HttpClient providerClient(HttpClient client, Loop loop) {
+            return (request, timeout, callback) -> {
+                if (holding && request.path().equals("/v1/authorize")) {
+                    calls.add(() -> client.send(request, timeout, callback));
+                } else {
+                    client.send(request, timeout, callback);
+                }
+            };
+        }
+
+        void releaseFrom(int first) {
+            holding = false;
+            List<Runnable> released = calls.subList(first, calls.size());
+            released.forEach(Runnable::run);
+            released.clear();
+        }
     }
 }

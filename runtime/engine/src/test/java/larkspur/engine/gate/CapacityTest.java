@@ -64,6 +64,19 @@ class CapacityTest {
         KnownFailure.of(() -> assertThat(model.provider.collapses).isZero());
     }
 
+    @Test
+    @ExpectedToFail(value = "The gates' first calls add up", withExceptions = KnownFailure.class)
+    void isNotOverrunAsItReturnsToAThousandNodes() {
+        Model model = Model.payment(1000, 1000);
+        model.run(1).provider.faults = (_, _) -> Fault.REFUSE;
+        model.run(30).provider.faults = ModelProvider.HEALTHY;
+        model.provider.capacity = 500;
+
+        double peak = model.run(5).provider.peakOffered(5);
+
+        KnownFailure.of(() -> assertThat(peak).isLessThan(1.6));
+    }
+
     @ParameterizedTest
     @EnumSource
     void isUsedUntilTheBacklogIsGoneAndThenTheLimitLifts(Limiter limiter) {

@@ -8,10 +8,12 @@ import java.util.stream.IntStream;
 import larkspur.engine.gate.Gate.Lane;
 import larkspur.engine.gate.ModelProvider.Fault;
 import larkspur.engine.gate.ModelProvider.Op;
+import larkspur.testkit.KnownFailure;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A batch of one operation's calls must not keep the other operations' calls from the provider. */
 class StarvationTest {
@@ -97,16 +99,28 @@ class StarvationTest {
     @ParameterizedTest
     @CsvSource({"40, 0.02", "100, 0.003", "1000, 0.02"})
     void aStray429DoesNotTieAnOperationToAnothersLimit(int ordersPerSecond, double strays) {
-        Model model = Model.payment(3, ordersPerSecond).run(5);
+        Model model = withStraysBesideLimitedVoids(3, ordersPerSecond, strays);
+
+        assertThat(model.takeLongestWaitMillis(model.stations(Op.AUTHORIZE))).isLessThan(2000);
+        assertThat(model.takeLongestWaitMillis(model.stations(Op.CAPTURE))).isLessThan(2000);
+    }
+
+    @Test
+    @ExpectedToFail(value = "Over 50 nodes don't tell strays apart", withExceptions = KnownFailure.class)
+    void aStray429DoesNotTieAnOperationToAnothersLimitInALargeFleet() {
+        Model model = withStraysBesideLimitedVoids(60, 1000, 0.02);
+        int waitMillis = model.takeLongestWaitMillis(model.stations(Op.AUTHORIZE));
+
+        KnownFailure.of(() -> assertThat(waitMillis).isLessThan(2000));
+    }
+
+    private static Model withStraysBesideLimitedVoids(int nodes, int ordersPerSecond, double strays) {
+        Model model = Model.payment(nodes, ordersPerSecond).run(5);
         model.provider.strays = strays;
         model.provider.ownLimits.put(Op.VOID, 5.0);
         addVoids(model, 1000);
         model.run(20).takeLongestWaitMillis(model.stations());
-
-        model.run(60);
-
-        assertThat(model.takeLongestWaitMillis(model.stations(Op.AUTHORIZE))).isLessThan(2000);
-        assertThat(model.takeLongestWaitMillis(model.stations(Op.CAPTURE))).isLessThan(2000);
+        return model.run(60);
     }
 
     @ParameterizedTest
