@@ -7,14 +7,23 @@ A change of `backlog-limit` got 200, and 8 of 100 refunds got 202. In the simula
 
 **Cause.** A node checks a key when the request arrives. The request then waits some seconds for a leader, and the node's links can return before it has the new settings.
 
-**Fix, for settings only.** A change first brings the node's map up to date. If that has changed the operator keys, it now gets 503, and its repeat is checked against the new ones. The directory already refused a change that another had overtaken.
+**Fix.** A node trusts its keys for 10 s after the directory's leader last briefed it. After 5 s without that, it asks the leader of one of its groups, or a follower of its own, for the report that `status` uses.
+A report whose settings are no later than its own renews the trust, so orders need no directory. Once the trust has run out only a report renews it, since a briefing may have lain in a socket.
+Meanwhile every key gets 503, at once if the node knows no leader. Otherwise the request waits for the report, and its key is checked afterwards.
 
-**Test.** `LiveSettingsTest.aReplacedKeyCannotPutItselfBackThroughANodeThatWasCutOff` failed without the fix.
+An operator can still read such a node's status, though no orders. A change of settings, nodes or shards first brings the map up to date, and gets 503 if that changed the operator keys.
 
-**What is left.** All other requests keep the window, and `aRequestThatWaitsAtACutOffNodeDoesNothingUnderAReplacedKey` is expected to fail. These options were weighed, and none was tried.
+**Tests.** In `LiveSettingsTest`, those from `aNodeThatIsCutOffRefusesAKeyThatIsReplacedMeanwhile` to `everyNodeGoesOnTakingItsKeyWhileTheDirectoryIsDown`. On real processes, `contradictions/cut_off_node.py`.
 
-| Option | Its trouble |
+## What is left
+
+- A key that is replaced in the first 10 s or so of a cut works at that node for the rest of them.
+- Nodes that are cut off with a majority of some shard can't tell that from a directory that is down, and go on with the keys that they have.
+- A replaced operator key still reads status, settings, jobs and dead letters at a node that has not heard of the change.
+
+| Other option | Its trouble |
 |---|---|
 | Check the key again before the request leaves | A shard's leader may be heard before the directory is |
 | Check no key while the directory is silent | Orders must go on without the directory |
-| Send the keys' revision with each request, and have a leader with a later one refuse it | It looks right, but changes a message on every order's path, and there was no time to test that |
+| Take any peer's word | Two nodes that are cut off together would vouch for each other |
+| Send the keys' revision with each request, and have a leader with a later one refuse it | It would close the first 10 s, but changes a message on every order's path |

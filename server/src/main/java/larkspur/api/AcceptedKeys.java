@@ -15,10 +15,21 @@ public record AcceptedKeys(
         List<String> operator,
         List<String> token,
         List<String> settings,
-        Supplier<Optional<String>> doubt) {
+        Supplier<Optional<String>> doubt,
+        Supplier<Freshness> freshness) {
+
+    /** Whether the node would have heard that one of these keys was replaced. */
+    public enum Freshness {
+        FRESH,
+        /** It has had no leader for a while. */
+        CUT_OFF,
+        /** It has one again, and is about to know. */
+        RETURNING
+    }
 
     public static AcceptedKeys of(Keys keys) {
-        return new AcceptedKeys(keys.storefront(), keys.operator(), keys.token(), List.of(), Optional::empty);
+        return new AcceptedKeys(
+                keys.storefront(), keys.operator(), keys.token(), List.of(), Optional::empty, () -> Freshness.FRESH);
     }
 
     /** Leaves the keys out, so that it can be logged. */

@@ -6,12 +6,16 @@ import java.security.MessageDigest;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Supplier;
+import larkspur.api.AcceptedKeys.Freshness;
 import org.jspecify.annotations.Nullable;
 
 /** Lets a request through to its route if its key or token allows that. */
 final class Guard {
     private static final String SCHEME = "Bearer ";
+    private static final String OUT_OF_TOUCH =
+            "This node has heard from no leader lately, so it can't tell which keys are the cluster's.";
 
     /** The key is not one that this node accepts now, and may be the cluster's all the same. */
     static final class InDoubt extends RuntimeException {
@@ -30,10 +34,12 @@ final class Guard {
     private final byte[][] settings;
     private final Tokens tokens;
     private final Supplier<Optional<String>> doubt;
+    private final Supplier<Freshness> freshness;
     private @Nullable String lastStorefronts;
 
     Guard(AcceptedKeys keys, InstantSource clock) {
         doubt = keys.doubt();
+        freshness = keys.freshness();
         storefront = bytes(keys.storefront());
         operator = bytes(keys.operator());
         settings = bytes(keys.settings());
@@ -68,26 +74,48 @@ final class Guard {
         } else if (route.name().endsWith(" " + SettingsEndpoints.PATH) && isAmong(given, settings)) {
             call.markAsSecretHolders();
         } else if (Tokens.resembles(credential)) {
-            String customer = customerOf(credential);
+            String customer = customerOf(credential, route);
             if (access != Access.KEY_OR_TOKEN || !customer.equals(call.customer())) {
                 throw forbidden("A customer's token only reads that customer's orders.");
             }
         } else {
-            throw unlessInDoubt(rejected("unauthorized", "The key in Authorization is not one of this cluster's."));
+            throw unlessInDoubt(
+                    route, rejected("unauthorized", "The key in Authorization is not one of this cluster's."));
         }
     }
 
-    private String customerOf(String token) {
+    /** Stops a request that has passed {@link #check}, if its key may have been replaced while this node could not hear of it. */
+    void checkFreshness(Call call, Route route) {
+        Freshness now = freshness.get();
+        if (now != Freshness.FRESH && route.access() != Access.ANYONE && !(call.isOperators() && servesRepair(route))) {
+            throw now == Freshness.RETURNING ? new InDoubt(OUT_OF_TOUCH) : Problem.unavailable(OUT_OF_TOUCH);
+        }
+    }
+
+    /** An operator must see what is wrong with a cluster that has no leader. Commands to the directory compare the keys themselves. */
+    private static boolean servesRepair(Route route) {
+        String subject = route.segments().get(2);
+        return route.method().equals("GET")
+                ? !Set.of("customers", "orders").contains(subject)
+                : Set.of("nodes", "settings", "shards").contains(subject);
+    }
+
+    private String customerOf(String token, Route route) {
         try {
             return tokens.customerOf(token);
         } catch (Problem rejection) {
-            throw unlessInDoubt(rejection);
+            throw unlessInDoubt(route, rejection);
         }
     }
 
     /** A caller gives up on a 401, and tries another node on a 503. */
-    private RuntimeException unlessInDoubt(Problem rejection) {
-        return doubt.get().<RuntimeException>map(InDoubt::new).orElse(rejection);
+    private RuntimeException unlessInDoubt(Route route, Problem rejection) {
+        boolean stale =
+                freshness.get() != Freshness.FRESH && !(route.access() == Access.OPERATOR && servesRepair(route));
+        return doubt.get()
+                .or(() -> Optional.of(OUT_OF_TOUCH).filter(_ -> stale))
+                .<RuntimeException>map(InDoubt::new)
+                .orElse(rejection);
     }
 
     static Problem rejected(String code, String detail) {

@@ -172,6 +172,7 @@ public final class HttpApi implements HttpHandler {
             if (route.access() != Access.ANYONE) {
                 exchange.vouch();
             }
+            guard.checkFreshness(call, route);
             call.readQuery(route);
             if (call.waits()) {
                 // Its key may be removed, or its token expire, while it waits.

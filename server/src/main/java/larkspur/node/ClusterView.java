@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import larkspur.api.AcceptedKeys.Freshness;
 import larkspur.api.Cluster;
 import larkspur.api.SettingsAccess;
 import larkspur.api.Topology;
@@ -107,16 +108,37 @@ record ClusterView(
     @Override
     public void act(int node, Topology.Action action, Consumer<Topology.Result> callback) {
         switch (action) {
-            case DRAIN -> submit(Command.newBuilder().setDrain(node), callback);
-            case RESUME -> submit(Command.newBuilder().setResume(node), callback);
+            case DRAIN -> submitIfKeyStands(Command.newBuilder().setDrain(node), callback);
+            case RESUME -> submitIfKeyStands(Command.newBuilder().setResume(node), callback);
             // By an old map it could be refused although it has been carried out, or pass for safe when it is not.
-            case DECLARE_GONE -> directory.refresh(mapIsCurrent -> declareGone(node, mapIsCurrent, callback));
+            case DECLARE_GONE -> refresh(mapIsCurrent -> declareGone(node, mapIsCurrent, callback));
         }
     }
 
     @Override
     public void splitTo(int shards, Consumer<Topology.Result> callback) {
-        submit(Command.newBuilder().setSplitTo(shards), callback);
+        submitIfKeyStands(Command.newBuilder().setSplitTo(shards), callback);
+    }
+
+    /** Calls back with whether the map is current, and still has the keys against which the caller's was checked. */
+    private void refresh(Consumer<Boolean> callback) {
+        String checkedAgainst = settings.text(ClusterOption.OPERATOR_KEY);
+        directory.refresh(current ->
+                callback.accept(current && checkedAgainst.equals(settings.text(ClusterOption.OPERATOR_KEY))));
+    }
+
+    private void submitIfKeyStands(Command.Builder command, Consumer<Topology.Result> callback) {
+        if (settings.freshness() == Freshness.FRESH) {
+            submit(command, callback);
+            return;
+        }
+        refresh(stands -> {
+            if (stands) {
+                submit(command, callback);
+            } else {
+                callback.accept(new Topology.NoAnswer());
+            }
+        });
     }
 
     private void declareGone(int node, boolean mapIsCurrent, Consumer<Topology.Result> callback) {

@@ -1,5 +1,6 @@
 package larkspur.node;
 
+import static java.util.Objects.requireNonNull;
 import static larkspur.node.ClusterOption.BACKLOG_LIMIT;
 import static larkspur.node.ClusterOption.CALL_TIMEOUT;
 import static larkspur.node.ClusterOption.KEY_WINDOW;
@@ -21,6 +22,7 @@ import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import larkspur.api.AcceptedKeys;
+import larkspur.api.AcceptedKeys.Freshness;
 import larkspur.api.HttpApi;
 import larkspur.api.v1.NodeReport;
 import larkspur.archive.ArchiveSettings;
@@ -35,6 +37,7 @@ import larkspur.platform.Loop;
 import larkspur.platform.Network;
 import larkspur.platform.Releases;
 import larkspur.replication.Stores;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -66,6 +69,7 @@ public final class LiveSettings {
     /** The options in which this founder has a {@linkplain KeyHistory key that the cluster never had}, with the cluster's value at its start. */
     private final Map<ClusterOption, String> disputed = new EnumMap<>(ClusterOption.class);
 
+    private @Nullable KeyFreshness keyFreshness;
     private Tuning tuning;
     /** Until then its map may be that of an old disk, so it checks no key. */
     private boolean caughtUp;
@@ -103,6 +107,15 @@ public final class LiveSettings {
         directory.onSettings(this::review);
         directory.announceDisputes(
                 () -> disputed.keySet().stream().map(option -> option.flag).toList());
+    }
+
+    void watchKeysWith(Reports reports, ShardProbe probe) {
+        keyFreshness = new KeyFreshness(
+                own.id(), loop, directory, stores, reports, probe, () -> listeners.forEach(Runnable::run));
+    }
+
+    Freshness freshness() {
+        return requireNonNull(keyFreshness).now();
     }
 
     /** Keeps the API's keys and rules current from now on. */
@@ -316,7 +329,8 @@ public final class LiveSettings {
                 accepted(OPERATOR_KEY),
                 accepted(TOKEN_KEY),
                 caughtUp ? List.of(own.secret().settingsKey()) : List.of(),
-                this::doubt);
+                this::doubt,
+                this::freshness);
     }
 
     private List<String> accepted(ClusterOption option) {

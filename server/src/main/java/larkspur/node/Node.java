@@ -238,6 +238,8 @@ public record Node(
                 .setVersionMismatch(world.network().versionMismatch().orElse("")));
         reports.add(report -> report.setBackup(backup.status()).setArchiveTrouble(archive.trouble()));
         reports.add(new FenceReport(saga)::addTo);
+        ShardProbe probe = new ShardProbe(world, stores, elections, placement, reports);
+        live.watchKeysWith(reports, probe);
         Cluster cluster = new ClusterView(
                 own.id(),
                 world.loop(),
@@ -256,7 +258,7 @@ public record Node(
                                 () -> directory.clusterMap().shardMap().count(),
                                 requests),
                         world.wallClock()),
-                new ShardProbe(world, stores, elections, placement, reports),
+                probe,
                 new Topologies(directory.clusterMap()),
                 placement,
                 saga,

@@ -2,6 +2,7 @@ package larkspur.node;
 
 import java.time.Duration;
 import java.util.LinkedHashSet;
+import java.util.Optional;
 import java.util.Set;
 import larkspur.api.v1.NodeReport;
 import larkspur.engine.routing.Placement;
@@ -47,7 +48,14 @@ final class ShardProbe {
     boolean reachesAny() {
         return knowsLeader()
                 || elections.wasAnyLedLately(groupName)
-                || (found != null && world.loop().nanoTime() - found.atNanos < REMEMBERED.toNanos());
+                || leaderElsewhere().isPresent();
+    }
+
+    /** The leader that it has lately found. */
+    Optional<Integer> leaderElsewhere() {
+        return Optional.ofNullable(found)
+                .filter(last -> world.loop().nanoTime() - last.atNanos < REMEMBERED.toNanos())
+                .map(Found::leader);
     }
 
     /** See {@link Stores#isRemote}. */

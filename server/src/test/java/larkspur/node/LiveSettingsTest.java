@@ -8,6 +8,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
+import larkspur.directory.Directory;
 import larkspur.directory.RestoreCount;
 import larkspur.directory.v1.Command;
 import larkspur.directory.v1.Declaration;
@@ -224,7 +226,6 @@ class LiveSettingsTest {
     }
 
     @Test
-    @ExpectedToFail(value = "It can't hear of the change", withExceptions = KnownFailure.class)
     void aNodeThatIsCutOffRefusesAKeyThatIsReplacedMeanwhile() {
         KeyedCluster cluster = new KeyedCluster(3);
         for (int other : List.of(0, 1)) {
@@ -238,7 +239,7 @@ class LiveSettingsTest {
 
         List<Integer> statuses = cluster.statuses(List.of(2), OLD);
 
-        KnownFailure.of(() -> assertThat(statuses).doesNotContain(200));
+        assertThat(statuses).doesNotContain(200);
     }
 
     @Test
@@ -255,15 +256,69 @@ class LiveSettingsTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "Its key was checked before the node could hear of the change",
-            withExceptions = KnownFailure.class)
     void aRequestThatWaitsAtACutOffNodeDoesNothingUnderAReplacedKey() {
         int status = justBeforeNode2HearsOfANewOperatorKey()
                 .write(2, "POST", "/v1/customers/ada/erase", KeyedCluster.OPERATOR_KEY, "")
                 .status();
 
-        KnownFailure.of(() -> assertThat(status).isNotEqualTo(202));
+        assertThat(status).isNotEqualTo(202);
+    }
+
+    @Test
+    void aReplacedKeySplitsNoShardThroughANodeThatWasCutOff() {
+        KeyedCluster cluster = justBeforeNode2HearsOfANewOperatorKey();
+
+        assertThat(cluster.write(2, "POST", "/v1/shards/split", OPERATOR_KEY, "{'to': 7}")
+                        .status())
+                .isEqualTo(503);
+    }
+
+    @Test
+    void aReturningNodeNeitherTakesTheOldKeyNorRejectsTheNewOne() {
+        KeyedCluster cluster = new KeyedCluster(3);
+        cluster.network().isolate(2);
+        cluster.run(5);
+        cluster.setKeys(0, NEW);
+        cluster.run(10);
+        assertThat(cluster.get(2, "/v1/cluster", OPERATOR_KEY).status()).isEqualTo(200);
+        cluster.network().heal();
+
+        Map<String, List<Integer>> seen = cluster.watch(3, List.of(2), OLD, NEW);
+
+        assertThat(seen.get(OLD)).doesNotContain(200).endsWith(401);
+        assertThat(seen.get(NEW)).doesNotContain(401).endsWith(200);
+    }
+
+    @Test
+    void nodesThatAreCutOffTogetherDoNotVouchForEachOther() {
+        KeyedCluster cluster = withoutFounders();
+        FOUNDERS.forEach(founder -> cluster.start(founder, OLD));
+        cluster.run(20);
+        for (int inside : List.of(2, 3)) {
+            for (int outside : List.of(0, 1, 4, 5)) {
+                cluster.network().cut(inside, outside);
+                cluster.network().cut(outside, inside);
+            }
+        }
+        cluster.run(15);
+
+        assertThat(cluster.statuses(List.of(0, 2, 3, 4), OLD)).containsExactly(200, 503, 503, 200);
+    }
+
+    @Test
+    void everyNodeGoesOnTakingItsKeyWhileTheDirectoryIsDown() {
+        KeyedCluster cluster = new KeyedCluster(6);
+        List<Integer> down = cluster.clusterMap(0)
+                .groupPlacement(Directory.GROUP)
+                .getTargetList()
+                .subList(0, 2);
+        down.forEach(cluster::stop);
+        List<Integer> up = IntStream.range(0, 6)
+                .boxed()
+                .filter(node -> !down.contains(node))
+                .toList();
+
+        assertThat(Set.copyOf(cluster.watch(40, up, OLD).get(OLD))).containsOnly(200);
     }
 
     private static KeyedCluster justBeforeNode2HearsOfANewOperatorKey() {

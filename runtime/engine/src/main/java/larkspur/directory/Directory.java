@@ -296,6 +296,16 @@ public final class Directory {
                 Command.newBuilder().setRefresh(true), outcome -> callback.accept(outcome instanceof Done));
     }
 
+    /** When the directory's leader last briefed this node. */
+    public Optional<Long> leaderHeardNanos() {
+        return vetting.leaderHeardNanos();
+    }
+
+    /** Has a node send what it has of a later map. That needs no directory. */
+    public void askForMap(int node) {
+        heartbeatSender.ask(node);
+    }
+
     /** Calls back once, within some seconds. */
     public void submit(Command.Builder command, Consumer<Outcome> callback) {
         commandClient.submit(command, callback);

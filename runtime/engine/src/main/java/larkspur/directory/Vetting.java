@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -95,6 +96,10 @@ final class Vetting {
     /** The directory's leader has answered this node. */
     void heardLeader() {
         leaderHeardNanos = loop.nanoTime();
+    }
+
+    Optional<Long> leaderHeardNanos() {
+        return Optional.ofNullable(leaderHeardNanos);
     }
 
     private Duration recently() {
