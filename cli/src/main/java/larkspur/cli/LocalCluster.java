@@ -162,7 +162,7 @@ final class LocalCluster {
         for (Member member : absent) {
             member.requireFreePorts();
         }
-        Map<String, String> lastKeys = Secrets.lastWritten(dir);
+        Map<String, String> lastKeys = Secrets.keepLast(dir);
         save();
         if (!founded && nodes().stream().map(Member::dataDir).noneMatch(DataFolder::hasId)) {
             DataFolder.found(nodes().getFirst().dataDir());
@@ -185,7 +185,14 @@ final class LocalCluster {
                                 .obstacleToOrders();
                     },
                     startup);
-            sendNewKeys(lastKeys);
+            require(
+                    () -> {
+                        sendNewKeys(lastKeys);
+                        return Optional.of("no node has taken the keys in " + ClusterFile.in(dir))
+                                .filter(_ -> !keysCompared && secrets.hasOtherKeysThan(lastKeys));
+                    },
+                    startup);
+            Secrets.forgetLast(dir);
             startNeeded(startup, false);
             setStrangersAside(startup, out);
             require(() -> readiness().obstacleToOrders(), startup);
@@ -200,8 +207,9 @@ final class LocalCluster {
     }
 
     /** Once a node can tell, gives the cluster the keys that were edited in cluster.json. One that it has replaced stays replaced. */
-    private void sendNewKeys(Map<String, String> lastKeys) throws InterruptedException {
-        ClusterSecret secret = ClusterSecret.of(secrets.clusterSecret());
+    private void sendNewKeys(Map<String, String> lastKeys) throws IOException, InterruptedException {
+        // The nodes answer before they have sealed their settings under a new secret.
+        ClusterSecret secret = ClusterSecret.of(secrets.clusterSecret(), secrets.oldClusterSecrets(dir));
         for (URI url : plan.nodeUrls()) {
             Api bySecret = new Api(List.of(url), secret.settingsKey(), trust());
             if (keysCompared || bySecret.peek(url.resolve(SettingsCommand.PATH)).isEmpty()) {

@@ -14,6 +14,7 @@ import larkspur.load.ClusterOptions;
 /** A local cluster's keys. Other users can read a command line, so its processes read them from a file. */
 record Secrets(String storefrontKey, String operatorKey, String tokenKey, String clusterSecret) {
     private static final SecureRandom RANDOM = new SecureRandom();
+    private static final String LAST = "last-secrets.properties";
 
     static Secrets fresh() {
         return freshBut(draw("cluster"));
@@ -57,8 +58,31 @@ record Secrets(String storefrontKey, String operatorKey, String tokenKey, String
     }
 
     /** What the processes were last given, by flag. */
-    static Map<String, String> lastWritten(Path dir) throws IOException {
-        return Files.exists(file(dir)) ? ConfigFile.read(file(dir), _ -> true) : Map.of();
+    private static Map<String, String> lastWritten(Path dir) throws IOException {
+        return read(file(dir));
+    }
+
+    /** The same, but kept through later writes until {@link #forgetLast}, so that an {@code up} that fails loses no edit. */
+    static Map<String, String> keepLast(Path dir) throws IOException {
+        Path kept = dir.resolve(LAST);
+        if (Files.notExists(kept) && Files.exists(file(dir))) {
+            ClusterFile.writePrivately(kept, Files.readString(file(dir)));
+        }
+        return read(kept);
+    }
+
+    static void forgetLast(Path dir) throws IOException {
+        Files.deleteIfExists(dir.resolve(LAST));
+    }
+
+    boolean hasOtherKeysThan(Map<String, String> last) {
+        return !last.getOrDefault("--storefront-key", storefrontKey).equals(storefrontKey)
+                || !last.getOrDefault("--operator-key", operatorKey).equals(operatorKey)
+                || !last.getOrDefault("--token-key", tokenKey).equals(tokenKey);
+    }
+
+    private static Map<String, String> read(Path file) throws IOException {
+        return Files.exists(file) ? ConfigFile.read(file, _ -> true) : Map.of();
     }
 
     /** The file's old secrets, and its cluster secret if cluster.json has replaced that. */

@@ -45,7 +45,7 @@ final class UpCommand implements Callable<Integer> {
     private static final String DRILL = "--drill-poison-customer";
     /** What `up`, its processes and `load` write into the cluster's folder. */
     static final String OWN_NAMES =
-            "data|logs|pids|histories|up\\.lock|cluster\\.json|secrets\\.properties|feed-properties\\.sha256";
+            "data|logs|pids|histories|up\\.lock|cluster\\.json|(last-)?secrets\\.properties|feed-properties\\.sha256";
 
     @Spec
     private CommandSpec spec;

@@ -40,6 +40,28 @@ class UpSettingsIT {
     }
 
     @Test
+    void aKeyThatWasTakenOutOfTheListIsRemovedThoughTheFirstUpFails() throws Exception {
+        try (var cluster = TestCluster.up(dir, "--nodes=1", "--shards=1")) {
+            String old = cluster.file().path("operator_key").asString();
+            Path file = ClusterFile.in(dir);
+            cluster.run("down").succeeded();
+            Files.writeString(file, Files.readString(file).replace(old, "a-new-operator-key, " + old));
+            cluster.run("up").succeeded();
+            cluster.run("down").succeeded();
+
+            Files.writeString(file, Files.readString(file).replace(", " + old, ""));
+            Path log = Path.of(cluster.node(0).path("log").asString());
+            Files.delete(log);
+            Files.createDirectory(log);
+            cluster.run("up").failedWith("node-0.log");
+            Files.delete(log);
+            cluster.run("up").succeeded();
+
+            cluster.run("status", "--operator-key=" + old).failedWith("401");
+        }
+    }
+
+    @Test
     void aLaterUpMakesTheClusterRequireFencingTokensAndAnotherEndsThat() throws Exception {
         try (var cluster = TestCluster.up(dir, "--nodes=1", "--shards=1")) {
             cluster.run("down").succeeded();
