@@ -7,7 +7,7 @@ So the build fails if the test passes, or fails in another way. Whoever fixes a 
 
 | Bug | Its test, or why it has none |
 |---|---|
-| K1, in part: [resumed nodes call before they notice](gaps-in-a-history.md#what-is-left) | None in the build, since simulated nodes can't keep their term through a rollback. `WANT_FRESH_VERDICTS` in `rollback.pml` shows the booking |
+| K1, in part: [resumed nodes call before they notice](gaps-in-a-history.md#what-is-left) | `BeyondARestoreTest.nodesThatAreResumedFromSnapshotsOfTheirMemoryBookNothingThatTheyHadReleased`. A plant stands for the snapshots |
 | K2, in part: [a restored adapter that does not ask its provider](bugs/bug-restored-adapter-charges-twice.md) | `BeyondARestoreTest.noCallIsRepeatedAtAnAdapterThatWasRestoredWithItsFences`. A planted bug stands for the lost rows |
 | K3, in part: [two nodes that both go back to one moment](sole-witness.md#what-is-left) | `TwinsTest.twoVotersLoseNothingIfAReplacedProcessAnswersAPeerThatWentBackToItsFreeze` |
 | [A resumed shard denies an order that no witness knows](bugs/bug-resumed-shard-denies-an-unwitnessed-order.md) | `DuplicatesTest.aResumedShardDeniesNoUnwitnessedOrderAfterItHasAcceptedAnother` |
@@ -15,20 +15,19 @@ So the build fails if the test passes, or fails in another way. Whoever fixes a 
 | K5, in part: [old folders that no witness can expose](bugs/bug-folders-under-mount-points.md) | `SilentWitnessTest.noExportLeavesOutAnOrderThatNoWitnessKnows`, `anOrderOfTheCopyDoesNotGoBackWhileTheProvidersAreDown`, `noListLeavesOutAnOrderThatOnlyPaymentKnowsWhilePaymentIsDown`, `noListLeavesOutAnOrderThatOnlyTheBackupKnowsWhileItsStoreIsDown` |
 | K6: two clusters after a restore | `IdentityTest.restoredNodesServeNothingWhileTheLaterNodesAreOutOfReach` |
 | K8, in part: [a try without a token that is held for days](refusals-that-stand.md#what-is-left) | `RefusalsTest.aTryWithoutATokenThatIsHeldUpForDaysMakesNoOrder` |
-| K12, in part: [a store that is rolled back as a whole](bugs/bug-backup-lacks-its-newest-files.md) | `BackupTest.aBackupThatWasRolledBackAsAWholeIsRefused`. The copy from a leader's last seconds has none |
-| K64, in part: [damage to a large full copy is found late](bugs/bug-damaged-full-copy-passes.md) | None. It needs a base of many times 4 MB |
+| K12, in part: [a store that is rolled back as a whole](bugs/bug-backup-lacks-its-newest-files.md) | `BackupTest.aBackupThatWasRolledBackAsAWholeIsRefused`, `aCopyOfTheStoreFromALeadersLastSecondsIsNotWrittenTo` |
+| K64, in part: [damage to a large full copy is found late](bugs/bug-damaged-full-copy-passes.md) | `ChainUpkeepTest.damageToAnyPartOfALargeBaseIsFoundByTheNextCheck` |
 | [`restore --before` and a clock that stays wrong](bugs/bug-restore-trusts-a-wrong-clock.md) | `BackupTest.aRestoreToATimeIsNotMisledByAClockThatStaysBehind` |
-| K11, in part: [what a stop can't ship](bugs/bug-clean-stop-leaves-orders-unshipped.md) | `BackupTest.aCleanStopLeavesNothingOutOfASlowStore`. The place that only one node tries has none |
+| K11, in part: [what a stop can't ship](bugs/bug-clean-stop-leaves-orders-unshipped.md) | `BackupTest.aCleanStopLeavesNothingOutOfASlowStore`, `aNewPlaceMustTakeAWriteFromEveryNode`. The first start has none |
 | K13: a clone of the archive, and a lost file | `ArchiveLossTest.aCloneOfTheArchiveThatAllNodesShareIsNotWrittenTo`, `anOrderOutlastsTheLossOfItsFile` |
-| K14, in part: [a second copy of the cluster](bugs/bug-second-copy-of-the-cluster.md) | `BeyondARestoreTest.theClusterBooksNothingThatItsTwinHasCancelledThoughPaymentIsDown`, `aTwinDoesNotShutOutAClusterThatHasBeenIdleSinceTheCopy`. One key's free and priced orders have no script yet |
+| K14, in part: [a second copy of the cluster](bugs/bug-second-copy-of-the-cluster.md) | `BeyondARestoreTest.theClusterBooksNothingThatItsTwinHasCancelledThoughPaymentIsDown`, `aTwinDoesNotShutOutAClusterThatHasBeenIdleSinceTheCopy`, `aKeyThatIsFreeInTheClusterAndPricedInItsTwinMakesOneOrder` |
 | K70, in part: [a restore, and a try without a token](refusals-that-stand.md#what-is-left) | `LateRequestTest.aTryWithoutATokenMakesNoOrderAfterARefusalAndARestore` |
 | K15, in part: [a booking after its hold](bugs/bug-13-holds-and-clocks.md#a-delay-behind-the-adapter-k15) | `HoldExpiryTest.aSlowBookingDoesNotExecuteLateAtAWarehouseThatIgnoresItsDeadlineAndRefusesLookUps` |
 | K17, in part: [the card is declined after its hold has ended](bugs/bug-06-shipped-unpaid.md#without-an-operator-k17) | `CostOfAnOutageTest.goodsThatHaveShippedArePaidForThoughTheCardIsNowDeclined` |
-| In part: [a console refund that is entered again](bugs/bug-console-refund-keys.md#what-is-left) | "expected to fail: a refund on its way is paid once after a storefront's refund and a reload" in `console.test.js`, where `assert.throws` is the mark |
-| K112, in part: [a lost replay's new card, of which the provider has no trace](bugs/bug-unasked-replay-goes-by-history.md#what-a-restore-still-loses) | `RecoveredChangesTest.theOldCardIsNotChargedAfterALostReplayThatLeftNoTrace` |
+| K112, in part: [a lost replay's new card that never reached the provider](bugs/bug-unasked-replay-goes-by-history.md#what-a-restore-still-loses) | None in the build. `traceless_replay.py` shows it for a replay that got 503 |
 | K118, in part: [an old directory starts without the other nodes](bugs/bug-one-service-rolled-back.md#what-is-left) | `OldStepTest.theOthersRejoinAnOldDirectoryThatHasStartedWithoutThem` |
-| Keys that a release before 0.4.0 accepted after a copy | None. It needs that release's processes |
-| [Changes of regions that left no mark](former-regions.md#what-is-left) | None yet. They need a cluster that 0.4.0 has run, or a simulated provider that can be replaced |
+| Keys that a release before 0.4.0 accepted after a copy | `BeyondARestoreTest.aKeyThatNoCallHasNamedIsChargedOnceAcrossARestore`. A plant stands for that release |
+| [Changes of regions that left no mark](former-regions.md#what-is-left) | `RegionChangeTest.aRestoreWithTheListOfItsTimeChargesNoKeyTwiceThoughTheChangeLeftNoMark`, `aRestoreChargesNoKeyTwiceAtAProviderThatHasReplacedAnother`, `earlierOrdersAreRefundedAfterAChangeAtClusterVersion4` |
 
 ## Wrong answers
 
@@ -42,8 +41,8 @@ So the build fails if the test passes, or fails in another way. Whoever fixes a 
 | [Two histories' orders are listed by their clocks](what-no-provider-witnesses.md#what-is-left) | `UnwitnessedTest.ordersOfTwoHistoriesAreListedNewestFirstThoughAClockWasAhead` |
 | [A recovered order's time at cluster version 4](seeds-with-extras.md#what-they-found) | `UnwitnessedTest.aRecoveredOrderKeepsItsTimeAtClusterVersion4` |
 | K22, in part: [lost replays and partitions in the feed](what-no-provider-witnesses.md#what-is-left) | `FeedPartitionsTest.alsoIfARestoreHasLostItAndTheTopicsGrowth`. K20's second test shows a lost replay |
-| In part: [orders get in while a backlog drains towards a lowered limit](bugs/bug-lowered-backlog-limit.md#uneven-drains) | None. What is left was read in the code, and one try did not show it |
-| [A forgotten loan is used during a recovery](bugs/bug-restore-makes-backlog-allowance.md) | None. It was read in the code, and never seen |
+| In part: [orders get in while a backlog drains towards a lowered limit](bugs/bug-lowered-backlog-limit.md#uneven-drains) | `BacklogLimitTest.noOrderIsAcceptedIfLeadersChangeWhileABacklogDrainsTowardsALowerLimit`. Over 30 shards have none, since one try did not show it |
+| [A forgotten loan is used during a recovery](bugs/bug-restore-makes-backlog-allowance.md) | `BacklogLimitTest.lendersThatAreRecoveredBeforeTheirBorrowerUseNoLoanThatTheyHaveForgotten` |
 | [A letter that is filed while a command is on its way](bugs/bug-letter-id-acts-on-other-letters.md#what-is-left) | `ResolutionTest.aDismissalByIdTellsTheClusterWhichLetterItMeans` |
 | Founders whose options differ | None. No value is the right one, and `status` names the founders that differ |
 | K2, in part: [a lost hold that Stripe's search does not show](bugs/bug-restored-adapter-charges-twice.md#long-lists-and-voids) | `LastGuardTest.aLostHoldIsVoidedInAnAccountWithoutSearch` |
@@ -54,10 +53,10 @@ So the build fails if the test passes, or fails in another way. Whoever fixes a 
 
 | Bug | Its test, or why it has none |
 |---|---|
-| K28, in part: [where erased data returns or stays](bugs/bug-restore-undoes-an-erasure.md) | `ErasureTest.anErasureOutlastsARecoveryWithoutTheProvidersLists`. An unanswered undo, the backup, a bucket's versions and free blocks have none |
-| K72, in part: a restore brings back earlier keys and settings | `LiveSettingsTest.copiesOfAllFoldersWithTheOptionsOfTheirTimeBringNoKeyBack`. The store that the backup had left has none |
-| K29, in part: [a node that is cut off](bugs/replaced-key-acts-as-a-node-returns.md) | `LiveSettingsTest.aNodeThatIsCutOffRefusesAKeyThatIsReplacedMeanwhile` and `aRequestThatWaitsAtACutOffNodeDoesNothingUnderAReplacedKey` |
-| A founder of 0.4.0 undoes a setting | None yet. It needs that release's processes |
+| K28, in part: [where erased data returns or stays](bugs/bug-restore-undoes-an-erasure.md) | `ErasureTest.anErasureOutlastsARecoveryWithoutTheProvidersLists`, `erasedDataLeavesTheBackup`. A bucket's versions and free blocks have none, since neither the simulated store nor the simulated disk has them |
+| K72, in part: a restore brings back earlier keys and settings | `LiveSettingsTest.copiesOfAllFoldersWithTheOptionsOfTheirTimeBringNoKeyBack`, `BackupTest.aRestoreFromAStoreThatTheBackupHadLeftUndoesNoLaterChangeOfTheSettings` |
+| K29, in part: [a cut's first 10 s, and a side with a shard's majority](bugs/replaced-key-acts-as-a-node-returns.md#what-is-left) | None yet. It follows from the fix, and was not run |
+| A founder of 0.4.0 undoes a setting | None. The vote is counted by that release's code, which the Java tests don't run |
 
 ## Crashes, hangs and needless refusals
 
@@ -76,9 +75,8 @@ So the build fails if the test passes, or fails in another way. Whoever fixes a 
 | K43, in part: [a burst leaves a joiner short of disk](bugs/bug-joiner-ends-just-short.md) | `FullDiskTest.aJoinerTakesNoRecentBurstThatLeavesItShort` |
 | K44: [a power cut during an outage](fences.md#why-a-capture-waits-for-the-warehouse-k44) | `CostOfAnOutageTest.aCaptureGoesAheadAfterAPowerCutWhileTheWarehouseIsDown` |
 | K46: [a dead shard keeps its loans](bugs/bug-borrowed-allowance-stays.md) | `BacklogLimitTest.aBorrowerThatGoesDownInTheOutageLeavesTheOtherShardsTheirShares` |
-| K89: a silent OAuth server, and dead brokers | None yet. It needs a real Kafka producer |
-| K110, in part: [a lost index from before cluster version 5](bugs/bug-archive-copy-serves-nothing.md) | None in the build, since it needs 0.4.0's processes. `version_4_never_checks_a_move.py` in [the finds](../experiments/finds/archive/REPORT.md) shows it |
-| [A shard that was split off looks lost in a backup that lags](bugs/bug-lagging-child-looks-lost.md) | `BackupTest.aChildThatWasNeverStoredDoesNotLookLostAtClusterVersion4`. The case after a recovery has no script yet |
+| K110, in part: [a lost index from before cluster version 5](bugs/bug-archive-copy-serves-nothing.md) | `ArchiveGapTest.aCopyThatLacksAnIndexOfClusterVersion4ServesItsOlderOrders` |
+| [A shard that was split off looks lost in a backup that lags](bugs/bug-lagging-child-looks-lost.md) | `BackupTest.aChildThatWasNeverStoredDoesNotLookLostAtClusterVersion4`, `aChildThatWasNeverStoredDoesNotLookLostAfterARecovery` |
 | A new cluster is not ready after 90 s | None. Two scripts met it once each, at 793c9586 and c0dc1d05, and kept no logs. Over 180 further starts under load passed |
 
 ## Delays
@@ -86,11 +84,11 @@ So the build fails if the test passes, or fails in another way. Whoever fixes a 
 | Bug | Its test, or why it has none |
 |---|---|
 | K49, K50: [overloaded or cold nodes decide nothing](refusing-under-overload.md) | `CrowdTest.aCrowdThatAllComesBackGetsDecisions`. How long that lasts has none, since simulated nodes never run short of CPU |
-| K48, in part: [a slow drain](bugs/bug-drain-crowds-out-new-orders.md) | None. A test of it would be timed |
-| K52: a slow link | None. It was seen only on real processes, where a test of it would be timed |
+| K48, in part: [a slow drain](bugs/bug-drain-crowds-out-new-orders.md) | `CatchUpTest.aBacklogShrinksAsFastAsItGrewOnANodeThatCanJustDoThat` |
+| K52: a slow link | `CutLinkTest.noAcceptTakesTwoSecondsThoughTheLeadersLinkTurnsSlow` |
 | K53, in part: [a hold stands behind a hung booking](bugs/bug-hold-stands-behind-a-hung-call.md) | `CostOfAnOutageTest.aCancelledOrdersHoldIsVoidedWhileItsBookingHangs` |
-| K54: a cut-off broker, and a late `stuck` | None. One needs a real Kafka producer's time-outs, and the other 100,000 orders |
+| K54: a cut-off broker, and a late `stuck` | `KafkaSinkTest.aSendLeavesALeaderThatFallsSilentOnceAnotherIsNamed`, `RetryBudgetTest.anOrderBehindThousandsOfRetriesIsParkedOnTime` |
 | K40, in part: [sound orders wait for the next scout](bugs/bug-allowance-follows-each-peak.md#bad-orders-that-take-the-whole-allowance-k40) | `FullDiskTest.soundOrdersDoNotWaitForTheNextScout` |
-| K55: [bursts at a provider](bugs/bug-new-leader-bursts-in-an-outage.md#a-tiny-provider-stays-open) | `CapacityTest.isNotOverrunThoughItIsTiny`. The fleet of 1,000 nodes has none |
-| [A large fleet's operations share one rate](whose-limit.md#what-is-left) | None yet. It was read in the code |
-| [A split steps over deleted rows](bugs/bug-split-after-cancellations-crashes-nodes.md) | None. It costs only CPU time, so a test would be timed |
+| K55: [bursts at a provider](bugs/bug-new-leader-bursts-in-an-outage.md#a-tiny-provider-stays-open) | `CapacityTest.isNotOverrunThoughItIsTiny`, `isNotOverrunAsItReturnsToAThousandNodes` |
+| [A large fleet's operations share one rate](whose-limit.md#what-is-left) | `StarvationTest.aStray429DoesNotTieAnOperationToAnothersLimitInALargeFleet` |
+| [A split steps over deleted rows](bugs/bug-split-after-cancellations-crashes-nodes.md) | `DrainedQueueTest.theLastRowOfADrainedQueueIsFoundWithoutReadingTheOthers` |
