@@ -590,3 +590,9 @@ That model also moved the set-up of `UpSettingsTest` out of its test, and kept t
 
 A model that wrote none of it read that change (98eba1e9), b75ddfcf, 191d1c7e and 4d165bad, and ran none of their tests. All are as strict as before.
 The two waits still demand an exact count. The three tests that lost their marks keep their scripts and bounds, and `FullDiskTest`'s older cases still wait 90 s.
+
+## The last changes before 0.5.0
+
+A model that wrote none of them read the test edits of 3143bc66, a5894d34, c38bc080, 887c67f5, ef3c2a17, 02148cb3, 5ffe78fa, 83c3a7ce, bbebaba0 and 7798ca7b. They are as strict as before, but for three points that it accepted: `verify` takes the returned refunds in payment's list, two cases of `ArchiveRestoreTest` allow a look-up, and a refund that got 503 need not be paid without an operator.
+
+The expected failures of the console's refund, K29 and K112 lost only their marks. `traceless_replay.py` now judges only a replay that got 202. A second reader found that weaker: the fixed build always answers 503 there, so its check can't fire, and `--control` no longer checks the cards.

@@ -24,6 +24,8 @@ So the build fails if the test passes, or fails in another way. Whoever fixes a 
 | K70, in part: [a restore, and a try without a token](refusals-that-stand.md#what-is-left) | `LateRequestTest.aTryWithoutATokenMakesNoOrderAfterARefusalAndARestore` |
 | K15, in part: [a booking after its hold](bugs/bug-13-holds-and-clocks.md#a-delay-behind-the-adapter-k15) | `HoldExpiryTest.aSlowBookingDoesNotExecuteLateAtAWarehouseThatIgnoresItsDeadlineAndRefusesLookUps` |
 | K17, in part: [the card is declined after its hold has ended](bugs/bug-06-shipped-unpaid.md#without-an-operator-k17) | `CostOfAnOutageTest.goodsThatHaveShippedArePaidForThoughTheCardIsNowDeclined` |
+| [A booking in time with a late answer stays unpaid](bugs/late-answer-leaves-a-booking-unpaid.md) | None yet. `late_booking_cannot_be_paid.py` shows it |
+| [A restore of 0.4.0's backup forgets `backup-keep`](bugs/old-backup-lacks-backup-keep.md) | None yet. `restore_forgets_backup_keep.py` shows it |
 | K112, in part: [a lost replay's new card that never reached the provider](bugs/bug-unasked-replay-goes-by-history.md#what-a-restore-still-loses) | None in the build. `traceless_replay.py` shows it for a replay that got 503 |
 | K118, in part: [an old directory starts without the other nodes](bugs/bug-one-service-rolled-back.md#what-is-left) | `OldStepTest.theOthersRejoinAnOldDirectoryThatHasStartedWithoutThem` |
 | Keys that a release before 0.4.0 accepted after a copy | `BeyondARestoreTest.aKeyThatNoCallHasNamedIsChargedOnceAcrossARestore`. A plant stands for that release |
@@ -45,6 +47,7 @@ So the build fails if the test passes, or fails in another way. Whoever fixes a 
 | [A forgotten loan is used during a recovery](bugs/bug-restore-makes-backlog-allowance.md) | `BacklogLimitTest.lendersThatAreRecoveredBeforeTheirBorrowerUseNoLoanThatTheyHaveForgotten` |
 | [A letter that is filed while a command is on its way](bugs/bug-letter-id-acts-on-other-letters.md#what-is-left) | `ResolutionTest.aDismissalByIdTellsTheClusterWhichLetterItMeans` |
 | Founders whose options differ | None. No value is the right one, and `status` names the founders that differ |
+| [Seeds that fail and are not traced](closing-checks.md#seeds) | None yet |
 | K2, in part: [a lost hold that Stripe's search does not show](bugs/bug-restored-adapter-charges-twice.md#long-lists-and-voids) | `LastGuardTest.aLostHoldIsVoidedInAnAccountWithoutSearch` |
 | K19, in part: [a restore while only the list of returned refunds fails](bugs/bug-recovery-waits-for-an-optional-list.md) | `ReturnedRefundTest.itReadsFailedRightAfterARestoreThoughOnlyTheListFails` |
 | [A dismissal of an outdated letter leaves an undo under way](bugs/outdated-letter-is-dismissed.md) | `UnseenLettersTest.aReleaseThatAReplayHasSentAgainCannotBeDismissed` |
@@ -63,6 +66,7 @@ So the build fails if the test passes, or fails in another way. Whoever fixes a 
 | Bug | Its test, or why it has none |
 |---|---|
 | The price of K16: [a lost refund waits for an operator](bugs/bug-late-refund-is-paid-twice.md) | `StripeAdapterTest.aRefundIsPaidOnceIfStripeExecutesItsFirstRequestADayLate` |
+| [A refund that 0.4.0's adapter left in doubt](bugs/old-adapters-refund-stays-pending.md) | None yet. `stripe_tables.py --short` shows it |
 | K91, in part: [calls of unknown outcome](bugs/refused-refund-is-never-parked.md#what-that-fix-left) | `UnclosedKeyTest.aCaptureOfUnknownOutcomeCanBeDismissed`, `aLostOrderIsShownThoughItsBookingHasNoOutcome` |
 | K35, in part: [undecided orders behind nginx](bugs/bug-collapse-behind-nginx.md) | None. It needs a real nginx at 3,000 orders a second |
 | K36: a flood of handshakes | `HandshakesTest.aFloodDoesNotShutOutACallerAtTheSameAddress` |
@@ -86,6 +90,7 @@ So the build fails if the test passes, or fails in another way. Whoever fixes a 
 | K49, K50: [overloaded or cold nodes decide nothing](refusing-under-overload.md) | `CrowdTest.aCrowdThatAllComesBackGetsDecisions`. How long that lasts has none, since simulated nodes never run short of CPU |
 | K48, in part: [a slow drain](bugs/bug-drain-crowds-out-new-orders.md) | `CatchUpTest.aBacklogShrinksAsFastAsItGrewOnANodeThatCanJustDoThat` |
 | K52: a slow link | `CutLinkTest.noAcceptTakesTwoSecondsThoughTheLeadersLinkTurnsSlow` |
+| [Slow accepts and uneven leaders on busy cores](closing-checks.md#the-outside-check) | None. The outside check shows them |
 | K53, in part: [a hold stands behind a hung booking](bugs/bug-hold-stands-behind-a-hung-call.md) | `CostOfAnOutageTest.aCancelledOrdersHoldIsVoidedWhileItsBookingHangs` |
 | K54: a cut-off broker, and a late `stuck` | `KafkaSinkTest.aSendLeavesALeaderThatFallsSilentOnceAnotherIsNamed`, `RetryBudgetTest.anOrderBehindThousandsOfRetriesIsParkedOnTime` |
 | K40, in part: [sound orders wait for the next scout](bugs/bug-allowance-follows-each-peak.md#bad-orders-that-take-the-whole-allowance-k40) | `FullDiskTest.soundOrdersDoNotWaitForTheNextScout` |

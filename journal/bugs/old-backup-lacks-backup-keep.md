@@ -1,0 +1,7 @@
+# A restore of 0.4.0's backup forgets `backup-keep`
+
+**Found by** a model tester, twice ([the report](../../experiments/finds/releases/REPORT.md)). The setting goes back to 168h without a word.
+
+**Cause.** Release 0.4.0 did not store it in the backup.
+
+**Open.** No fix has been tried. The changelog says to set it again.
