@@ -8,6 +8,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import larkspur.client.ApiRequests;
@@ -172,18 +173,24 @@ final class Clients {
 
     /** Any other request of an operator's. The callback gets null unless it succeeded. */
     void operate(String method, String target, String json, Consumer<@Nullable JsonNode> then) {
-        operate(method, target, json, OPERATOR, then);
+        operate(anyAddress(), method, target, json, OPERATOR, then);
+    }
+
+    /** For a request whose answer binds only the cluster that gave it. The callback also learns whether that was a twin. */
+    void post(String target, String json, BiConsumer<@Nullable JsonNode, Boolean> then) {
+        Address to = anyAddress();
+        operate(to, "POST", target, json, OPERATOR, answer -> then.accept(answer, !to.fleet.equals(fleet)));
     }
 
     /** Under a key, so that it starts one job however often it is sent. */
     void startJob(String target, String json, String key, Consumer<@Nullable JsonNode> then) {
-        operate("POST", target, json, OPERATOR.with("idempotency-key", key), then);
+        operate(anyAddress(), "POST", target, json, OPERATOR.with("idempotency-key", key), then);
     }
 
     private void operate(
-            String method, String target, String json, Headers headers, Consumer<@Nullable JsonNode> then) {
+            Address to, String method, String target, String json, Headers headers, Consumer<@Nullable JsonNode> then) {
         send(
-                anyAddress(),
+                to,
                 HttpRequest.of(method, target, headers, json.getBytes(StandardCharsets.UTF_8)),
                 result -> then.accept(
                         result instanceof HttpResponse response && response.status() / 100 == 2

@@ -93,8 +93,14 @@ final class SplitRequests {
         }
     }
 
+    /** The callback gets null unless the cluster itself agreed. What a twin grants, the cluster never hears of. */
     private void send(int shards, Consumer<@Nullable JsonNode> then) {
-        world.clients.operate("POST", "/v1/shards/split", "{\"to\":" + shards + "}", then);
+        world.clients.post("/v1/shards/split", "{\"to\":" + shards + "}", (answer, fromTwin) -> {
+            if (fromTwin && answer != null) {
+                world.story.tell("the twin's shards are to split to " + shards);
+            }
+            then.accept(fromTwin ? null : answer);
+        });
     }
 
     /** Asks until it is answered. */

@@ -253,6 +253,25 @@ class JudgeTest {
         });
     }
 
+    @Test
+    void aSplitThatOnlyATwinGrantedIsAskedForAgain() {
+        Shop.run(SMALL, Plant.NONE, shop -> {
+            shop.awaitRest();
+            shop.takeDown(Provider.values());
+            Fleet twin = shop.world.backups.startTwin(shop.world.backups.take(), false);
+            shop.world.clients.shareWith(twin, 1);
+            shop.world.splits.askFor(2);
+            shop.idle(10);
+            assertThat(shop.world.splits.judge()).isEmpty();
+            assertThat(shop.world.story.lines()).anyMatch(line -> line.endsWith("the twin's shards are to split to 2"));
+
+            shop.world.backups.stopTwin(twin);
+            shop.idle(15);
+            assertThat(shop.world.splits.judge()).contains("The shards were to split to 2, but there are 1");
+            shop.heal();
+        });
+    }
+
     private static ByteString intakeTable(char table) {
         return Bytes.ofByte(TableByte.of(Plan.SERVICES.indexOf("intake"), table));
     }
