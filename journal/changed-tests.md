@@ -596,3 +596,7 @@ The two waits still demand an exact count. The three tests that lost their marks
 A model that wrote none of them read the test edits of 3143bc66, a5894d34, c38bc080, 887c67f5, ef3c2a17, 02148cb3, 5ffe78fa, 83c3a7ce, bbebaba0 and 7798ca7b. They are as strict as before, but for three points that it accepted: `verify` takes the returned refunds in payment's list, two cases of `ArchiveRestoreTest` allow a look-up, and a refund that got 503 need not be paid without an operator.
 
 The expected failures of the console's refund, K29 and K112 lost only their marks. `traceless_replay.py` now judges only a replay that got 202. A second reader found that weaker: the fixed build always answers 503 there, so its check can't fire, and `--control` no longer checks the cards.
+
+The simulation no longer holds the cluster to [a split that only its twin granted](bugs/judge-counts-a-twins-split.md). A second reader found that the cluster's own grants are judged as before.
+
+`LoadTest` failed once in CI, probably because its fake shop was silent for a second beside other tests, so that the client went round it. That was not reproduced. The class now runs alone in its JVM, with the same assertions.

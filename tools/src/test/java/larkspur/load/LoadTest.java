@@ -32,10 +32,13 @@ import larkspur.transport.HttpResponse;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Isolated;
 import picocli.CommandLine;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
+/** The client rightly leaves a node that is silent for a second, as the shop can be beside other tests. */
+@Isolated
 class LoadTest {
     private final FakeShop shop = new FakeShop();
     private final StringWriter out = new StringWriter();
