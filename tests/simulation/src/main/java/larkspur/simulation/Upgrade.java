@@ -10,11 +10,11 @@ import larkspur.platform.Releases;
 import larkspur.platform.v1.Release;
 
 /**
- * The operator who restarts the nodes of a cluster at version 4 on the new release, one at a time, and then raises its version. The earlier
- * release is today's code, which says that it knows only version 4.
+ * The operator who restarts the nodes of a cluster at version 5 on the new release, one at a time, and then raises its version. The earlier
+ * release is today's code, which says that it knows only version 5.
  */
 final class Upgrade {
-    static final Release EARLIER = Releases.of("0.4.0", 4, 4);
+    static final Release EARLIER = Releases.of("0.5.0", 5, 5);
 
     private final World world;
     private final Dice dice;
@@ -39,7 +39,7 @@ final class Upgrade {
                     .execute(() -> fleet.node(node)
                             .cluster()
                             .settingsAccess()
-                            .change(Map.of("cluster_version", "5"), result -> {
+                            .change(Map.of("cluster_version", "6"), result -> {
                                 if (result instanceof Topology.Done) {
                                     world.story.tell("the cluster version is raised");
                                     world.story.count("cluster versions raised", 1);

@@ -1,0 +1,25 @@
+package larkspur.platform;
+
+/**
+ * What an earlier release could not read or carry out, with the cluster version from which a node may write or send it. Readers take
+ * every format at any version, because the next leader may not have heard of a raise yet.
+ */
+public enum Feature {
+    /** A booking waits at the warehouse for a dispatch, which follows the capture. */
+    DISPATCH(6),
+    ;
+
+    private final int firstVersion;
+
+    Feature(int firstVersion) {
+        this.firstVersion = firstVersion;
+    }
+
+    public int firstVersion() {
+        return firstVersion;
+    }
+
+    public boolean isOnAt(int clusterVersion) {
+        return clusterVersion >= firstVersion;
+    }
+}
