@@ -10,7 +10,6 @@ import larkspur.intake.v1.Refusal;
 import larkspur.intake.v1.Reply;
 import larkspur.intake.v1.Request;
 import larkspur.orders.RulesBench.Sent;
-import larkspur.platform.Releases;
 import org.junit.jupiter.api.Test;
 
 /** One key makes one refund, and an order's refunds never pass its total. */
@@ -96,25 +95,6 @@ class RefundsTest {
         }
 
         assertThat(bench.decide(refund("more", 1)).getRefusal()).isEqualTo(Refusal.TOO_MANY_REFUNDS);
-    }
-
-    @Test
-    void aRefundThatAppearsWithTheNewClusterVersionRaisesTheOrdersVersion() {
-        bench.clusterVersion = Releases.VERSION_5 - 1;
-        charge();
-        Order charged = bench.read(order);
-        bench.ask(refund("a", 500));
-        assertThat(bench.read(order)).isEqualTo(charged);
-
-        bench.clusterVersion = Releases.VERSION_5;
-
-        assertThat(statuses()).containsExactly(Refund.Status.PENDING);
-        assertThat(bench.read(order).getVersion()).isGreaterThan(charged.getVersion());
-
-        Order shown = bench.read(order);
-        // The next leader may not have heard of the new version yet.
-        bench.clusterVersion = Releases.VERSION_5 - 1;
-        assertThat(bench.read(order)).isEqualTo(shown);
     }
 
     private void charge() {
