@@ -179,16 +179,6 @@ final class Api {
         return probe(trust, request("GET", url, "", PROBE_TIMEOUT).build(), 200).isPresent();
     }
 
-    /** Whether this simulator is of a release before fences. */
-    static boolean lacksFences(URI simulator) {
-        return probe(
-                        Trust.SYSTEM,
-                        request("GET", simulator.resolve("/v1/fences?prefix="), "", PROBE_TIMEOUT)
-                                .build(),
-                        404)
-                .isPresent();
-    }
-
     /** Sets one of a simulator's controls. */
     static void put(URI url, String body) throws IOException, InterruptedException {
         var answer = Trust.SYSTEM

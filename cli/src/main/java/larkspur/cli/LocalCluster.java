@@ -148,13 +148,6 @@ final class LocalCluster {
                         .formatted(node.name(), ClusterFile.in(dir)));
             }
         }
-        for (Member simulator : simulators()) {
-            if (running.contains(simulator) && Api.lacksFences(simulator.url())) {
-                throw new Failure(
-                        "the %s simulator of an earlier release is still running. Run `larkspur down`, and then this again"
-                                .formatted(simulator.name()));
-            }
-        }
         List<Member> absent = members()
                 .filter(member ->
                         !running.contains(member) && (simulators().contains(member) || !asked.answers(member.url())))

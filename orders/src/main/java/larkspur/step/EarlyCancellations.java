@@ -4,7 +4,6 @@ import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import larkspur.platform.Releases;
 import larkspur.spi.Bytes;
 import larkspur.spi.Half;
 import larkspur.spi.Subject;
@@ -99,9 +98,6 @@ final class EarlyCancellations {
     }
 
     private static void put(Transaction tx, Subject order, Cancellation stage, Duration wait) {
-        if (tx.clusterVersion() < Releases.VERSION_5) {
-            return;
-        }
         remove(tx, order);
         long agingFrom = tx.elapsedMillis() + wait.toMillis();
         BY_AGE.put(tx, Bytes.of(agingFrom).concat(order.key()), EarlyCancellation.getDefaultInstance());

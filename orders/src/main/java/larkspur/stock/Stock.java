@@ -22,7 +22,6 @@ import larkspur.events.OrderEvent.StockReserved;
 import larkspur.events.OrderEvent.StockStopped;
 import larkspur.events.OrderEvent.Undeliverable;
 import larkspur.events.v1.Step;
-import larkspur.platform.Releases;
 import larkspur.spi.v1.Verdict;
 import larkspur.step.StepRules;
 import larkspur.step.StepWork;
@@ -64,11 +63,6 @@ public final class Stock implements StepRules {
         events.on(Undeliverable.class, (step, _) -> step.undo());
         events.on(ShipmentCancelled.class, (step, _) -> step.undo());
         events.on(NoteWanted.class, StepWork::heed);
-    }
-
-    @Override
-    public List<Class<? extends OrderEvent>> unheardAt(int clusterVersion) {
-        return clusterVersion < Releases.VERSION_5 ? List.of(OrderCancelled.class) : List.of();
     }
 
     @Override

@@ -3,8 +3,6 @@ package larkspur.orders;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
-import larkspur.events.Events;
-import larkspur.events.OrderEvent.OrderCancelled;
 import larkspur.intake.v1.Charge;
 import larkspur.intake.v1.Hold;
 import larkspur.intake.v1.Order;
@@ -12,7 +10,6 @@ import larkspur.intake.v1.Refusal;
 import larkspur.intake.v1.Reply;
 import larkspur.intake.v1.Request;
 import larkspur.intake.v1.Status;
-import larkspur.platform.Releases;
 import org.junit.jupiter.api.Test;
 
 /** The storefront cancels an order that is still moving. */
@@ -31,14 +28,6 @@ class CancellationTest {
         bench.payment.answer("voided");
 
         assertCancelledWithNothingLeft();
-    }
-
-    @Test
-    void stockIsNotSentTheCancellationWhileItMayRunRelease040() {
-        int cancelled = Events.typeOf(OrderCancelled.class);
-
-        assertThat(bench.stock.service.reactsTo(Releases.VERSION_5 - 1)).doesNotContain(cancelled);
-        assertThat(bench.stock.service.reactsTo(Releases.VERSION_5)).contains(cancelled);
     }
 
     @Test

@@ -6,7 +6,6 @@ import java.net.URI;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -62,11 +61,6 @@ public record ClusterSettings(
     static final List<String> SERVICES = List.of("intake", "payment", "stock", "shipping");
 
     public ClusterSettings {
-        // A member of a release before 0.4.0 names none.
-        backup = Objects.requireNonNullElse(backup, BackupSettings.OFF);
-        archive = Objects.requireNonNullElse(archive, ArchiveSettings.NONE);
-        feed = Objects.requireNonNullElse(feed, FeedSettings.NONE);
-        privacy = Objects.requireNonNullElse(privacy, PrivacySettings.DEFAULT);
         nodes = List.copyOf(nodes);
         peers = List.copyOf(peers);
         serviceNodes = serviceNodes.entrySet().stream()

@@ -231,7 +231,6 @@ public final class Backlogs {
         Totals.Builder child = Totals.newBuilder()
                 .setLastStamp(whole.getLastStamp())
                 .setRetryBudgetMillis(whole.getRetryBudgetMillis())
-                .setShowsPendingChanges(whole.getShowsPendingChanges())
                 .setAccepted(report(tx).getSettled() / 2);
         List<Long> pendingStamps = new ArrayList<>();
         childs.forEach((order, tally) -> {

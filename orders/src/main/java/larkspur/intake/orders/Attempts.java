@@ -11,7 +11,6 @@ import larkspur.events.Steps;
 import larkspur.events.v1.Reason;
 import larkspur.events.v1.Step;
 import larkspur.intake.tables.Tables;
-import larkspur.platform.Releases;
 import larkspur.spi.Backoff;
 import larkspur.spi.Cell;
 import larkspur.spi.Transaction;
@@ -60,9 +59,6 @@ final class Attempts {
     }
 
     private static OutageClock heard(Transaction tx, OutageClock now, OutageClock known) {
-        if (tx.clusterVersion() < Releases.VERSION_5) {
-            return now;
-        }
         boolean unbroken = tx.elapsedMillis() - known.getHeardAt() <= QUIET_MILLIS;
         return now.toBuilder()
                 .setHeardAt(Math.max(1, tx.elapsedMillis()))
@@ -157,7 +153,7 @@ final class Attempts {
     static void delay(Transaction tx, OrderState order, StepDelayed delay) {
         OutageClock clock = clock(tx, delay.step());
         boolean heardLately = clock.getHeardAt() != 0 && tx.elapsedMillis() - clock.getHeardAt() <= NEWS_SLACK_MILLIS;
-        if (!heardLately && tx.clusterVersion() >= Releases.VERSION_5) {
+        if (!heardLately) {
             clockOf(delay.step()).set(tx, heard(tx, clock, clock));
         }
         order.reason = delay.elsewhere()

@@ -5,7 +5,6 @@ import java.util.stream.LongStream;
 import larkspur.events.Holds;
 import larkspur.events.v1.Reason;
 import larkspur.intake.v1.Hold;
-import larkspur.platform.Releases;
 import larkspur.spi.Transaction;
 
 /**
@@ -47,7 +46,7 @@ final class Overdue {
         if (heard && state.hasHoldThatMayLapse() && Holds.hasExpired(state.holdExpiresAt, order.providerMillis())) {
             order.change(next -> next.hold = Hold.UNKNOWN);
         }
-        if (state.isMoving() && tx.isStalled() && tx.clusterVersion() >= Releases.VERSION_5) {
+        if (state.isMoving() && tx.isStalled()) {
             // There is no room to write each waiting order again.
             if (hasSilentRound(order) || hasPassedNextAttempt(order) || isUnexplained(order, state)) {
                 Attempts.noteStall(tx, order.state());

@@ -22,11 +22,6 @@ public interface Service {
 
     Set<Integer> reactsTo();
 
-    /** Those that it may be sent at this cluster version. Its leader may run an earlier release, which fails on any other. */
-    default Set<Integer> reactsTo(int clusterVersion) {
-        return reactsTo();
-    }
-
     /** How it keeps its state of a subject, if it has any. */
     default Optional<Layout<?>> layout() {
         return Optional.empty();

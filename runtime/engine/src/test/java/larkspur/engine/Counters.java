@@ -33,9 +33,6 @@ final class Counters implements RequestHandler<StringValue, UInt64Value> {
     /** How often {@code ten taken} has been asked. */
     int looks;
 
-    /** The cluster version from which it reacts to anything. */
-    int subscribedIn;
-
     Counters(boolean source) {
         this.source = source;
     }
@@ -58,11 +55,6 @@ final class Counters implements RequestHandler<StringValue, UInt64Value> {
     @Override
     public Set<Integer> reactsTo() {
         return source ? Set.of() : Set.of(1);
-    }
-
-    @Override
-    public Set<Integer> reactsTo(int clusterVersion) {
-        return clusterVersion < subscribedIn ? Set.of() : reactsTo();
     }
 
     @Override

@@ -83,7 +83,6 @@ class SagaTest {
     private final List<Long> acknowledged = new ArrayList<>();
     private Placement placement = APART;
     private Requests<StringValue, UInt64Value> atFirstSource;
-    private int clusterVersion = Releases.CURRENT.getNewestVersion();
     private Simulation simulation;
     private SimulatedCluster cluster;
     private Function<SimulatedProcess, Tap.Filter> uplink = _ -> (_, _, message) -> message;
@@ -120,23 +119,6 @@ class SagaTest {
         SOURCE_NODES.forEach(cluster::start);
         simulation.runFor(Duration.ofSeconds(10));
         assertThat(ask(sink, "taken")).isEqualTo(ask(source, "emitted"));
-        assertThat(ask(source, "outbox rows")).isZero();
-    }
-
-    @Test
-    void aSubscriberIsSentNothingThatItsEarlierReleaseDidNotReactTo() {
-        sink.subscribedIn = clusterVersion--;
-        start(1);
-        emitFor(3);
-        simulation.runFor(Duration.ofSeconds(2));
-        long unheard = ask(source, "emitted");
-        assertThat(unheard).isPositive();
-        assertThat(ask(sink, "taken")).isZero();
-
-        clusterVersion++;
-        emitFor(3);
-        simulation.runFor(Duration.ofSeconds(2));
-        assertThat(ask(sink, "taken")).isPositive().isEqualTo(ask(source, "emitted") - unheard);
         assertThat(ask(source, "outbox rows")).isZero();
     }
 
@@ -618,7 +600,7 @@ class SagaTest {
                                             uplink.apply(process).pass(to, topic, message)),
                             InstantSource.fixed(Instant.EPOCH),
                             simulation.newRandom())
-                    .withClusterVersion(() -> clusterVersion);
+                    .withClusterVersion(Releases.CURRENT::getNewestVersion);
             Saga saga = new Saga(world, stores, placement, List.of(Participant.of(source), Participant.of(sink)));
             for (Counters service : List.of(source, sink)) {
                 GroupId group = new GroupId(service.name(), 0);

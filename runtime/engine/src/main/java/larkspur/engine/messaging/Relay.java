@@ -40,12 +40,10 @@ public final class Relay {
     private final Outbox outbox;
     private final @Nullable Inbox neighbour;
     private final StoreId subscriber;
-    private final Service service;
 
     /** What the subscriber may be sent, and the cluster version for which that was worked out. */
     private final BitSet types = new BitSet();
 
-    private int typesVersion = -1;
     private final Deque<Sent> unacknowledged = new ArrayDeque<>();
     private int unacknowledgedBytes;
     /** The last batch that was sent or had nothing for this subscriber. */
@@ -73,7 +71,7 @@ public final class Relay {
         long taken = neighbour == null ? 0 : Math.min(neighbour.markOf(store.number()), outbox.last());
         this.cursor = Math.max(outbox.trimmed(), taken);
         this.subscriberNumber = subscriber.number();
-        this.service = subscriber;
+        subscriber.reactsTo().forEach(types::set);
     }
 
     /** The subscriber needs no batch up to this one. */
@@ -207,13 +205,6 @@ public final class Relay {
     }
 
     private List<Message> wantedAmong(List<Message> events) {
-        // A neighbour runs this very release.
-        int version = neighbour == null ? store.world().clusterVersion().getAsInt() : Integer.MAX_VALUE;
-        if (version != typesVersion) {
-            typesVersion = version;
-            types.clear();
-            service.reactsTo(version).forEach(types::set);
-        }
         if (events.size() == 1) {
             return types.get(events.getFirst().type()) ? events : List.of();
         }
