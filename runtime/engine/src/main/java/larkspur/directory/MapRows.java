@@ -24,7 +24,6 @@ import larkspur.directory.v1.Setting;
 import larkspur.directory.v1.Settings;
 import larkspur.directory.v1.SettingsChange;
 import larkspur.directory.v1.Splitting;
-import larkspur.platform.Releases;
 import larkspur.platform.StorageFailure;
 import larkspur.replication.Store;
 import larkspur.replication.v1.LogPosition;
@@ -139,9 +138,9 @@ final class MapRows {
         change(changed, with(SettingsChange.newBuilder().addAllNames(changed.keySet()), atMillis));
     }
 
-    /** Records an operator's command that changes no setting. Release 0.4.0 would list it as a change of settings. */
+    /** Records an operator's command that changes no setting. */
     void record(Command command, String verb, int number) {
-        if (command.getAskedAtMillis() > 0 && ClusterVersion.in(clusterMap.settings()) >= Releases.VERSION_5) {
+        if (command.getAskedAtMillis() > 0) {
             put(
                     Map.of(),
                     with(SettingsChange.newBuilder().setVerb(verb).setNumber(number), command.getAskedAtMillis()));

@@ -68,7 +68,6 @@ final class GroupRuntime implements Store.Leader {
                 world.random(),
                 world.lineage(),
                 new RegionList(regionsOf(providers, Provider::regions), regionsOf(providers, Provider::allRegions)),
-                world.clusterVersion(),
                 hasData);
         this.group =
                 new GroupStore(store, fence, () -> setups.getFirst().share().stores(), local::drain);

@@ -1,17 +1,13 @@
 package larkspur.directory;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import larkspur.directory.v1.ChangeSettings;
 import larkspur.directory.v1.Command;
-import larkspur.platform.Disk;
 import larkspur.platform.Releases;
 import larkspur.platform.v1.Release;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 class ClusterVersionTest {
     private static final int FIRST = Releases.CURRENT.getNewestVersion();
@@ -68,37 +64,6 @@ class ClusterVersionTest {
         assertThat(town.stopped.get(2)).contains("cluster version " + (FIRST + 1), "too old");
         assertThat(town.leaders).doesNotContain(2);
         town.awaitCounting();
-    }
-
-    /** Release 0.4.0 may rebuild disks until then, and would leave them without an account of their starts. */
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void nodesRememberEachOthersStartsOnlyFromVersion5(boolean raised) {
-        town = new Town(1, 3, 2, disks -> MapFile.found(disks.apply(0), "town"), Releases.of("0.4.0", 4, 4));
-        town.run(5);
-        restart(Releases.CURRENT, FOUNDERS);
-        if (raised) {
-            assertThat(set(Releases.VERSION_5)).isEqualTo(DONE);
-            town.run(3);
-        }
-        assertThat(versions()).containsOnly(raised ? 5 : 4);
-
-        for (int node : FOUNDERS) {
-            for (int other : FOUNDERS) {
-                assertThat(logOf(node).contains("@@" + other)).isEqualTo(raised);
-            }
-        }
-    }
-
-    private String logOf(int node) {
-        StringBuilder text = new StringBuilder();
-        Disk disk = town.cluster.disk(node);
-        for (String name : disk.list("log")) {
-            try (Disk.File file = disk.open("log/" + name)) {
-                text.append(new String(file.read(0, (int) file.size()), ISO_8859_1));
-            }
-        }
-        return text.toString();
     }
 
     private void restart(Release release, List<Integer> nodes) {

@@ -52,9 +52,6 @@ final class Host {
     /** See {@link Stores#noteRestored}. */
     boolean restored;
 
-    /** See {@link Stores#keepAccounts}. */
-    boolean keepsAccounts = true;
-
     private final List<Worker> readers;
     private int lastReader;
     private int replicas;

@@ -24,7 +24,7 @@ final class OldFolders {
 
     private final Map<Integer, Account> accounts = new TreeMap<>();
 
-    /** @param tookPart empty from a node that keeps no such account, as below cluster version 5 */
+    /** @param tookPart empty from a node that holds no replica of the group */
     void hear(int node, List<NodeEpoch> tookPart, boolean isEmpty) {
         if (tookPart.isEmpty()) {
             accounts.remove(node);

@@ -48,12 +48,6 @@ public interface Stores {
     /** An operator has marked this folder as a copy, so it does not count among {@link #nodesOnOldFolders}. Call it before any replica opens. */
     void noteRestored();
 
-    /**
-     * Whether replicas store and tell in which starts they took part, which shows {@link #nodesOnOldFolders}. They must not while release
-     * 0.4.0 may come back: a disk that it rebuilds would lack its account, and pass for an old one.
-     */
-    void keepAccounts(boolean keeps);
-
     /** The nodes whose folders are known to have gone back, where they are a majority of a group that therefore does not start. */
     List<Integer> nodesOnOldFolders();
 

@@ -64,11 +64,6 @@ public abstract class TappedStores implements Stores {
     }
 
     @Override
-    public void keepAccounts(boolean keeps) {
-        real.keepAccounts(keeps);
-    }
-
-    @Override
     public List<Integer> nodesOnOldFolders() {
         return real.nodesOnOldFolders();
     }

@@ -6,7 +6,6 @@ import java.util.HashMap;
 import java.util.Map;
 import larkspur.engine.fence.Origin;
 import larkspur.engine.transactions.ServiceStore;
-import larkspur.platform.Releases;
 import larkspur.spi.Table;
 
 /**
@@ -46,8 +45,7 @@ final class AnsweredPositions {
         }
         if (store.elapsedMillis() >= latest.storeAtMillis
                 && store.isCurrent()
-                && store.fence().isWorking()
-                && store.world().clusterVersion().getAsInt() >= Releases.VERSION_5) {
+                && store.fence().isWorking()) {
             latest.storeAtMillis = store.elapsedMillis() + STORE_EVERY_MILLIS;
             STORED.put(store.rows(), ByteString.copyFromUtf8(answered.caller()), StringValue.of(latest.position));
         }

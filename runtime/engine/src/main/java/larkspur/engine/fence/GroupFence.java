@@ -9,11 +9,9 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
-import java.util.function.IntSupplier;
 import java.util.random.RandomGenerator;
 import larkspur.engine.v1.StoredFence;
 import larkspur.platform.Loop;
-import larkspur.platform.Releases;
 import larkspur.platform.ShardRange;
 import larkspur.replication.GroupId;
 import larkspur.replication.Store;
@@ -59,12 +57,10 @@ public final class GroupFence {
     private final List<RegionFence> regions = new ArrayList<>();
     private final List<Runnable> listeners = new ArrayList<>();
     private final long beganNanos;
-    private final IntSupplier clusterVersion;
     private StoredFence row;
     private Fence fence;
     private State state;
     private boolean holdsAll;
-    /** Below cluster version 5 the row does not say so, and each leader asks the witnesses anew. */
     private boolean vouched;
 
     private boolean regionsChanged;
@@ -86,9 +82,7 @@ public final class GroupFence {
             RandomGenerator random,
             Lineage lineage,
             RegionList list,
-            IntSupplier clusterVersion,
             boolean hasData) {
-        this.clusterVersion = clusterVersion;
         this.store = store;
         this.id = id;
 
@@ -367,10 +361,6 @@ public final class GroupFence {
         return !regions.isEmpty() && regions.stream().noneMatch(RegionFence::isHeld);
     }
 
-    private boolean isAtVersion5() {
-        return clusterVersion.getAsInt() >= Releases.VERSION_5;
-    }
-
     /** Makes the backup's store a witness. Call it before the group serves a request. */
     public void awaitBackup(BooleanSupplier vouches) {
         backupVouches = vouches;
@@ -403,7 +393,7 @@ public final class GroupFence {
     void closeAsResumed(Region region) {
         Fence seen = fence;
         store.whenConfirmed(() -> {
-            if (fence.equals(seen) && ownClosedReason().isEmpty() && isAtVersion5()) {
+            if (fence.equals(seen) && ownClosedReason().isEmpty()) {
                 save(row.toBuilder().setResumed(true));
                 close(
                         region.name()
@@ -443,7 +433,7 @@ public final class GroupFence {
                 .clearClaims()
                 .clearRestored()
                 .clearResumed()
-                .setVouched(isAtVersion5())
+                .setVouched(true)
                 .clearListedRegions()
                 .addAllListedRegions(list.toStore())
                 .setMovedThrough(Math.max(movedThrough, row.getMovedThrough()));
@@ -468,7 +458,7 @@ public final class GroupFence {
         closeIfMarked();
         regions.forEach(RegionFence::lookIfIdle);
         vouched = isVouchedFor();
-        if (vouched && !row.getVouched() && isAtVersion5()) {
+        if (vouched && !row.getVouched()) {
             save(row.toBuilder().setVouched(true));
         }
         if ((!holdsAll || siblings.paused()) && !row.getRequestsReleased() && isOpen() && !hasJustBegun()) {

@@ -83,10 +83,7 @@ public final class Inbox {
                 batch.getEventsList().stream().map(this::open).toList());
         StoreId origin = new StoreId(delivery.getSender(), store.id().shard());
         SagaMessage.Builder receipt = SagaMessage.newBuilder()
-                .setReceipt(receiptOf(store.id(), delivery).setMark(mark));
-        if (store.world().isAtVersion5()) {
-            receipt.getReceiptBuilder().setTimeline(delivery.getTimeline());
-        }
+                .setReceipt(receiptOf(store.id(), delivery).setMark(mark).setTimeline(delivery.getTimeline()));
         store.whenCommitted(
                 () -> store.world().backupWait().then(store.id(), () -> router.send(fromNode, origin, receipt)));
     }

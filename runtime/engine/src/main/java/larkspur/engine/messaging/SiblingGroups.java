@@ -88,7 +88,6 @@ public final class SiblingGroups {
         Long last = positionedMillis.get(service);
         return (last == null || first.elapsedMillis() - last >= BETWEEN_POSITIONS.toMillis())
                 && fence.isWorking()
-                && first.world().isAtVersion5()
                 && recoversTheShard();
     }
 
@@ -247,9 +246,9 @@ public final class SiblingGroups {
                 .setFenced(!isUnchecked() && fence.regions().stream().allMatch(RegionFence::isHeld))
                 .setFenceFailing(fence.regions().stream()
                         .anyMatch(region -> region.lastFailed().isPresent()))
-                .setKnowsOfClosing(!fence.isOpen() && first.world().isAtVersion5())
+                .setKnowsOfClosing(!fence.isOpen())
                 .setWantsAnswer(wantsAnswer);
-        if (first.world().isAtVersion5() && fence.position().index() > 0) {
+        if (fence.position().index() > 0) {
             statement.setPosition(fence.position().text());
         }
         for (ServiceStore store : stores) {

@@ -66,7 +66,6 @@ class OutageTimerTest {
                 world.random(),
                 world.lineage(),
                 new RegionList(List.of(), List.of()),
-                world.clusterVersion(),
                 false);
         Caller caller = answering(Caller.class, Map.of("number", () -> 0, "layout", Optional::empty));
         ServiceStore store = new ServiceStore(
