@@ -19,7 +19,7 @@ record Home(StoreAddress address, ObjectStore store, Label label) {
     /**
      * Blocks, and returns the label with this store as its home. Throws if that takes an announcement, and the store has none.
      *
-     * @param endpoint empty for a folder, and while the cluster records none
+     * @param endpoint empty for a folder
      */
     static Label labelAt(ObjectStore store, String endpoint, Label known) throws IOException {
         String identity = Labels.identityIn(store, known.getId());

@@ -14,7 +14,6 @@ import java.util.random.RandomGenerator;
 import larkspur.intake.v1.ArchiveRequest;
 import larkspur.intake.v1.Label;
 import larkspur.platform.Loop;
-import larkspur.platform.Releases;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -141,12 +140,12 @@ final class Labels {
         boolean mayWrite = intakes.leads(KEEPER);
         Label.Builder sighting = Label.newBuilder().setSeenBy(intakes.self()).setSettled(intakes.isAlone());
         StoreAddress address = objectStore.address();
-        String endpoint = intakes.clusterVersion() < Releases.VERSION_5 ? "" : address.plainEndpoint();
+
         archiveWorker.run(
                 () -> {
                     ObjectStore store = objectStore.at(address);
                     if (known.getSettled()) {
-                        return new Home(address, store, Home.labelAt(store, endpoint, known));
+                        return new Home(address, store, Home.labelAt(store, address.plainEndpoint(), known));
                     }
                     String id = mayWrite && !has(store, known.getId())
                             ? write(store, fresh)

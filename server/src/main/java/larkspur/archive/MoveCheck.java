@@ -14,7 +14,6 @@ import larkspur.intake.v1.ArchiveRequest;
 import larkspur.intake.v1.Lookup;
 import larkspur.intake.v1.Reply;
 import larkspur.platform.Loop;
-import larkspur.platform.Releases;
 import larkspur.platform.ShardRange;
 import larkspur.spi.Bytes;
 import org.slf4j.Logger;
@@ -64,7 +63,7 @@ final class MoveCheck {
 
     /** Checks the shard's next slice and then runs the task, or returns false if none is due. */
     boolean advance(Home home, int shard, Runnable then) {
-        if (home.label().getHomes() < 2 || intakes.clusterVersion() < Releases.VERSION_5) {
+        if (home.label().getHomes() < 2) {
             return false;
         }
         passes.values().removeIf(pass -> !pass.home.equals(home) || !intakes.leads(pass.shard));

@@ -8,7 +8,6 @@ import java.util.Set;
 import larkspur.intake.v1.ArchiveRequest;
 import larkspur.intake.v1.BatchPage;
 import larkspur.platform.Loop;
-import larkspur.platform.Releases;
 
 /** Compares the batches that each led shard has shelved with a listing of the archive. That reads no file, so it finds a loss far sooner than the {@link Scrubber}. */
 record RollCall(Loop loop, Intakes intakes, Labels labels, StoreWorker worker, Absence onAbsence) {
@@ -28,7 +27,7 @@ record RollCall(Loop loop, Intakes intakes, Labels labels, StoreWorker worker, A
     }
 
     private void visitFrom(int first, long beganNanos) {
-        for (int shard = first; shard < intakes.shards() && intakes.clusterVersion() >= Releases.VERSION_5; shard++) {
+        for (int shard = first; shard < intakes.shards(); shard++) {
             if (intakes.leads(shard)) {
                 int next = shard + 1;
                 gather(shard, ByteString.EMPTY, new LinkedHashSet<>(), () -> visitFrom(next, beganNanos));

@@ -70,8 +70,7 @@ final class BaseWriter {
     void announceIn(ChainState.Builder state) {
         if (attempt != null
                 && !attempt.announced
-                && attempt.replacedId == state.getBase().getId()
-                && attempt.base.hasAgeMillis()) {
+                && attempt.replacedId == state.getBase().getId()) {
             attempt.announced = true;
             if (state.addBegunBases(attempt.base).getBegunBasesCount() > MOST_BEGUN) {
                 state.removeBegunBases(0);
@@ -144,10 +143,8 @@ final class BaseWriter {
                     .setChain(chain.name())
                     .setFirstSegment(nextSegment)
                     .setId(to.random().nextLong())
-                    .setLogBytes(stored.getLogBytes());
-            if (to.hasVersion5()) {
-                base.setAgeMillis(0);
-            }
+                    .setLogBytes(stored.getLogBytes())
+                    .setAgeMillis(0);
             folder = BaseFolder.of(chain.folder(), base.build());
         }
 

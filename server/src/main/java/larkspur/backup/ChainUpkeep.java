@@ -103,7 +103,7 @@ final class ChainUpkeep {
         if (to.loop().nanoTime() - deletedNanos >= Math.min(keep.toNanos(), LONGEST_BETWEEN_DELETIONS.toNanos())) {
             deletedNanos = to.loop().nanoTime();
             long keptMillis = to.clock().millis() - keep.toMillis();
-            long keptAge = to.hasVersion5() ? age.millis() - keep.toMillis() : keptMillis;
+            long keptAge = age.millis() - keep.toMillis();
             to.bulk().attempt(() -> deleteBefore(keptMillis, keptAge, BaseFolder.of(folder, current)), _ -> {});
         }
     }

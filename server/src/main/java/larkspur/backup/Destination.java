@@ -10,7 +10,6 @@ import larkspur.archive.StoreWorker;
 import larkspur.backup.v1.ClusterShape;
 import larkspur.directory.v1.Settings;
 import larkspur.platform.Loop;
-import larkspur.platform.Releases;
 import larkspur.replication.GroupId;
 
 /**
@@ -39,10 +38,6 @@ record Destination(
         AtomicInteger chains,
         Set<GroupId> restorable,
         Set<GroupId> copying) {
-    boolean hasVersion5() {
-        return shape.get().getClusterVersion() >= Releases.VERSION_5;
-    }
-
     /** Rises for as long as the node runs, since the settings may come back to a store within one term. */
     int nextChainNumber() {
         return chains.getAndIncrement();

@@ -63,7 +63,7 @@ final class EndNotes {
 
     /** Call it with each state that is found in the store, or stored. */
     void see(ChainState state) {
-        if (state.hasBase() && to.hasVersion5()) {
+        if (state.hasBase()) {
             bases.add(state.getBase());
         }
     }
@@ -72,7 +72,7 @@ final class EndNotes {
     void advance(Chain chain, long segment, ChainState stored) {
         ChainEnd end =
                 ChainEnd.newBuilder().setChain(chain.name()).setSegment(segment).build();
-        if (!to.hasVersion5() || end.equals(noted) || to.loop().nanoTime() - notedNanos < PERIOD.toNanos()) {
+        if (end.equals(noted) || to.loop().nanoTime() - notedNanos < PERIOD.toNanos()) {
             return;
         }
         notedNanos = to.loop().nanoTime();
@@ -96,8 +96,7 @@ final class EndNotes {
 
     /** From now on the group writes to no store that lacks this segment. */
     void mark(Chain chain, long segment, ChainState stored) {
-        if (to.hasVersion5()
-                && isLive.getAsBoolean()
+        if (isLive.getAsBoolean()
                 && group.fence().isWorking()
                 && stored.getLastWrite().getIndex() > markedIndex) {
             StoreMark.write(group.store(), to, chain, segment);

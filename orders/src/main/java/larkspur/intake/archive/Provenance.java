@@ -12,7 +12,6 @@ import larkspur.intake.v1.Departures;
 import larkspur.intake.v1.Editions;
 import larkspur.intake.v1.Gathered;
 import larkspur.intake.v1.Restore;
-import larkspur.platform.Releases;
 import larkspur.spi.Transaction;
 
 /**
@@ -41,9 +40,7 @@ final class Provenance {
     /** Any copy that is gathered may be shelved, though its order then changes and stays on the nodes. */
     static void noteGathered(Transaction tx, Gathered.Builder gathered) {
         if (!isKept(tx)) {
-            if (tx.clusterVersion() < Releases.VERSION_5) {
-                return;
-            }
+
             Catalog catalog = Tables.CATALOG.get(tx);
             Tables.CATALOG.set(
                     tx,

@@ -18,11 +18,9 @@ import java.util.Set;
 import larkspur.load.v1.Exchange;
 import larkspur.load.v1.SeenOrder;
 import larkspur.simulators.Provider;
-import larkspur.testkit.KnownFailure;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What an archive serves while it lacks some of its files. */
 class ArchiveGapTest {
@@ -45,28 +43,6 @@ class ArchiveGapTest {
             assertThat(shop.read(placed)).isEqualTo(before);
             assertThat(troubles(shop)).isEmpty();
         });
-    }
-
-    @Test
-    @ExpectedToFail(
-            value = "Only from cluster version 5 are an index's sources recorded",
-            withExceptions = KnownFailure.class)
-    void aCopyThatLacksAnIndexOfClusterVersion4ServesItsOlderOrders() {
-        Plan plan = Shop.small(Duration.ofSeconds(5), Duration.ofSeconds(1), 3);
-        int status = BeyondARestoreTest.outcome(plan, BackupTest.AT_VERSION_4, shop -> {
-            Exchange old = ArchiveTest.archiveAnOrder(shop);
-            Map<String, byte[]> copy = Map.copyOf(shop.world.objectStores.files());
-            placeOrders(shop, 1);
-            awaitOrdersOnNodes(shop, 0);
-
-            putBack(shop, copy);
-            shop.cutPower(() -> {});
-            shop.idle(60);
-            return statusOf(shop, old);
-        });
-
-        assertThat(status).isIn(200, 503);
-        KnownFailure.of(() -> assertThat(status).isEqualTo(200));
     }
 
     @Test
