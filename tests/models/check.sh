@@ -109,7 +109,7 @@ fence() {
   for rule in INSTALL_THEN_JUDGE FORGET_FENCES_IN_DOUBT REUSE_FENCE EMPTY_ENTRY_COUNTS TRUST_EMPTY_ADAPTER; do
     check 1 "$@" "-D$rule" -DFAULTS=2 -DTWINS=0 -DFAILOVERS=0
   done
-  # These fail too. They are the limits that docs/backup.md states.
+  # These fail too. They are the limits that docs/restore.md states.
   for promise in FRESH_READS TRUE_CLUSTER_OPEN NO_BOOKING_BY_TWIN MEMORY_SNAPSHOTS SILENT_ADAPTER_RESTORE; do
     check 1 "$@" "-DWANT_$promise" -DFAULTS=1
   done

@@ -12,7 +12,6 @@ import larkspur.events.OrderRef;
 import larkspur.events.OrderWork;
 import larkspur.events.v1.RecoveryOutcome;
 import larkspur.events.v1.StepPlan;
-import larkspur.platform.Releases;
 import larkspur.spi.Call;
 import larkspur.spi.CallKey;
 import larkspur.spi.Half;
@@ -121,7 +120,7 @@ final class StepRecovery implements Recoverable {
         StepPlan plan = outcome.getPlans(rules.step().getNumber());
         Operation forward = rules.effect().operation;
 
-        CallRequest request = forwardRequest(step.tx, outcome, token);
+        CallRequest request = forwardRequest(outcome, token);
         CallKey made = keyOf(step, plan);
         // A hold that a replay has given up is never captured, since it may be on a card that the operator has
         // replaced.
@@ -174,12 +173,11 @@ final class StepRecovery implements Recoverable {
                                 .withDoubt(true));
     }
 
-    private CallRequest forwardRequest(Transaction tx, RecoveryOutcome outcome, String token) {
+    private CallRequest forwardRequest(RecoveryOutcome outcome, String token) {
         if (isPayment()) {
             return CallRequest.toPay(outcome.getTotal(), outcome.getCurrency(), token, outcome.getKeyDigest());
         }
-        boolean namesKey = outcome.getFree() || tx.clusterVersion() >= Releases.VERSION_5;
-        return namesKey && rules.effect().operation == Operation.RESERVE
+        return rules.effect().operation == Operation.RESERVE
                 ? CallRequest.toReserve(
                         outcome.getTotal(),
                         outcome.getCurrency(),

@@ -20,8 +20,6 @@ import larkspur.intake.v1.RefundOrder;
 import larkspur.intake.v1.Request;
 import larkspur.spi.Bytes;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** The events that an earlier release has left in the outbox. */
 class FeedOutboxTest {
@@ -50,10 +48,8 @@ class FeedOutboxTest {
         assertThat(pageAfterUpgrade().getEventsList()).isEqualTo(sent);
     }
 
-    @ParameterizedTest
-    @ValueSource(ints = {4, 5})
-    void aSettledOrdersLaterEventsFollowThoseThatJumped(int clusterVersion) {
-        bench.clusterVersion = clusterVersion;
+    @Test
+    void aSettledOrdersLaterEventsFollowThoseThatJumped() {
         bench.payment.answer("declined");
         FeedOutbox.turn(bench.intake, FeedMode.ON);
         Order order = bench.place("fed");

@@ -5,10 +5,9 @@ import larkspur.intake.v1.ErasureStep;
 import larkspur.intake.v1.Reply;
 import larkspur.intake.v1.Request;
 import larkspur.platform.Loop;
-import larkspur.platform.Releases;
 
 /** Takes a customer's erasure through its steps, and answers once the last has committed. */
-record ErasureEndpoint(Loop loop, Shards shards, Cluster cluster) {
+record ErasureEndpoint(Loop loop, Shards shards) {
     /** Half the rate at which the archive is read for one customer, so that a long erasure is never turned away for that. */
     private static final long REST_NANOS_A_BYTE = 500;
 
@@ -20,7 +19,7 @@ record ErasureEndpoint(Loop loop, Shards shards, Cluster cluster) {
     Runnable erase(Call call) {
         ErasureStep first = ErasureStep.newBuilder()
                 .setCustomer(call.customer())
-                .setChecksApart(cluster.settingsAccess().clusterVersion() >= Releases.VERSION_5)
+                .setChecksApart(true)
                 .build();
         return () -> LatestAction.find(loop, shards, latest -> send(call, first, latest, loop.nanoTime()));
     }

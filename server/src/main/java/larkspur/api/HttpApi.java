@@ -97,7 +97,7 @@ public final class HttpApi implements HttpHandler {
                 post("/v1/customers/{customer}/orders/{id}/refunds", EITHER_KEY, orders::refund),
                 post("/v1/customers/{customer}/orders/{id}/shipments", EITHER_KEY, orders::addShipment),
                 post("/v1/customers/{customer}/orders/{id}/dismiss", OPERATOR, orders::dismiss),
-                post("/v1/customers/{customer}/erase", OPERATOR, new ErasureEndpoint(loop, shards, cluster)::erase),
+                post("/v1/customers/{customer}/erase", OPERATOR, new ErasureEndpoint(loop, shards)::erase),
                 get("/v1/orders/{id}", EITHER_KEY, searches::find),
                 get("/v1/orders", OPERATOR, searches::export, "accepted_from", "accepted_before", "limit", "cursor"),
                 get("/v1/dead-letters", OPERATOR, letters::list, "service", "reason", "limit", "cursor"),

@@ -12,7 +12,6 @@ import larkspur.intake.v1.ErasureMark;
 import larkspur.intake.v1.ErasurePage;
 import larkspur.intake.v1.Sweep;
 import larkspur.intake.v1.SweepProgress;
-import larkspur.platform.Releases;
 import larkspur.spi.Bytes;
 import larkspur.spi.Transaction;
 
@@ -30,7 +29,7 @@ public final class ErasureQueue {
 
     public static void add(Transaction tx, OrderRef newest) {
         ByteString customer = OrderRef.prefixOf(newest.customer());
-        if (tx.clusterVersion() >= Releases.VERSION_5 && !covers(tx, newest)) {
+        if (!covers(tx, newest)) {
             Tables.ERASED_CUSTOMERS.put(
                     tx,
                     customer,
@@ -103,8 +102,7 @@ public final class ErasureQueue {
     static Sweep.Builder answer(Transaction tx, SweepProgress progress) {
         ErasureBounds before = bounds(tx);
         ErasureBounds.Builder bounds = before.toBuilder();
-        Sweep.Builder sweep =
-                Sweep.newBuilder().setTimeline(tx.timeline()).setRemembers(tx.clusterVersion() >= Releases.VERSION_5);
+        Sweep.Builder sweep = Sweep.newBuilder().setTimeline(tx.timeline()).setRemembers(true);
         if (progress.getRound() > 0) {
             takeReport(tx, bounds, progress);
         } else if (!LostOrders.awaitSearch(tx)) {
@@ -150,7 +148,6 @@ public final class ErasureQueue {
         Erasure oldest = Tables.ERASURES.get(tx, Bytes.of(bounds.getSwept() + 1));
         if (oldest == null
                 && bounds.getLast() > 0
-                && tx.clusterVersion() >= Releases.VERSION_5
                 && tx.elapsedMillis() - bounds.getBeganElapsedMillis() >= withinMillis / PARTS_UNTIL_DUE) {
             // Nobody announces a file that is put back, so a sweep begins in each half of the time.
             append(tx, bounds, NOBODY.key());

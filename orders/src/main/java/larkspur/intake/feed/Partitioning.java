@@ -7,7 +7,6 @@ import larkspur.intake.tables.Tables;
 import larkspur.intake.v1.FeedEvent;
 import larkspur.intake.v1.FeedNote;
 import larkspur.intake.v1.Partitions;
-import larkspur.platform.Releases;
 import larkspur.spi.Bytes;
 import larkspur.spi.Transaction;
 
@@ -25,7 +24,7 @@ final class Partitioning {
 
     /** A topic never loses partitions, so a lower count is from a node that has yet to hear of the others. */
     static Partitions update(Transaction tx, Partitions last, Partitions reported) {
-        boolean byName = reported.getTopicId().equals(ZERO_ID) && tx.clusterVersion() >= Releases.VERSION_5;
+        boolean byName = reported.getTopicId().equals(ZERO_ID);
         Partitions seen = byName ? reported : reported.toBuilder().clearName().build();
         boolean same = seen.getTopicId().equals(last.getTopicId())
                 && (last.getName().isEmpty() || last.getName().equals(seen.getName()));
@@ -47,7 +46,7 @@ final class Partitioning {
 
     /** Keeps the counts of the topic that is left, since the feed may return to it. Returns those kept of the next, which may be empty. */
     private static Partitions changeTopic(Transaction tx, Partitions left, Partitions next) {
-        if (left.getCount() > 0 && tx.clusterVersion() >= Releases.VERSION_5) {
+        if (left.getCount() > 0) {
             Tables.FEED_NOTES.put(
                     tx, keyOf(left), FeedNote.newBuilder().setPartitions(left).build());
         }

@@ -5,7 +5,6 @@ import larkspur.intake.recovery.Versions;
 import larkspur.intake.tables.Tables;
 import larkspur.intake.v1.FeedBounds;
 import larkspur.intake.v1.FeedEvent;
-import larkspur.platform.Releases;
 import larkspur.spi.Bytes;
 import larkspur.spi.Transaction;
 
@@ -45,7 +44,7 @@ public final class Sequences {
 
     /** Spares the orders that are accepted from now on a jump. Returns the bounds as they then are. */
     static FeedBounds noteTimeline(Transaction tx, FeedBounds bounds) {
-        if (bounds.getTimeline() == tx.timeline() || tx.clusterVersion() < Releases.VERSION_5) {
+        if (bounds.getTimeline() == tx.timeline()) {
             return bounds;
         }
         FeedBounds noted = bounds.toBuilder()

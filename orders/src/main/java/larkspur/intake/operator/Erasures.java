@@ -27,7 +27,6 @@ import larkspur.intake.v1.Reply;
 import larkspur.intake.v1.Request;
 import larkspur.intake.v1.Restore;
 import larkspur.intake.v1.Verb;
-import larkspur.platform.Releases;
 import larkspur.spi.Bytes;
 import larkspur.spi.Transaction;
 
@@ -66,9 +65,8 @@ public final class Erasures {
             if (orders.stream().anyMatch(StockChecks::isUnderWay)) {
                 return Reply.newBuilder().setErasing(before);
             }
-            if (step.getChecksApart()) {
-                return Reply.newBuilder().setErasing(step);
-            }
+            // A step that checks erases nothing, so it can be sent again after a lost answer.
+            return Reply.newBuilder().setErasing(step);
         }
         if (step.getStage() == Stage.ERASE_ON_NODES) {
             nextPage(tx, step, Stage.ERASE_ARCHIVED).forEach(PersonalData::erase);
@@ -76,10 +74,8 @@ public final class Erasures {
         if (step.getStage() == Stage.ERASE_ARCHIVED) {
             eraseArchived(tx, step);
         }
-        // A scan misses its own transaction's rows, so the notes take a step of their own. Release 0.4.0 knows no such
-        // step.
-        if (step.getStage() == Stage.AWAIT_NOTES
-                && (request.getErase().getStage() == Stage.AWAIT_NOTES || tx.clusterVersion() < Releases.VERSION_5)) {
+        // A scan misses its own transaction's rows, so the notes take a step of their own.
+        if (request.getErase().getStage() == Stage.AWAIT_NOTES) {
             ErasureNotes.firstAwaited(tx, step.getCustomer(), step.getFrom())
                     .ifPresentOrElse(step::setFrom, () -> step.setStage(Stage.DONE));
         }
@@ -91,14 +87,6 @@ public final class Erasures {
             record(tx, step, request.getAfterAction());
         }
         return reply;
-    }
-
-    /** Such a step may also erase. Sent again after a lost answer, it could meet a newer order, and deny what it has done. */
-    public static boolean mayBeRefused(Request request) {
-        Stage stage = request.getErase().getStage();
-        return request.hasErase()
-                && !request.getErase().getChecksApart()
-                && (stage == Stage.BEGIN || stage == Stage.CHECK);
     }
 
     /** Moves the step past the orders that it returns. */
@@ -127,7 +115,7 @@ public final class Erasures {
             step.setFrom(Bytes.next(copy.getKey())).setHasOrders(true);
         }
         step.clearEdition().clearTimeline().clearArchived();
-        if (step.getHasOrders() && tx.clusterVersion() >= Releases.VERSION_5) {
+        if (step.getHasOrders()) {
             keepPlace(tx, step, ended);
         }
         if (ended) {

@@ -13,7 +13,6 @@ import larkspur.events.v1.Reason;
 import larkspur.intake.archive.ErasureQueue;
 import larkspur.intake.tables.Tables;
 import larkspur.intake.v1.UnnotedErasure;
-import larkspur.platform.Releases;
 import larkspur.spi.Transaction;
 
 /**
@@ -26,16 +25,14 @@ public final class ErasureNotes {
     private ErasureNotes() {}
 
     static void ask(StoredOrder order) {
-        if (order.tx().clusterVersion() >= Releases.VERSION_5) {
-            OrderState state = order.state();
-            ask(
-                    order.tx(),
-                    order.subject().key(),
-                    UnnotedErasure.newBuilder()
-                            .setTotal(state.total)
-                            .setCurrency(order.currency())
-                            .setFree(state.free));
-        }
+        OrderState state = order.state();
+        ask(
+                order.tx(),
+                order.subject().key(),
+                UnnotedErasure.newBuilder()
+                        .setTotal(state.total)
+                        .setCurrency(order.currency())
+                        .setFree(state.free));
     }
 
     private static void ask(Transaction tx, ByteString order, UnnotedErasure.Builder row) {

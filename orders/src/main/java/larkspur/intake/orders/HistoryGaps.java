@@ -5,7 +5,6 @@ import java.time.Duration;
 import larkspur.intake.backlog.Backlogs;
 import larkspur.intake.tables.Tables;
 import larkspur.intake.v1.StampGaps;
-import larkspur.platform.Releases;
 import larkspur.spi.Transaction;
 
 /**
@@ -31,22 +30,14 @@ public final class HistoryGaps {
 
     /** Stores the gap of a cold start. Call it soon after one, and before any order gets its stamp. */
     public static void noteStart(Transaction tx) {
-        if (Tables.TOTALS.get(tx).getNotedStarts() != tx.starts() && mayStore(tx)) {
+        if (Tables.TOTALS.get(tx).getNotedStarts() != tx.starts()) {
             store(tx, current(tx));
         }
     }
 
     /** An operator has had every witness asked. What is still missing is lost, and storefronts must be told so. */
     public static void noteRecovery(Transaction tx) {
-        if (mayStore(tx)) {
-            store(tx, none(tx));
-        }
-    }
-
-    /** A node that has just started may not know the cluster's version. */
-    private static boolean mayStore(Transaction tx) {
-        return tx.clusterVersion() >= Releases.VERSION_5
-                || Tables.TOTALS.get(tx).getNotedStarts() > 0;
+        store(tx, none(tx));
     }
 
     private static void store(Transaction tx, StampGaps gaps) {

@@ -6,7 +6,6 @@ import static larkspur.intake.orders.HistoryEntries.timeOf;
 import larkspur.intake.v1.FeedEvent;
 import larkspur.intake.v1.FeedEvent.Kind;
 import larkspur.intake.v1.HistoryEntry.Outcome;
-import larkspur.platform.Releases;
 import larkspur.spi.Transaction;
 
 /**
@@ -19,7 +18,7 @@ final class Occasions {
 
     static FeedEvent.Builder name(Transaction tx, OrderState before, FeedEvent.Builder event) {
         boolean recurs = event.getKind() == Kind.ORDER_STUCK || event.getKind() == Kind.PAYMENT_CAPTURE_FAILED;
-        if (!recurs || tx.clusterVersion() < Releases.VERSION_5) {
+        if (!recurs) {
             return event;
         }
         long[] history = before.history;

@@ -37,7 +37,6 @@ import larkspur.intake.v1.ListedOrder;
 import larkspur.intake.v1.RecoveryNote;
 import larkspur.intake.v1.Shipment;
 import larkspur.intake.v1.Status;
-import larkspur.platform.Releases;
 import larkspur.spi.Bytes;
 import larkspur.spi.Message;
 import larkspur.spi.RecoveryRow;
@@ -130,7 +129,7 @@ public final class OrderRecovery implements RecoveryRules {
         boolean hasKey = digest.length() == KEY_DIGEST_DIGITS && digest.chars().allMatch(HexFormat::isHexDigit);
         ByteString key = hasKey ? ByteString.fromHex(digest) : ByteString.EMPTY;
         if (!isStored(tx, order) && mayBeArchived(tx, order)) {
-            if ((forward || hasKey) && tx.clusterVersion() >= Releases.VERSION_5) {
+            if (forward || hasKey) {
                 ListedOrders.askArchive(tx, order, call, key);
                 // The shard knew all such calls of an order that it had archived, so this one is very likely lost.
                 if (forward && hasKey) {
@@ -147,7 +146,7 @@ public final class OrderRecovery implements RecoveryRules {
 
     @Override
     public Set<String> reversingProviders(Transaction tx) {
-        return tx.clusterVersion() < Releases.VERSION_5 ? Set.of() : Set.of(Steps.service(Step.PAYMENT));
+        return Set.of(Steps.service(Step.PAYMENT));
     }
 
     private static void takeForLostChanges(Transaction tx, OrderRef order) {

@@ -13,7 +13,6 @@ import larkspur.events.v1.RecoveryOutcome;
 import larkspur.events.v1.Step;
 import larkspur.events.v1.StepPlan;
 import larkspur.events.v1.StepPlan.Action;
-import larkspur.platform.Releases;
 import larkspur.spi.Transaction;
 import larkspur.spi.v1.Verdict;
 
@@ -80,17 +79,17 @@ public final class StepPlans {
         for (Effect effect : Effect.values()) {
             outcome.addPlans(plans.getOrDefault(effect, StepPlan.getDefaultInstance()));
         }
-        ledger.openCall().ifPresent(open -> handOver(tx, open, outcome));
+        ledger.openCall().ifPresent(open -> handOver(open, outcome));
         return outcome;
     }
 
     /** Throws, and so leaves the order undecided, unless the step is to make that very call whatever has become of its key. */
-    private static void handOver(Transaction tx, Verdict open, RecoveryOutcome.Builder outcome) {
+    private static void handOver(Verdict open, RecoveryOutcome.Builder outcome) {
         Optional<Effect> forward = Ledger.effectOf(open);
         StepPlan.Builder plan = outcome.getPlansBuilder(List.of(Effect.values()).indexOf(forward.orElse(Effect.HOLD)));
         Action followUp = open.getOperation().equals(Operation.CAPTURE.word()) ? Action.CAPTURE : Action.UNDO;
         Action needed = forward.isPresent() ? Action.CALL : followUp;
-        if (plan.getAction() != needed || tx.clusterVersion() < Releases.VERSION_5) {
+        if (plan.getAction() != needed) {
             throw new IllegalStateException("a provider gives no outcome of the key " + open.getKey());
         }
         plan.setOpenKey(open.getKey());

@@ -16,7 +16,6 @@ import larkspur.engine.fence.Witness;
 import larkspur.engine.fence.Witness.CallerFence;
 import larkspur.engine.v1.RecoveryReply;
 import larkspur.engine.v1.RecoveryRequest;
-import larkspur.platform.Releases;
 import larkspur.spi.Fence;
 import larkspur.spi.Position;
 import larkspur.spi.v1.RecoveryReport.Phase;
@@ -66,10 +65,9 @@ final class Fencing {
     }
 
     private void describe() {
-        run.askAll(RecoveryRequest.newBuilder().setRestartStreams(isAtVersion5()), replies -> {
+        run.askAll(RecoveryRequest.newBuilder().setRestartStreams(true), replies -> {
             groups = asKnownHere(replies);
-            if (groups.stream()
-                    .anyMatch(group -> group.getForgotEvents() && !(group.getReplaceable() && isAtVersion5()))) {
+            if (groups.stream().anyMatch(group -> group.getForgotEvents() && !group.getReplaceable())) {
                 run.finish(
                         Phase.NEEDS_WHOLE_RESTORE,
                         "one service's folders are older than another's, so every node must be restored from one backup");
@@ -174,10 +172,6 @@ final class Fencing {
         return groups.stream().anyMatch(RecoveryReply::getRestored) && hasMoved(surveys);
     }
 
-    private boolean isAtVersion5() {
-        return run.store.world().isAtVersion5();
-    }
-
     private void survey(Region region, Consumer<Survey> next) {
         region.witness().fences(run.store.fence().names().familyPrefix(), run.whileLive(answer -> {
             switch (answer) {
@@ -265,13 +259,6 @@ final class Fencing {
                     Phase.NEEDS_FORGET_LOST_ORDERS,
                     "no adapter names it, so none would name a shard that was split off it after the backup, whose orders would be charged again."
                             + " Check the adapters' addresses, and that GET /v1/fences lists callers that have calls and no fence");
-        } else if (isRestoredAcrossAMove(first)
-                && !isAtVersion5()
-                && !run.row().getAsked().getForgetLostOrders()) {
-            run.finish(
-                    Phase.NEEDS_FORGET_LOST_ORDERS,
-                    "it has made calls under another list of regions, and their orders would be charged again. To have them found, first run"
-                            + " 'larkspur settings cluster-version=" + Releases.VERSION_5 + "'");
         } else if (run.row().getAsked().getTakeOver()) {
             raise(first);
         } else {
@@ -343,7 +330,7 @@ final class Fencing {
         RecoveryRequest.Builder request = RecoveryRequest.newBuilder()
                 .setRaiseTo(timeline)
                 .setRestartStreams(run.row().getRestartsStreams());
-        if (moved && isAtVersion5()) {
+        if (moved) {
             used.forEach(survey -> request.addFormerRegions(survey.region().name()));
         }
         run.whenCommitted(() -> run.askAll(request, raised -> {
