@@ -28,7 +28,6 @@ import larkspur.intake.v1.Reply;
 import larkspur.intake.v1.Request;
 import larkspur.intake.v1.Restore;
 import larkspur.intake.v1.Shelve;
-import larkspur.platform.Releases;
 import larkspur.spi.Bytes;
 import larkspur.spi.Cell;
 import larkspur.spi.Message;
@@ -160,9 +159,10 @@ class ClientKeysTest {
     @Test
     @ExpectedToFail(value = "The shard has no record of its earlier keys' times", withExceptions = KnownFailure.class)
     void aShardWithOrdersOfAnEarlierVersionTakesAHashThatLooksLikeAnOldDatedKey() {
-        bench.clusterVersion = Releases.VERSION_5 - 1;
         Order old = finish("dropped");
-        bench.clusterVersion = Releases.VERSION_5;
+        EPOCH.set(
+                bench.intake,
+                EPOCH.get(bench.intake).toBuilder().clearNotesHours().build());
         archive(old);
         passDays(3);
 

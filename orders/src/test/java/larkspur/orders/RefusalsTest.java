@@ -9,12 +9,9 @@ import larkspur.intake.v1.Order;
 import larkspur.intake.v1.Refusal;
 import larkspur.intake.v1.Reply;
 import larkspur.intake.v1.Request;
-import larkspur.platform.Releases;
-import larkspur.testkit.KnownFailure;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A refusal stands against the tries that were sent before it. */
 class RefusalsTest {
@@ -39,14 +36,14 @@ class RefusalsTest {
         assertThat(bench.ask(own("key", 0)).getRefusal()).isEqualTo(Refusal.STALE_TOKEN);
     }
 
+    /** The manual states this limit: the list of refused keys is bounded, and only a token makes a refusal stand for good. */
     @Test
-    @ExpectedToFail(value = "A refused key is dropped after a day or two", withExceptions = KnownFailure.class)
-    void aTryWithoutATokenThatIsHeldUpForDaysMakesNoOrder() {
+    void aTryThatIsHeldUpForTwoDaysIsTakenForANewOneOnlyIfItHasNoToken() {
         refuse("key");
         passHours(48);
 
-        Reply late = bench.ask(plain("key"));
-        KnownFailure.of(() -> assertThat(late.hasOrder()).isFalse());
+        assertThat(bench.ask(own("key", 0)).getRefusal()).isEqualTo(Refusal.STALE_TOKEN);
+        assertThat(bench.ask(plain("key")).hasOrder()).isTrue();
     }
 
     @Test
@@ -108,24 +105,18 @@ class RefusalsTest {
         return shard.ask(plain("key")).getFencingToken();
     }
 
+    /** Such a node puts a token into a try that has none, and would try again with a newer one unless it hears that the key was refused. */
     @Test
-    void lentTokensAreCheckedUntilNoTryFromBeforeTheUpgradeCanArrive() {
-        bench.clusterVersion = Releases.VERSION_5 - 1;
+    void aTokenThatANodeOf050HasLentOverridesNoRefusal() {
         refuse("key");
-        Reply before = bench.ask(plain("key"));
-        assertThat(before.getRefusal()).isEqualTo(Refusal.STALE_TOKEN);
-        assertThat(before.getKeyWasRefused()).isFalse();
+        long current = bench.ask(plain("key")).getFencingToken();
 
-        bench.clusterVersion = Releases.VERSION_5;
-        refuse("other");
-        assertThat(bench.ask(plain("key")).getRefusal()).isEqualTo(Refusal.STALE_TOKEN);
-        bench.elapsedMillis += RefusedKeys.LONGEST_TRANSIT.toMillis();
-        assertThat(bench.ask(plain("key")).hasOrder()).isTrue();
+        Reply lent = bench.ask(own("key", current).setTokenIsLent(true));
 
-        // The next leader may not have heard of the new version yet.
-        bench.clusterVersion = Releases.VERSION_5 - 1;
-        refuse("third");
-        assertThat(bench.ask(plain("third")).getKeyWasRefused()).isTrue();
+        assertThat(lent.getRefusal()).isEqualTo(Refusal.STALE_TOKEN);
+        assertThat(lent.getKeyWasRefused()).isTrue();
+        assertThat(bench.ask(own("other", Long.MAX_VALUE).setTokenIsLent(true)).hasOrder())
+                .isTrue();
     }
 
     @Test
@@ -170,9 +161,8 @@ class RefusalsTest {
         }
     }
 
-    /** As a node passes on a try that came without a token. */
     private static Request.Builder plain(String key) {
-        return own(key, 0).setTokenIsLent(true);
+        return RulesBench.placing("ada", key, "tok");
     }
 
     private static Request.Builder own(String key, long token) {

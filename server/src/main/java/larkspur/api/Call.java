@@ -3,7 +3,6 @@ package larkspur.api;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.time.Duration;
-import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import larkspur.events.JsonBuffer;
@@ -129,16 +128,6 @@ final class Call {
 
     void addHeld(long nanos) {
         heldNanos += nanos;
-    }
-
-    /** See {@link Exchange#sentAfterNanos}. */
-    OptionalLong sentAfterNanos() {
-        return exchange.sentAfterNanos();
-    }
-
-    /** See {@link Exchange#whenCallerAnswers}. */
-    void whenCallerAnswers(Runnable task) {
-        exchange.whenCallerAnswers(task);
     }
 
     Headers headers() {

@@ -71,7 +71,7 @@ public final class HttpApi implements HttpHandler {
         this.lateWrites = new LateWrites(loop, cluster);
         this.departure = new Departure(loop);
         this.keyWait = new KeyWait(loop, cluster);
-        this.tokens = new FencingTokens(loop, cluster);
+        this.tokens = new FencingTokens();
         LastCalls lastCalls = new LastCalls(loop);
         cluster.addToReports(report -> {
             metrics.report(report);

@@ -150,7 +150,7 @@ final class FounderOptions {
 
     // With it, a try that a proxy has held up can't make an order after a later try was refused.
     // It is off because it refuses every storefront that sends no token. Turn it on once they all do,
-    // as the Java client does. See journal/lending-a-token.md.
+    // as the Java client does. See journal/refusals-that-stand.md.
     @Option(
             names = "--require-fencing-token",
             description = "Refuse an order that has no Fencing-Token, which makes late tries safe behind a proxy.")

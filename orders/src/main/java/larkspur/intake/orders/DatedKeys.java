@@ -6,7 +6,6 @@ import java.time.Duration;
 import java.util.regex.Pattern;
 import larkspur.intake.backlog.Backlogs;
 import larkspur.intake.tables.Tables;
-import larkspur.platform.Releases;
 import larkspur.spi.Bytes;
 import larkspur.spi.Transaction;
 
@@ -40,7 +39,7 @@ final class DatedKeys {
 
     /** A hash can look like a dated key, and only the hours of the keys that were accepted show that it is none of them. */
     static void noteAccepted(Transaction tx, String key) {
-        if (Backlogs.lastStamp(tx) == 0 && tx.clusterVersion() >= Releases.VERSION_5) {
+        if (Backlogs.lastStamp(tx) == 0) {
             Tables.KEY_EPOCH.set(
                     tx, Tables.KEY_EPOCH.get(tx).toBuilder().setNotesHours(true).build());
         }

@@ -16,11 +16,11 @@ record KeyedTry(Request request) {
         return request.hasPlace() || request.hasRefund() || request.hasAddShipment() || request.getActionKey() != 0;
     }
 
-    boolean hasOwnToken() {
-        return !request.getTokenIsLent() && token().isPresent();
-    }
-
+    /** The token that the caller sent. */
     OptionalLong token() {
+        if (request.getTokenIsLent()) {
+            return OptionalLong.empty();
+        }
         return switch (request.getKindCase()) {
             case PLACE ->
                 given(request.getPlace().hasFencingToken(), request.getPlace().getFencingToken());

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.UInt64Value;
 import java.util.EnumSet;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.IntPredicate;
 import larkspur.intake.tables.Tables;
@@ -12,7 +13,6 @@ import larkspur.intake.v1.Refusal;
 import larkspur.intake.v1.Reply;
 import larkspur.intake.v1.Request;
 import larkspur.platform.Buckets;
-import larkspur.platform.Releases;
 import larkspur.spi.Bytes;
 import larkspur.spi.Transaction;
 
@@ -61,7 +61,7 @@ public final class RefusalFence {
             return reply;
         }
         boolean listed = RefusedKeys.add(tx, attempt, shortOfDisk.test(tx.shard()));
-        if (!listed && !attempt.hasOwnToken() && !reliesOnLending(tx)) {
+        if (!listed && attempt.token().isEmpty()) {
             return Storefront.refuse(Refusal.NOT_RECORDED);
         }
         if (refused) {
@@ -73,39 +73,27 @@ public final class RefusalFence {
     /** The answer to a try that may have been sent before its key was refused. Ask just before the try would take effect. */
     public static Optional<Reply.Builder> challenge(Transaction tx, Request request) {
         KeyedTry attempt = new KeyedTry(request);
-        boolean keyWasRefused = !attempt.hasOwnToken() && RefusedKeys.has(tx, attempt);
-        if (!keyWasRefused && !hasStaleToken(tx, attempt)) {
+        OptionalLong given = attempt.token();
+        boolean keyWasRefused = given.isEmpty() && RefusedKeys.has(tx, attempt);
+        if (!keyWasRefused && (given.isEmpty() || !isStale(tx, attempt, given.getAsLong()))) {
             return Optional.empty();
         }
         long token = nextToken(tx);
         issue(tx, token);
-        return Optional.of(Storefront.refuse(Refusal.STALE_TOKEN)
-                .setFencingToken(token)
-                .setKeyWasRefused(keyWasRefused)
-                .setUnrefusedMillis(tx.stopwatchMillis(attempt.sharedRow())));
+        return Optional.of(
+                Storefront.refuse(Refusal.STALE_TOKEN).setFencingToken(token).setKeyWasRefused(keyWasRefused));
     }
 
-    private static boolean reliesOnLending(Transaction tx) {
-        return tx.clusterVersion() > 0
-                && tx.clusterVersion() < Releases.VERSION_5
-                && !Tables.FENCE_BOUNDS.get(tx).hasList();
-    }
-
-    private static boolean hasStaleToken(Transaction tx, KeyedTry attempt) {
-        if (!attempt.hasOwnToken() && (attempt.token().isEmpty() || RefusedKeys.isComplete(tx))) {
-            return false;
-        }
-        long token = attempt.token().orElseThrow();
+    private static boolean isStale(Transaction tx, KeyedTry attempt, long token) {
         FenceBounds bounds = Tables.FENCE_BOUNDS.get(tx);
         // Like 0, a token from another block overrides no refusal.
         long worth = token / BLOCK == bounds.getIssued() / BLOCK ? token : 0;
         return token > bounds.getIssued()
-                || (attempt.hasOwnToken() && token < firstOfTimeline(tx))
+                || token < firstOfTimeline(tx)
                 || (token != bounds.getNeeded() && worth < neededBy(tx, Bytes.of(attempt.sharedRow())));
     }
 
     private static void raise(Transaction tx, int row) {
-        tx.restartStopwatch(row);
         FenceBounds bounds = Tables.FENCE_BOUNDS.get(tx);
         long needed = bounds.getIssued() + 1;
         if (neededBy(tx, Bytes.of(row)) < needed) {
@@ -115,7 +103,6 @@ public final class RefusalFence {
     }
 
     private static void issue(Transaction tx, long token) {
-        RefusedKeys.begin(tx);
         FenceBounds bounds = Tables.FENCE_BOUNDS.get(tx);
         if (bounds.getIssued() != token) {
             Tables.FENCE_BOUNDS.set(

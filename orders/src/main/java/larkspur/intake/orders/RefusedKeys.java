@@ -5,40 +5,19 @@ import com.google.protobuf.Empty;
 import java.time.Duration;
 import java.util.function.IntPredicate;
 import larkspur.intake.tables.Tables;
-import larkspur.intake.v1.FenceBounds;
 import larkspur.intake.v1.RefusedKeyList;
-import larkspur.platform.Releases;
 import larkspur.spi.Bytes;
 import larkspur.spi.Half;
 import larkspur.spi.Transaction;
 
 /** The keys that a shard has refused within the last day or two. They are filed by generation, so that one range deletion drops the old ones. */
 public final class RefusedKeys {
-    /** How long a request may be on its way without a proxy, since TCP goes on sending for a closed socket. */
-    public static final Duration LONGEST_TRANSIT = Duration.ofMinutes(5);
-
     /** They take about 300 KB. */
     public static final int MOST_ON_A_SHORT_DISK = 10_000;
 
     private static final Duration GENERATION = Duration.ofDays(1);
 
     private RefusedKeys() {}
-
-    /** Begins the list if the cluster's version allows it. Call it before the fence changes, since an untouched fence shows that no refusal is missing. */
-    static RefusedKeyList begin(Transaction tx) {
-        FenceBounds bounds = Tables.FENCE_BOUNDS.get(tx);
-        if (!bounds.hasList() && tx.clusterVersion() >= Releases.VERSION_5) {
-            long completeFrom = bounds.getNeeded() == 0 ? 0 : tx.elapsedMillis() + LONGEST_TRANSIT.toMillis();
-            set(tx, RefusedKeyList.newBuilder().setGeneration(1).setCompleteFromElapsedMillis(completeFrom));
-        }
-        return list(tx);
-    }
-
-    /** Whether it goes back far enough that no token need be lent. */
-    static boolean isComplete(Transaction tx) {
-        RefusedKeyList list = list(tx);
-        return list.getGeneration() > 0 && tx.elapsedMillis() >= list.getCompleteFromElapsedMillis();
-    }
 
     static boolean has(Transaction tx, KeyedTry attempt) {
         RefusedKeyList list = list(tx);
@@ -52,9 +31,9 @@ public final class RefusedKeys {
 
     /** Returns whether the key is now kept for a whole generation. */
     static boolean add(Transaction tx, KeyedTry attempt, boolean shortOfDisk) {
-        RefusedKeyList list = begin(tx);
+        RefusedKeyList list = list(tx);
         if (list.getGeneration() == 0) {
-            return false;
+            list = list.toBuilder().setGeneration(1).build();
         }
         ByteString row = current(list).concat(attempt.name());
         if (Tables.REFUSED_KEYS.get(tx, row) != null) {

@@ -107,11 +107,5 @@ public interface Transaction extends Rows {
     /** How long the store has had a leader. It never runs fast, and slips back a few seconds at most when the leader changes. */
     long elapsedMillis();
 
-    /** Sets one of the store's stopwatches to zero. They are not stored, so this writes nothing. Use a bounded set of numbers. */
-    void restartStopwatch(int number);
-
-    /** The time since that stopwatch was restarted or this leader's term began, whichever is less. It is rounded down. */
-    long stopwatchMillis(int number);
-
     RandomGenerator random();
 }

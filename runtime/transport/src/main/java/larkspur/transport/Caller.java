@@ -7,7 +7,6 @@ import io.netty.handler.codec.ByteToMessageDecoder;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /** One connection to a server, whatever its protocol: tells which it is by the first bytes, and limits its time and memory. */
@@ -52,9 +51,6 @@ final class Caller extends ByteToMessageDecoder {
     /** While it waits its turn as a stranger, its requests that offer no key and its answers to false ones. Otherwise null. */
     private @Nullable List<Runnable> postponed;
 
-    /** The requests that begin from now on were sent after this time. */
-    private OptionalLong sentAfterNanos;
-
     private long heldBytes;
     private long heldUnsentBytes;
     private long heldUndecodedBytes;
@@ -69,9 +65,6 @@ final class Caller extends ByteToMessageDecoder {
         this.outflow = new Outflow(server.loop, channel, this::holdUnsent);
         this.activeSecond = server.seconds();
         this.progressSecond = server.seconds();
-        // A request over TLS follows the server's part of the handshake. A plain one can arrive together with a delayed
-        // connection.
-        this.sentAfterNanos = server.identity == null ? OptionalLong.empty() : OptionalLong.of(server.loop.nanoTime());
     }
 
     @Override
@@ -109,15 +102,6 @@ final class Caller extends ByteToMessageDecoder {
 
     boolean isVouchedFor() {
         return vouchedFor;
-    }
-
-    /** The caller can send no further request before it has read what the server wrote at this time. */
-    void noteRoundTrip(long writtenNanos) {
-        sentAfterNanos = OptionalLong.of(writtenNanos);
-    }
-
-    OptionalLong sentAfterNanos() {
-        return sentAfterNanos;
     }
 
     void noteRequest(String target) {

@@ -2,7 +2,6 @@ package larkspur.transport;
 
 import java.util.Arrays;
 import java.util.Iterator;
-import java.util.OptionalLong;
 
 /**
  * A request and the right to answer it once: now, later or never. All calls are on the loop. Answering a caller who has gone
@@ -23,19 +22,6 @@ public interface Exchange {
 
     /** Sets the one task to run if the caller resets the stream, or closes its side of the connection, before the answer is complete. */
     void onAbandoned(Runnable task);
-
-    /** A time on the loop's clock after which the request is known to have been sent, since the caller had by then heard from the server. */
-    default OptionalLong sentAfterNanos() {
-        return OptionalLong.empty();
-    }
-
-    /**
-     * Runs the task once the caller has answered something that is sent from now on, and so is still there. It may never. Ask again
-     * only after that.
-     */
-    default void whenCallerAnswers(Runnable task) {
-        task.run();
-    }
 
     /** The caller has shown a valid key or token, so its connection is no longer {@linkplain HttpServer#paceStrangers paced}. */
     default void vouch() {}

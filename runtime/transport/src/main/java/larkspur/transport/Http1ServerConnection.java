@@ -10,7 +10,6 @@ import static io.netty.handler.codec.http.HttpVersion.HTTP_1_1;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
-import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.SimpleChannelInboundHandler;
@@ -33,7 +32,6 @@ import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.codec.http.TooLongHttpHeaderException;
 import io.netty.handler.codec.http.TooLongHttpLineException;
 import io.netty.handler.codec.http2.Http2Settings;
-import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
@@ -46,11 +44,9 @@ final class Http1ServerConnection extends SimpleChannelInboundHandler<HttpObject
     private static final int MAX_PIPELINED = 16;
     private static final long NEVER = Long.MAX_VALUE;
     private static final Pattern SCHEME_AND_HOST = Pattern.compile("^https?://[^/?]*");
-    private static final String START_OF_ANY_ANSWER = "HTTP/1.1 ";
-    private static final Duration ACKNOWLEDGEMENT_POLL = Duration.ofMillis(10);
 
     private final Caller caller;
-    private final Encoder encoder = new Encoder();
+    private final HttpResponseEncoder encoder = new HttpResponseEncoder();
     /** In order of arrival. The first is being answered; only the last can be incomplete. */
     private final Queue<Turn> turns = new ArrayDeque<>();
 
@@ -297,36 +293,11 @@ final class Http1ServerConnection extends SimpleChannelInboundHandler<HttpObject
         }
     }
 
-    /** Can send the first bytes of the next answer before that is known. */
-    private static final class Encoder extends HttpResponseEncoder {
-        private int bytesAhead;
-
-        /** False if no more of it is known. */
-        boolean sendByteAhead(Channel channel) {
-            if (bytesAhead == START_OF_ANY_ANSWER.length()) {
-                return false;
-            }
-            channel.pipeline()
-                    .context(this)
-                    .write(Unpooled.buffer(1).writeByte(START_OF_ANY_ANSWER.charAt(bytesAhead++)));
-            return true;
-        }
-
-        @Override
-        protected void encodeInitialLine(ByteBuf bytes, io.netty.handler.codec.http.HttpResponse head)
-                throws Exception {
-            super.encodeInitialLine(bytes, head);
-            bytes.skipBytes(bytesAhead);
-            bytesAhead = 0;
-        }
-    }
-
     private final class Turn extends ServerExchange {
         boolean keepAlive;
         boolean chunksAllowed;
         boolean awaitsContinue;
         boolean started;
-        private boolean headWritten;
 
         @Nullable
         Http2Settings upgrade;
@@ -354,34 +325,6 @@ final class Http1ServerConnection extends SimpleChannelInboundHandler<HttpObject
             } else {
                 upgrade(this, upgrade);
             }
-        }
-
-        /**
-         * HTTP/1.1 has no ping, and some proxies take an interim answer for the final one. But a closed socket acknowledges no data.
-         * Where the system doesn't tell what was acknowledged, the task never runs.
-         */
-        @Override
-        public void whenCallerAnswers(Runnable task) {
-            if (SendQueue.CAN_ASK && isUnanswered() && encoder.sendByteAhead(caller.channel)) {
-                caller.outflow.whenSent().addListener(_ -> awaitAcknowledgement(task));
-            }
-        }
-
-        private void awaitAcknowledgement(Runnable task) {
-            caller.server.loop.schedule(ACKNOWLEDGEMENT_POLL, () -> {
-                if (!isUnanswered()) {
-                    return;
-                }
-                if (SendQueue.isEmpty(caller.channel)) {
-                    task.run();
-                } else {
-                    awaitAcknowledgement(task);
-                }
-            });
-        }
-
-        private boolean isUnanswered() {
-            return !headWritten && caller.channel.isOpen();
         }
 
         @Override
@@ -416,7 +359,6 @@ final class Http1ServerConnection extends SimpleChannelInboundHandler<HttpObject
         }
 
         private void write(HttpMessage head, Headers headers) {
-            headWritten = true;
             keepAlive &= !caller.server.isDraining() || turns.size() > 1;
             headers.forEach(head.headers()::add);
             head.headers().add(DATE, caller.server.date());
@@ -437,10 +379,6 @@ final class Http1ServerConnection extends SimpleChannelInboundHandler<HttpObject
             }
             if (keepAlive) {
                 turns.remove();
-                // RFC 9112, section 9.3.2: a client pipelines nothing behind a POST.
-                if (isPost() && turns.isEmpty() && firstByteSecond == NEVER) {
-                    caller.noteRoundTrip(caller.server.loop.nanoTime());
-                }
                 if (firstByteSecond != NEVER) {
                     firstByteSecond = caller.server.seconds();
                 }

@@ -13,9 +13,6 @@ import io.netty.handler.codec.http2.Http2Error;
 import io.netty.handler.codec.http2.Http2Exception;
 import io.netty.handler.codec.http2.Http2Settings;
 import io.netty.util.AsciiString;
-import java.util.Iterator;
-import java.util.LinkedHashMap;
-import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -32,18 +29,10 @@ final class Http2ServerConnection extends Http2Endpoint<Http2ServerConnection.St
     /** Its body is nearly always the next frame, so it is timed and counted only if something else comes first. */
     private @Nullable StreamExchange newest;
 
-    /** Those that wait to hear from the caller. One ping is under way at most, so some wait for the next. */
-    private final Map<StreamExchange, Doubt> doubts = new LinkedHashMap<>();
-
-    private long pingsSent;
-    private long pingsAnswered;
-    private long pingedNanos;
     private @Nullable HttpRequest upgradeRequest;
     private int requestsInTurn;
     private int lastStreamToServe = Integer.MAX_VALUE;
     private int highestReset;
-
-    private record Doubt(long ping, Runnable task) {}
 
     Http2ServerConnection(Caller caller) {
         super(true, caller.channel, caller.outflow);
@@ -205,35 +194,6 @@ final class Http2ServerConnection extends Http2Endpoint<Http2ServerConnection.St
         if (stream.owner != null) {
             stream.owner.stopTiming();
             stream.owner.abandon();
-            stream.owner.closed = true;
-            if (!doubts.isEmpty()) {
-                doubts.remove(stream.owner);
-            }
-        }
-    }
-
-    /** A reset that the caller had sent by then lies before this answer, and has ended its stream's doubt. */
-    @Override
-    void onPingAnswered(long data) {
-        if (data != pingsSent || data == pingsAnswered) {
-            return;
-        }
-        pingsAnswered = data;
-        caller.noteRoundTrip(pingedNanos);
-        for (Iterator<Doubt> each = doubts.values().iterator(); each.hasNext(); ) {
-            Doubt doubt = each.next();
-            if (doubt.ping() <= data) {
-                each.remove();
-                caller.server.loop.execute(doubt.task());
-            }
-        }
-        pingIfInDoubt();
-    }
-
-    private void pingIfInDoubt() {
-        if (!doubts.isEmpty() && pingsAnswered == pingsSent) {
-            pingedNanos = caller.server.loop.nanoTime();
-            writer.ping(false, ++pingsSent);
         }
     }
 
@@ -259,20 +219,11 @@ final class Http2ServerConnection extends Http2Endpoint<Http2ServerConnection.St
         private final Http2Stream<StreamExchange> stream;
         private Chain.@Nullable Link<StreamExchange> unread;
         private boolean refused;
-        private boolean closed;
 
         private StreamExchange(Http2Stream<StreamExchange> stream, String method, String target, Headers headers) {
             super(caller, method, target, headers);
             this.stream = stream;
             stream.owner = this;
-        }
-
-        @Override
-        public void whenCallerAnswers(Runnable task) {
-            if (!closed && channel.isOpen()) {
-                doubts.put(this, new Doubt(pingsSent + 1, task));
-                pingIfInDoubt();
-            }
         }
 
         private void read(ByteBuf piece, boolean last) {

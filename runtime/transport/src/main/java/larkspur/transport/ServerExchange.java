@@ -4,7 +4,6 @@ import io.netty.buffer.ByteBuf;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.Objects;
-import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /** One request on a server, from its head to the end of its answer. A subclass writes the answer in its protocol. */
@@ -18,7 +17,6 @@ abstract class ServerExchange implements Exchange {
     private final String method;
     private final String target;
     private final Headers headers;
-    private final OptionalLong sentAfterNanos;
     private final Body body = new Body();
     private @Nullable HttpRequest request;
     private @Nullable Runnable onAbandoned;
@@ -37,7 +35,6 @@ abstract class ServerExchange implements Exchange {
         this.target = target;
         this.headers = headers;
         this.startSecond = caller.server.seconds();
-        this.sentAfterNanos = caller.sentAfterNanos();
         caller.noteActivity();
     }
 
@@ -190,11 +187,6 @@ abstract class ServerExchange implements Exchange {
     }
 
     @Override
-    public final OptionalLong sentAfterNanos() {
-        return sentAfterNanos;
-    }
-
-    @Override
     public final void vouch() {
         caller.vouch();
     }
@@ -240,10 +232,6 @@ abstract class ServerExchange implements Exchange {
 
     private boolean offersKey() {
         return headers.get("authorization") != null;
-    }
-
-    final boolean isPost() {
-        return method.equals("POST");
     }
 
     private boolean isHead() {

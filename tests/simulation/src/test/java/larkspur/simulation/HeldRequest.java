@@ -3,7 +3,6 @@ package larkspur.simulation;
 import java.time.Duration;
 import java.util.Iterator;
 import java.util.Objects;
-import java.util.OptionalLong;
 import larkspur.transport.Exchange;
 import larkspur.transport.Headers;
 import larkspur.transport.HttpRequest;
@@ -16,8 +15,6 @@ final class HeldRequest implements Exchange {
     private final Wire.Server server;
     private final HttpRequest request;
     private Runnable onAbandoned = () -> {};
-    private boolean closed;
-    private OptionalLong sentAfterNanos = OptionalLong.empty();
     private @Nullable HttpResponse response;
 
     HeldRequest(World world, int node, HttpRequest request) {
@@ -34,18 +31,6 @@ final class HeldRequest implements Exchange {
     /** As on a socket, the node learns of it after it has read the request. */
     void hangUp() {
         server.loop().execute(() -> onAbandoned.run());
-    }
-
-    /** Its caller has hung up, but the news of that is still on its way. */
-    HeldRequest fromAClosedSocket() {
-        closed = true;
-        return this;
-    }
-
-    /** Its connection has carried the answer to another order just now. */
-    HeldRequest onAConnectionInUse() {
-        sentAfterNanos = OptionalLong.of(server.loop().nanoTime());
-        return this;
     }
 
     HttpResponse awaitResponse(Duration atMost) {
@@ -71,18 +56,6 @@ final class HeldRequest implements Exchange {
     @Override
     public void onAbandoned(Runnable task) {
         onAbandoned = task;
-    }
-
-    @Override
-    public OptionalLong sentAfterNanos() {
-        return sentAfterNanos;
-    }
-
-    @Override
-    public void whenCallerAnswers(Runnable task) {
-        if (!closed) {
-            task.run();
-        }
     }
 
     @Override

@@ -337,16 +337,6 @@ public final class OpenTransaction implements Transaction {
     }
 
     @Override
-    public void restartStopwatch(int number) {
-        afterWrites(() -> store.stopwatches().restart(number));
-    }
-
-    @Override
-    public long stopwatchMillis(int number) {
-        return store.stopwatches().millis(number);
-    }
-
-    @Override
     public RandomGenerator random() {
         return store.world().random();
     }
