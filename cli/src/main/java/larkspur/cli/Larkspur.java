@@ -67,6 +67,7 @@ public final class Larkspur {
             SettingsCommand.class,
             RestoreCommand.class,
             RecoverCommand.class,
+            MigrateCommand.class,
             LoadCommand.class,
             VerifyCommand.class,
             ChaosCommand.class,

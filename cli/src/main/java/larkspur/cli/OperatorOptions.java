@@ -1,10 +1,6 @@
 package larkspur.cli;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import java.io.BufferedReader;
 import java.io.IOException;
-import java.io.InputStreamReader;
 import java.io.PrintWriter;
 import java.util.function.Consumer;
 import larkspur.load.ClusterOptions;
@@ -55,15 +51,7 @@ final class OperatorOptions {
 
     /** Fails unless the answer matches, in either case. */
     void confirm(String question, String assent) throws IOException {
-        aside().printf("%s ", question).flush();
-        String answer = new BufferedReader(new InputStreamReader(System.in, UTF_8)).readLine();
-        if (answer == null) {
-            aside().println();
-            throw new Failure("nothing was done, since nobody answered. In a script, add --yes");
-        }
-        if (!answer.strip().matches("(?i)" + assent)) {
-            throw new Failure("nothing was done");
-        }
+        Prompt.confirm(aside(), question, assent);
     }
 
     ParameterException refusal(String message) {

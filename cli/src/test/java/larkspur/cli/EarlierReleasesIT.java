@@ -47,6 +47,12 @@ class EarlierReleasesIT {
     @MethodSource("releases")
     void everyOrderIsReadAndKeepsItsKeyAndSettlesOnce(Path release, @TempDir Path dir) throws Exception {
         tar("-xzf", release.toString(), "-C", dir.toString());
+        if (!Files.readString(dir.resolve("data/node-0/layout")).startsWith("a release after 0.2.0")) {
+            Run unanswered = Run.larkspur("migrate", "--dir=" + dir);
+            assertThat(unanswered.out()).contains("node-2/log was last written at 20");
+            assertThat(unanswered.err()).contains("nothing was done");
+            Run.larkspur("migrate", "--dir=" + dir, "--yes").succeeded();
+        }
         try (var cluster = up(dir)) {
             // Only releases from 0.4.0 on have fences, and the file that names them.
             boolean upgraded = Files.notExists(dir.resolve("release"));
@@ -58,10 +64,17 @@ class EarlierReleasesIT {
     @MethodSource("releasesWithABackup")
     void everyOrderComesBackFromTheBackupAndSettlesOnce(Path release, @TempDir Path dir) throws Exception {
         tar("-xzf", release.toString(), "-C", dir.toString(), "--exclude=data/node-*");
-        Run.larkspur("restore", "--dir=" + dir, "--from=" + dir.resolve("backup"))
-                .succeeded();
+        String from = "--from=" + dir.resolve("backup");
+        boolean lacksKeep = release.endsWith("0.4.0.tar.gz");
+        if (lacksKeep) {
+            assertThat(Run.larkspur("restore", "--dir=" + dir, from).err())
+                    .contains("Give the cluster's --backup-keep");
+        }
+        Run.larkspur("restore", "--dir=" + dir, from, "--backup-keep=720h").succeeded();
         try (var cluster = up(dir)) {
             cluster.run("recover").succeeded();
+            assertThat(cluster.api().get("/v1/settings").path("backup_keep").asString())
+                    .isEqualTo(lacksKeep ? "720h" : "168h");
             requireWhole(cluster, _ -> true);
         }
     }

@@ -1,8 +1,10 @@
 package larkspur.node;
 
+import java.time.Duration;
 import java.util.Map;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import larkspur.archive.StoreAddress;
 import larkspur.directory.ClusterMap;
 import larkspur.directory.v1.Setting;
 import larkspur.directory.v1.Settings;
@@ -57,6 +59,18 @@ public record BackedUpSettings(Settings row) {
                         flag,
                         row.getByNameOrThrow(flag).toBuilder().mergeFrom(fresh).build()));
         return new BackedUpSettings(next.build());
+    }
+
+    /** Release 0.4.0 left that setting out of its backups. */
+    public boolean lacksBackupKeep() {
+        return !row.containsByName(ClusterOption.BACKUP_KEEP.flag);
+    }
+
+    public BackedUpSettings withBackupKeep(Duration keep) {
+        var _ = BackupOptions.checked(StoreAddress.NONE, keep, false);
+        return new BackedUpSettings(row.toBuilder()
+                .putByName(ClusterOption.BACKUP_KEEP.flag, SettingCodec.encodePlain(keep.toString()))
+                .build());
     }
 
     /** Where founders whose options name this place will be backed up. */

@@ -129,6 +129,7 @@ public final class DataFolder {
             if (Files.exists(folder.resolve(UPGRADED)) && !hasHeldReplicas(disk)) {
                 throw notMounted(folder);
             }
+            FirstReleaseFolder.requireConfirmed(folder);
             History history = History.of(MapFile.load(disk));
             if (history.version() > 0 || hasReplicas(folder) || Files.isDirectory(folder.resolve(STORES))) {
                 return history;
@@ -138,6 +139,12 @@ public final class DataFolder {
             disk.delete(ClusterId.FILE);
             return History.of(MapFile.load(disk));
         }
+    }
+
+    /** Whether release 0.2.0 or earlier wrote it, and no start since has got as far as to record which log is the folder's own. */
+    static boolean awaitsFirstLogId(Path folder) {
+        return (LayoutFile.isOfEarlierRelease(folder) || Files.exists(folder.resolve(UPGRADED)))
+                && !hasEntry(folder.resolve("log-id"), _ -> true);
     }
 
     private static IllegalStateException notMounted(Path folder) {

@@ -22,7 +22,10 @@ final class LayoutFile {
      */
     private static final String FORMAT = "a release after 0.2.0, ";
 
-    private static final String PREFIX = "^a release after 0\\.[12]\\.0, ";
+    /** For a folder whose map still has cluster version 4, by which 0.4.0 would open files that it can no longer read. */
+    private static final String TAKEN_OVER = "a release after 0.5.0, ";
+
+    private static final String PREFIX = "^a release after 0\\.[125]\\.0, ";
     private static final Pattern NODE = Pattern.compile("node (\\d{1,9})\\b");
     private static final Pattern DIGIT = Pattern.compile("\\p{Nd}");
 
@@ -33,7 +36,9 @@ final class LayoutFile {
     }
 
     static boolean isOfEarlierRelease(Path dataDir) {
-        return readQuietly(dataDir).filter(text -> !text.startsWith(FORMAT)).isPresent();
+        return readQuietly(dataDir)
+                .filter(text -> !text.startsWith(FORMAT) && !text.startsWith(TAKEN_OVER))
+                .isPresent();
     }
 
     /** The number of the node whose folder it is. */
@@ -44,12 +49,17 @@ final class LayoutFile {
                 .map(match -> Integer.valueOf(match.group(1)));
     }
 
+    static void check(Path dataDir, String layout, ClusterSecret secret) throws IOException {
+        check(dataDir, layout, secret, false);
+    }
+
     /**
      * Writes nothing unless both files agree with the options.
      *
+     * @param takenOver see {@link ReleaseCheck#isTakenOver}
      * @throws IllegalArgumentException if they don't
      */
-    static void check(Path dataDir, String layout, ClusterSecret secret) throws IOException {
+    static void check(Path dataDir, String layout, ClusterSecret secret, boolean takenOver) throws IOException {
         // An earlier release wrote the digits of the machine's language.
         String stored = DIGIT.matcher(layoutIn(dataDir).read().orElse(layout).replaceFirst(PREFIX, ""))
                 .replaceAll(digit -> Integer.toString(Integer.parseInt(digit.group())));
@@ -61,7 +71,7 @@ final class LayoutFile {
                 "%s belongs to a cluster with another --cluster-secret. If you have changed the secret, give the former one as"
                         + " --old-cluster-secret. Only if that is lost, delete the file 'cluster' in the folder",
                 dataDir);
-        layoutIn(dataDir).write(FORMAT + layout);
+        layoutIn(dataDir).write((takenOver ? TAKEN_OVER : FORMAT) + layout);
         cluster.write(markOf(secret.current()));
     }
 

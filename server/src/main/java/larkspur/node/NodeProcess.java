@@ -71,7 +71,8 @@ final class NodeProcess {
         LayoutFile.check(
                 settings.dataDir(),
                 LayoutFile.of(settings.id(), settings.cluster().founding()),
-                settings.secret());
+                settings.secret(),
+                ReleaseCheck.isTakenOver(DataFolder.settingsIn(settings.dataDir())));
         // Release 0.3.0 kept a founder's keys there.
         Files.deleteIfExists(settings.dataDir().resolve("revoked-keys"));
         Folders.makeDurableWithContents(settings.dataDir());
@@ -215,8 +216,9 @@ final class NodeProcess {
                 Backup.Setup.real());
         ProviderSettings.addTo(node.settings().options(), regions);
         network.belongTo(new ClusterTerms(node.directory().clusterMap()));
-        network.knowClusterVersion(
-                () -> ClusterVersion.in(node.directory().clusterMap().settings()));
+        network.knowClusterVersion(() -> Releases.versionOfData(
+                Releases.CURRENT,
+                ClusterVersion.in(node.directory().clusterMap().settings())));
         node.directory().onAbandoned(reason -> halt(reason, WrongFolder.EXIT_CODE));
         admission
                 .flatMap(JoinState::map)

@@ -6,7 +6,7 @@ import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.TypeConversionException;
 
 /** Reads a time for which data is kept. Whoever writes 7 or 6M there may mean days or months, and seconds or minutes would delete the data. */
-final class Retention implements ITypeConverter<Duration> {
+public final class Retention implements ITypeConverter<Duration> {
     static final String NEEDS_UNIT = "needs a clear unit, as in 90s, 6min, 12h or 180d";
 
     static boolean isUnclear(String typed) {

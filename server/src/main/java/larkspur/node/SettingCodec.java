@@ -18,7 +18,15 @@ import larkspur.platform.Seal;
 public record SettingCodec(ClusterSecret secret) {
     /** The same text gives the same bytes on every node. */
     public Setting encode(ClusterOption option, String text) {
-        byte[] value = valueOf(option, text, secret.current());
+        return settingOf(valueOf(option, text, secret.current()));
+    }
+
+    /** For an option that is no secret. */
+    static Setting encodePlain(String text) {
+        return settingOf(text.getBytes(UTF_8));
+    }
+
+    private static Setting settingOf(byte[] value) {
         return Setting.newBuilder()
                 .setValue(ByteString.copyFrom(value))
                 .setDigest(digestOf(value))

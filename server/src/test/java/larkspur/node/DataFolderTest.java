@@ -8,6 +8,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.time.Instant;
 import java.util.List;
 import jdk.jfr.Recording;
 import jdk.jfr.consumer.RecordingFile;
@@ -71,6 +73,7 @@ class DataFolderTest {
         LayoutFile.check(folder, "node 0", ClusterSecret.of("secret"));
         assertThat(DataFolder.identify(folder).cluster()).isEqualTo(ClusterId.NONE);
         Files.writeString(folder.resolve("layout"), "a release after 0.1.0, node 0\n");
+        confirm();
         assertThat(DataFolder.identify(folder).cluster()).isEqualTo(ClusterId.UPGRADED);
         LayoutFile.check(folder, "node 0", ClusterSecret.of("secret"));
         assertThat(DataFolder.identify(folder).cluster()).isEqualTo(ClusterId.UPGRADED);
@@ -81,6 +84,7 @@ class DataFolderTest {
         Files.writeString(folder.resolve("layout"), "a release after 0.1.0, node 0\n");
         assertThatThrownBy(() -> DataFolder.identify(folder)).hasMessageContaining("Mount their disks");
         writeLog();
+        confirm();
         assertThat(DataFolder.identify(folder).cluster()).isEqualTo(ClusterId.UPGRADED);
     }
 
@@ -89,6 +93,7 @@ class DataFolderTest {
     void anUpgradeWaitsForItsVolumesAfterAFirstStartThatFailed() throws IOException {
         Files.writeString(folder.resolve("layout"), "a release after 0.1.0, node 0\n");
         writeLog();
+        confirm();
         DataFolder.identify(folder);
         LayoutFile.check(folder, "node 0", ClusterSecret.of("secret"));
         Files.move(folder.resolve("log"), folder.resolve("mounted"));
@@ -96,6 +101,7 @@ class DataFolderTest {
         writeBlankLog();
         assertThatThrownBy(() -> DataFolder.identify(folder)).hasMessageContaining("Mount their disks");
         writeLog();
+        confirm();
         assertThat(DataFolder.identify(folder).cluster()).isEqualTo(ClusterId.UPGRADED);
     }
 
@@ -103,9 +109,36 @@ class DataFolderTest {
     void aNodeThatHasNeverHeldAReplicaUpgradesWithoutWaitingForVolumes() throws IOException {
         Files.writeString(folder.resolve("layout"), "a release after 0.1.0, node 0\n");
         writeBlankLog();
+        confirm();
         for (int start = 0; start < 2; start++) {
             assertThat(DataFolder.identify(folder).cluster()).isEqualTo(ClusterId.UPGRADED);
             LayoutFile.check(folder, "node 0", ClusterSecret.of("secret"));
+        }
+    }
+
+    @Test
+    void aFolderOfTheFirstReleasesOpensOnlyWithTheLogAndStoresThatWereConfirmed() throws IOException {
+        Files.writeString(folder.resolve("layout"), "a release after 0.1.0, node 0\n");
+        writeLog();
+        Instant written = Instant.parse("2027-01-02T03:04:05Z");
+        Files.setLastModifiedTime(folder.resolve("log/000000000001.log"), FileTime.from(written));
+        assertThatThrownBy(() -> DataFolder.identify(folder)).hasMessageContaining("larkspur migrate");
+        assertThat(FirstReleaseFolder.unconfirmedParts(folder))
+                .containsExactly(new FirstReleaseFolder.Part(folder.resolve("log"), written));
+        confirm();
+        assertThat(DataFolder.identify(folder).cluster()).isEqualTo(ClusterId.UPGRADED);
+        LayoutFile.check(folder, "node 0", ClusterSecret.of("secret"));
+
+        // That start failed, and the next finds an old copy under the mount point.
+        Files.move(folder.resolve("log"), folder.resolve("mounted"));
+        writeLog();
+
+        assertThatThrownBy(() -> DataFolder.identify(folder)).hasMessageContaining("larkspur migrate");
+    }
+
+    private void confirm() throws IOException {
+        for (FirstReleaseFolder.Part part : FirstReleaseFolder.unconfirmedParts(folder)) {
+            FirstReleaseFolder.confirm(part);
         }
     }
 

@@ -11,7 +11,6 @@ import larkspur.intake.v1.Refusal;
 import larkspur.intake.v1.Reply;
 import larkspur.intake.v1.Request;
 import larkspur.intake.v1.Verb;
-import larkspur.platform.Releases;
 import larkspur.spi.Bytes;
 import larkspur.spi.Transaction;
 
@@ -49,7 +48,7 @@ public final class ActionLog {
     public static Reply.Builder recording(Transaction tx, Request request, Reply.Builder reply) {
         // One that is accepted always begins by waiting for its note.
         boolean isNew = !request.getWished() && !reply.getRepeated() && reply.getRefusal() == Refusal.NOT_NOTED;
-        if (isNew && request.getByOperator() && tx.clusterVersion() >= Releases.VERSION_5) {
+        if (isNew && request.getByOperator()) {
             record(
                     tx,
                     request.hasRefund()
@@ -65,9 +64,7 @@ public final class ActionLog {
 
     /** Only a shard that needed the recovery records it. */
     public static void recordRecovery(Transaction tx) {
-        if (tx.clusterVersion() >= Releases.VERSION_5) {
-            record(tx, Action.newBuilder().setVerb(Verb.RECOVER).setTimeline(tx.timeline()));
-        }
+        record(tx, Action.newBuilder().setVerb(Verb.RECOVER).setTimeline(tx.timeline()));
     }
 
     /** Keeps a job for as long as the action that displaces it. */

@@ -25,7 +25,6 @@ import larkspur.intake.v1.Request;
 import larkspur.intake.v1.StartJob;
 import larkspur.intake.v1.Status;
 import larkspur.intake.v1.Verb;
-import larkspur.platform.Releases;
 import larkspur.spi.Bytes;
 import larkspur.spi.Half;
 import larkspur.spi.Transaction;
@@ -59,7 +58,7 @@ public final class BulkJobs {
 
     /** The shard may miss the job's start, and must then leave what has been parked since. */
     public static void keepCount(Transaction tx, Request request) {
-        if (countIdOf(tx, request) == 0
+        if (request.getCountId() == 0
                 || indexOf(book(tx).toBuilder(), request.getReadJobs()).isPresent()) {
             return;
         }
@@ -76,10 +75,6 @@ public final class BulkJobs {
         Tables.JOB_BOOK.set(tx, book.build());
     }
 
-    private static long countIdOf(Transaction tx, Request request) {
-        return tx.clusterVersion() >= Releases.VERSION_5 ? request.getCountId() : 0;
-    }
-
     /** What bounds the job, unless it takes what matches now. A shard that starts late and has lost its count takes nothing. */
     private static Optional<Previewed> takeBound(Transaction tx, JobBook.Builder book, Request request) {
         int place = book.getCountedList().stream()
@@ -94,7 +89,7 @@ public final class BulkJobs {
         if (request.hasPreviewed()) {
             return Optional.of(request.getPreviewed());
         }
-        return countIdOf(tx, request) == 0 ? Optional.empty() : Optional.of(kept);
+        return request.getCountId() == 0 ? Optional.empty() : Optional.of(kept);
     }
 
     public static Reply.Builder start(Transaction tx, Request request) {
@@ -129,7 +124,7 @@ public final class BulkJobs {
                             // A shard that starts later still may hear of the job from this one alone.
                             .setStartedAt(request.getJobStartedAt() == 0 ? tx.wallMillis() : request.getJobStartedAt())
                             .setSequence(sequence)
-                            .setCountId(countIdOf(tx, request))
+                            .setCountId(request.getCountId())
                             .setMatched(stopped ? 0 : matched)
                             .setMostMatchedInAll(request.getPreviewed().getMatchedInAll())
                             .setState(

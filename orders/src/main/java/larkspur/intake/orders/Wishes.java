@@ -18,7 +18,6 @@ import larkspur.intake.v1.Refusal;
 import larkspur.intake.v1.Reply;
 import larkspur.intake.v1.Status;
 import larkspur.intake.v1.Verb;
-import larkspur.platform.Releases;
 
 /**
  * Carries a decision out in two steps, so that no restore can forget one that anybody was told of. It is first committed as a wish,
@@ -72,7 +71,7 @@ public final class Wishes {
                 wishOf(order).decision(),
                 state.version,
                 order.acceptance(),
-                mayBeBooked(state) || (state.isMoving() && order.tx().clusterVersion() < Releases.VERSION_5),
+                mayBeBooked(state),
                 state.total,
                 PackedBasket.currency(order.subject().body()),
                 state.free,
@@ -105,7 +104,7 @@ public final class Wishes {
         }
     }
 
-    /** News that intake has parked may be any distance ahead of the order's own step. So may news that is on its way, and from cluster version 5 shipping allows for that itself. */
+    /** News that intake has parked may be any distance ahead of the order's own step. So may news that is on its way, and shipping allows for that itself. */
     private static boolean mayBeBooked(OrderState order) {
         return order.step.getNumber() >= Step.SHIPPING_VALUE
                 || order.trouble.letters().stream().anyMatch(letter -> letter.getStep() == Step.DONE);

@@ -3,6 +3,7 @@ package larkspur.platform;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
+import java.util.stream.IntStream;
 import larkspur.platform.v1.Release;
 import org.junit.jupiter.api.Test;
 
@@ -18,19 +19,27 @@ class ReleasesTest {
 
     @Test
     void twoReleasesWorkTogetherOnlyInAVersionThatBothSpeak() {
-        assertThat(Releases.mismatch(FIRST, SECOND, 0)).isEmpty();
-        assertThat(Releases.mismatch(FIRST, SECOND, 4)).isEmpty();
-        assertThat(Releases.mismatch(SECOND, FIRST, 5))
+        assertThat(Releases.mismatch(FIRST, 0, SECOND, 0)).isEmpty();
+        assertThat(Releases.mismatch(FIRST, 4, SECOND, 4)).isEmpty();
+        assertThat(Releases.mismatch(SECOND, 5, FIRST, 4))
                 .contains("it runs release 0.4.0 (cluster version 4), and this node 0.5.0 (cluster versions 4 to 5)."
                         + " The cluster is at version 5");
-        assertThat(Releases.mismatch(SECOND, THIRD, 4)).isPresent();
-        assertThat(Releases.mismatch(FIRST, THIRD, 0)).isPresent();
+        assertThat(Releases.mismatch(THIRD, 5, SECOND, 5)).isEmpty();
+        assertThat(Releases.mismatch(FIRST, 0, THIRD, 0)).isPresent();
     }
 
     @Test
-    void aRefusalSaysWhetherTheReleaseIsTooOldOrTooNew() {
+    void aNodeThatHasTakenOlderDataOverDoesNotConnectToOneThatStillRunsAtItsVersion() {
+        assertThat(Releases.mismatch(THIRD, Releases.versionOfData(THIRD, 4), SECOND, 4)
+                        .orElseThrow())
+                .endsWith("The cluster is at version 4");
+    }
+
+    @Test
+    void aReleaseOpensOlderDataAtItsOldestVersionAndRefusesNewer() {
         assertThat(Releases.refusal(FIRST, "It", 5).orElseThrow()).contains("0.4.0", "too old");
-        assertThat(Releases.refusal(THIRD, "It", 4).orElseThrow()).contains("0.6.0", "too new");
-        assertThat(Releases.refusal(THIRD, "It", 0)).isEmpty();
+        assertThat(Releases.refusal(THIRD, "It", 4)).isEmpty();
+        assertThat(IntStream.of(0, 4, 5, 6).map(stored -> Releases.versionOfData(THIRD, stored)))
+                .containsExactly(0, 5, 5, 6);
     }
 }

@@ -19,6 +19,7 @@ import larkspur.directory.v1.NodeRecord;
 import larkspur.directory.v1.Setting;
 import larkspur.directory.v1.Splitting;
 import larkspur.platform.Loop;
+import larkspur.platform.Releases;
 import larkspur.platform.v1.Release;
 import larkspur.replication.GroupId;
 import larkspur.replication.Memberships;
@@ -102,8 +103,11 @@ final class DirectoryLeader implements Store.Leader {
         boolean rowsAreBehind = clusterMap.history().eras().isEmpty() || own.version() > clusterMap.version();
         if ((store.isColdStart() || rowsAreBehind) && !clusterMap.history().isApartFrom(own.history())) {
             ledger.beginEra(own, firstEntry, self.random());
-            if (ClusterVersion.in(clusterMap.settings()) == 0) {
-                ledger.setFirstVersion(self.release().getNewestVersion());
+            int stored = ClusterVersion.in(clusterMap.settings());
+            int version =
+                    stored == 0 ? self.release().getNewestVersion() : Releases.versionOfData(self.release(), stored);
+            if (version != stored) {
+                ledger.setVersion(version);
             }
         }
         // Makes this tick seal.

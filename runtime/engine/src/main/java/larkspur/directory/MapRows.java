@@ -172,7 +172,7 @@ final class MapRows {
     }
 
     /** For a new cluster. It takes no number, since 0 means that no node has given its options yet. */
-    void setFirstVersion(int version) {
+    void setVersion(int version) {
         put(Map.of(ClusterVersion.NAME, ClusterVersion.settingOf(version)), clusterMap.settings().toBuilder());
     }
 

@@ -66,6 +66,16 @@ class ClusterVersionTest {
         town.awaitCounting();
     }
 
+    @Test
+    void dataOfAVersionThatIsNoLongerSpokenIsRaisedOnceAllNodesStartOnTheLaterRelease() {
+        restart(Releases.of("much later", FIRST + 1, FIRST + 2), FOUNDERS);
+
+        assertThat(FOUNDERS)
+                .map(node -> ClusterVersion.in(town.clusterMap(node).settings()))
+                .containsOnly(FIRST + 1);
+        assertThat(town.stopped).isEmpty();
+    }
+
     private void restart(Release release, List<Integer> nodes) {
         nodes.forEach(node -> town.releases.put(node, release));
         nodes.forEach(town.cluster::kill);

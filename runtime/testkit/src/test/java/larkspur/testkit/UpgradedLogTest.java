@@ -1,19 +1,14 @@
 package larkspur.testkit;
 
-import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import java.util.List;
-import java.util.stream.Stream;
-import larkspur.storage.Corruption;
 import larkspur.storage.GroupLog;
 import larkspur.storage.SharedLog;
 import larkspur.storage.Worker;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The first start on the folder of an earlier release, which names neither its log nor its epochs. */
 class UpgradedLogTest {
@@ -35,15 +30,11 @@ class UpgradedLogTest {
         return disk;
     }
 
+    /** Stops all nodes, and gives node 2 that part as it was some seconds before. Returns its true disk. */
     private SimulatedDisk stopWithAnOld(String part, double seconds) {
-        return stopWithOld(List.of(part), seconds);
-    }
-
-    /** Stops all nodes, and gives node 2 those parts as they were some seconds before. Returns its true disk. */
-    private SimulatedDisk stopWithOld(List<String> parts, double seconds) {
         office.run(10);
         SimulatedDisk hidden = asOfAnEarlierRelease(office.cluster.disk(2));
-        Stream.of("log", "stores").filter(part -> !parts.contains(part)).forEach(hidden::delete);
+        hidden.delete(part.equals("log") ? "stores" : "log");
         office.run(seconds);
         for (int node : office.nodes) {
             office.cluster.kill(node);
@@ -51,7 +42,7 @@ class UpgradedLogTest {
         }
         SimulatedDisk disk = office.cluster.disk(2);
         SimulatedDisk mounted = disk.backUp();
-        parts.forEach(disk::delete);
+        disk.delete(part);
         disk.overlay(hidden);
         return mounted;
     }
@@ -88,21 +79,5 @@ class UpgradedLogTest {
         office.cluster.disk(2).open(file).close();
         office.nodes.forEach(office.cluster::start);
         office.checkEveryReplica();
-    }
-
-    @Test
-    @ExpectedToFail(value = "the folder is as if the node had stopped then", withExceptions = KnownFailure.class)
-    void anOldLogThatIsLaterThanEveryCheckpointIsRefused() {
-        stopWithAnOld("log", 0.1);
-        Throwable refusal = catchThrowableOfType(Corruption.class, () -> office.cluster.start(2));
-        KnownFailure.of(() -> assertThat(refusal).hasMessageContaining("log"));
-    }
-
-    @Test
-    @ExpectedToFail(value = "the two meet, and nothing else names them", withExceptions = KnownFailure.class)
-    void anOldLogBesideStoresThatAreAsOldIsRefused() {
-        stopWithOld(List.of("log", "stores"), 30);
-        Throwable refusal = catchThrowableOfType(Corruption.class, () -> office.cluster.start(2));
-        KnownFailure.of(() -> assertThat(refusal).hasMessageContaining("log"));
     }
 }

@@ -67,9 +67,7 @@ final class Credentials {
 
     void checkCluster(Hello other) throws ProtocolException {
         Optional<String> mismatch = Releases.mismatch(
-                identity.getRelease(),
-                other.getRelease(),
-                Math.max(clusterVersion.getAsInt(), other.getClusterVersion()));
+                identity.getRelease(), clusterVersion.getAsInt(), other.getRelease(), other.getClusterVersion());
         if (mismatch.isPresent()) {
             throw new VersionMismatch(mismatch.get());
         }
