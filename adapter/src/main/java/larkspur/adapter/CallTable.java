@@ -41,7 +41,8 @@ record CallTable(Database database) {
             Input.optionalAmountIn(body),
             Input.optionalNameIn(body, "currency"),
             Input.optionalNameIn(body, "client_key_digest"),
-            Input.optionalNameIn(body, "reason")
+            Input.optionalNameIn(body, "reason"),
+            Input.optionalMemoIn(body)
         };
         String answered = headers.get("answered");
         Optional<FenceTable.Refusal> refusal = database.transact(tx -> {
@@ -56,8 +57,8 @@ record CallTable(Database database) {
             }
             tx.run("""
                     INSERT INTO calls (caller, position, order_id, customer, key, operation, amount, currency,
-                                       client_key_digest, reason)
-                    VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?, ?)""", row);
+                                       client_key_digest, reason, memo)
+                    VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?)""", row);
             return Optional.empty();
         });
         if (refusal.isPresent()) {
@@ -77,9 +78,11 @@ record CallTable(Database database) {
         ArrayNode unanswered = answer.putArray("unanswered");
         database.query(
                 """
-                SELECT DISTINCT k.version, k.verdict IS NOT NULL,
-                    jsonb_strip_nulls(jsonb_build_object('key', c.key, 'operation', c.operation, 'reason', c.reason))
-                        || coalesce(k.verdict, '{}')""" + WITH_VERDICTS + "WHERE c.order_id = ? AND c.operation <> ? ORDER BY k.version",
+                SELECT k.version, k.verdict IS NOT NULL,
+                    jsonb_strip_nulls(jsonb_build_object(
+                        'key', c.key, 'operation', c.operation, 'reason', max(c.reason), 'memo', max(c.memo)))
+                        || coalesce(k.verdict, '{}')""" + WITH_VERDICTS + "WHERE c.order_id = ? AND c.operation <> ?"
+                        + " GROUP BY c.key, c.operation, k.version, k.verdict ORDER BY k.version",
                 row -> (row.getBoolean(2) ? verdicts : unanswered)
                         .add(JsonMapper.shared().readTree(row.getString(3))),
                 order,
@@ -96,7 +99,7 @@ record CallTable(Database database) {
                 SELECT c.id, jsonb_strip_nulls(jsonb_build_object(
                     'position', position, 'order', c.order_id, 'customer', customer, 'key', c.key,
                     'operation', c.operation, 'amount', amount, 'currency', currency,
-                    'client_key_digest', client_key_digest, 'reason', reason, 'verdict', verdict))""" + WITH_VERDICTS + """
+                    'client_key_digest', client_key_digest, 'reason', reason, 'memo', memo, 'verdict', verdict))""" + WITH_VERDICTS + """
                 WHERE caller = ? AND (position, c.id) > (coalesce((SELECT position FROM calls WHERE id = ?), ?), ?)
                 ORDER BY position, c.id LIMIT ?""",
                 row -> new Listed(row.getString(1), row.getString(2)),

@@ -63,9 +63,14 @@ public final class Database implements AutoCloseable {
                 customer text NOT NULL,
                 refund text NOT NULL,
                 UNIQUE (order_id, refund));
+            CREATE TABLE IF NOT EXISTS identity (
+                single boolean PRIMARY KEY DEFAULT true CHECK (single),
+                id text NOT NULL DEFAULT gen_random_uuid(),
+                predecessor text);
+            INSERT INTO identity DEFAULT VALUES ON CONFLICT DO NOTHING;
             CREATE TABLE IF NOT EXISTS barrier ()""";
 
-    /** What the tables of release 0.4.0 lack. Each statement would lock its table even if it had nothing to add. */
+    /** What the tables of earlier releases lack. Each statement would lock its table even if it had nothing to add. */
     private static final String ADDITIONS = """
             SET LOCAL lock_timeout = '5s';
             DO $$ BEGIN
@@ -74,6 +79,9 @@ public final class Database implements AutoCloseable {
                 END IF;
                 IF NOT EXISTS (SELECT FROM pg_attribute WHERE attrelid = 'keys'::regclass AND attname = 'of_key') THEN
                     ALTER TABLE keys ADD of_key text;
+                END IF;
+                IF NOT EXISTS (SELECT FROM pg_attribute WHERE attrelid = 'calls'::regclass AND attname = 'memo') THEN
+                    ALTER TABLE calls ADD memo text;
                 END IF;
             END $$""";
 

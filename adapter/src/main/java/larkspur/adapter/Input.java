@@ -13,6 +13,8 @@ final class Input {
     private static final Pattern NAME = Pattern.compile("[ -~]{0,255}");
     private static final Pattern TEXT = Pattern.compile("[^\\x00\\p{Cs}]{1,255}");
 
+    private static final Pattern MEMO = Pattern.compile("[A-Za-z0-9_-]{1,4096}");
+
     private Input() {}
 
     static JsonNode object(byte[] body) {
@@ -46,6 +48,15 @@ final class Input {
 
     static @Nullable String optionalNameIn(JsonNode body, String field) {
         return body.hasNonNull(field) ? nameIn(body, field) : null;
+    }
+
+    static @Nullable String optionalMemoIn(JsonNode body) {
+        if (!body.hasNonNull("memo")) {
+            return null;
+        }
+        String memo = body.path("memo").stringValue("");
+        require(MEMO.matcher(memo).matches(), "memo must be 1 to 4096 letters, digits, hyphens or underscores");
+        return memo;
     }
 
     static String customerIn(JsonNode body) {

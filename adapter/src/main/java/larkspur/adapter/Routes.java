@@ -41,10 +41,17 @@ final class Routes {
         }
         routes.put("POST /v1/lookup", this::lookUp);
         routes.put("GET /v1/lookup", health);
+        routes.put("GET /v1/adapter", _ -> Answers.json(200, new Declaration(database).of(backend)));
         routes.put("POST /v1/fence", this::install);
         routes.put(
                 "GET /v1/fences",
-                request -> Answers.json(200, Map.of("fences", fences.list(parameter(request, "prefix")))));
+                request -> Answers.json(
+                        200,
+                        Map.of(
+                                "adapter_id",
+                                new Declaration(database).id(),
+                                "fences",
+                                fences.list(parameter(request, "prefix")))));
         routes.put("GET /v1/calls", this::listCalls);
         ReturnedRefunds returned = new ReturnedRefunds(backend, database);
         routes.put(

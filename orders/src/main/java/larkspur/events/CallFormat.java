@@ -114,7 +114,8 @@ public enum CallFormat implements Call.Format {
                 .setReason(request.reason() == null ? "" : request.reason().word())
                 .setMayBeBooked(request.mayBeBooked())
                 .setHoldExpiresAt(request.holdExpiresAt())
-                .setRenews(request.renews());
+                .setRenews(request.renews())
+                .setMemo(request.memo());
         CallKey of = request.of();
         if (of == null) {
             stored.setBasket(subject.body());
@@ -136,6 +137,7 @@ public enum CallFormat implements Call.Format {
                 Decision.of(stored.getReason()).orElse(null),
                 stored.getHoldExpiresAt(),
                 stored.getRenews(),
-                stored.getMayBeBooked());
+                stored.getMayBeBooked(),
+                stored.getMemo());
     }
 }

@@ -15,6 +15,7 @@ public final class RequestRecord {
     private static final int EXPIRY = 1 << 5;
     private static final int RENEWS = 1 << 6;
     private static final int MAY_BE_BOOKED = 1 << 7;
+    private static final int MEMO = 1 << 8;
 
     private RequestRecord() {}
 
@@ -28,7 +29,8 @@ public final class RequestRecord {
                 | (reason == null ? 0 : REASON)
                 | (request.holdExpiresAt() == 0 ? 0 : EXPIRY)
                 | (request.renews() ? RENEWS : 0)
-                | (request.mayBeBooked() ? MAY_BE_BOOKED : 0);
+                | (request.mayBeBooked() ? MAY_BE_BOOKED : 0)
+                | (request.memo().isEmpty() ? 0 : MEMO);
         record.number(parts);
         if ((parts & MONEY) != 0) {
             record.number(request.amount()).text(request.currency());
@@ -48,6 +50,9 @@ public final class RequestRecord {
         if ((parts & EXPIRY) != 0) {
             record.number(request.holdExpiresAt());
         }
+        if ((parts & MEMO) != 0) {
+            record.bytes(request.memo());
+        }
     }
 
     public static CallRequest read(RecordReader record) {
@@ -64,7 +69,8 @@ public final class RequestRecord {
                 (parts & REASON) != 0 ? Decision.of(record.text()).orElse(null) : null,
                 (parts & EXPIRY) != 0 ? record.number() : 0,
                 (parts & RENEWS) != 0,
-                (parts & MAY_BE_BOOKED) != 0);
+                (parts & MAY_BE_BOOKED) != 0,
+                (parts & MEMO) != 0 ? record.bytes() : ByteString.EMPTY);
     }
 
     private static CallRequest readEveryField(RecordReader record) {
@@ -78,6 +84,7 @@ public final class RequestRecord {
                 old ? null : Decision.of(record.text()).orElse(null),
                 record.number(),
                 record.flag(),
-                !old && record.flag());
+                !old && record.flag(),
+                ByteString.EMPTY);
     }
 }

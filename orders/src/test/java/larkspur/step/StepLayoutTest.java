@@ -6,13 +6,17 @@ import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import larkspur.events.CallFormat;
 import larkspur.events.CallRequest;
 import larkspur.events.Decision;
 import larkspur.events.Operation;
+import larkspur.events.OrderRef;
+import larkspur.events.RequestRecord;
 import larkspur.spi.Call;
 import larkspur.spi.CallKey;
 import larkspur.spi.RecordReader;
 import larkspur.spi.RecordWriter;
+import larkspur.spi.Subject;
 import larkspur.step.StepState.Hold;
 import larkspur.step.StepState.Tries;
 import larkspur.step.v1.StepRow.Cancellation;
@@ -24,7 +28,16 @@ class StepLayoutTest {
     private static final CallKey LATER = CallKey.after(2, 3);
     private static final CallRequest PAYING = CallRequest.toPay(3998, "EUR", "tok_ü");
     private static final CallRequest FULL = new CallRequest(
-            1, "USD", "tok", LATER, ByteString.copyFromUtf8("digest"), Decision.CANCELLED, 7, true, true);
+            1,
+            "USD",
+            "tok",
+            LATER,
+            ByteString.copyFromUtf8("digest"),
+            Decision.CANCELLED,
+            7,
+            true,
+            true,
+            ByteString.EMPTY);
     private static final Call NEXT = new Call(Operation.AUTHORIZE, FULL, LATER, 2, true, 9);
     private static final Call UNDO = new Call(Operation.VOID, CallRequest.toUndo(FIRST), FIRST, 0, false, 0);
     private static final StepState TROUBLED = new StepState(
@@ -34,6 +47,18 @@ class StepLayoutTest {
             new Tries(2, 3, 4),
             new Hold(5, true, 6),
             Cancellation.STOPPED);
+
+    @Test
+    void aMemoSurvivesInASlotAndInAStoredCall() {
+        CallRequest request = FULL.withMemo(ByteString.copyFromUtf8("memo"));
+        RecordWriter record = new RecordWriter();
+        RequestRecord.write(request, record);
+        assertThat(RequestRecord.read(new RecordReader(record.view()))).isEqualTo(request);
+
+        Subject order = new Subject(OrderRef.of("ada", 1).key());
+        ByteString stored = CallFormat.storeRequest(order, Operation.VOID, request);
+        assertThat(CallFormat.loadRequest(order, stored).memo()).isEqualTo(request.memo());
+    }
 
     @Test
     void everyStateSurvivesAChangeFromAnyOther() {

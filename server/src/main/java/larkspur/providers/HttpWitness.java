@@ -44,7 +44,16 @@ public final class HttpWitness implements Witness {
     private static final byte[] UP_TO = fragment("],'up_to':");
     private static final Headers JSON = Headers.of("content-type", "application/json");
     private static final Set<String> FIELDS_OF_A_CALL = Set.of(
-            "position", "order", "customer", "key", "operation", "amount", "currency", "client_key_digest", "reason");
+            "position",
+            "order",
+            "customer",
+            "key",
+            "operation",
+            "amount",
+            "currency",
+            "client_key_digest",
+            "reason",
+            "memo");
 
     private final HttpClient region;
     private final Supplier<Duration> timeout;
@@ -58,6 +67,11 @@ public final class HttpWitness implements Witness {
     HttpWitness(HttpClient region, Supplier<Duration> timeout) {
         this.region = region;
         this.timeout = timeout;
+    }
+
+    @Override
+    public void describe(Consumer<DescribeAnswer> callback) {
+        ask(Declarations.REQUEST, Declarations::read, Failed::new, callback);
     }
 
     @Override
@@ -188,6 +202,7 @@ public final class HttpWitness implements Witness {
                 texts.getOrDefault("currency", ""),
                 texts.getOrDefault("client_key_digest", ""),
                 texts.getOrDefault("reason", ""),
+                Memos.read(texts.get("memo")),
                 verdict.stream().findFirst());
     }
 

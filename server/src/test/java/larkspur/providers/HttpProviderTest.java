@@ -2,6 +2,7 @@ package larkspur.providers;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import ch.qos.logback.classic.Logger;
 import ch.qos.logback.classic.spi.ILoggingEvent;
@@ -10,9 +11,11 @@ import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Random;
 import java.util.Set;
 import java.util.stream.IntStream;
 import larkspur.engine.calls.Provider;
@@ -41,6 +44,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.slf4j.LoggerFactory;
+import tools.jackson.databind.json.JsonMapper;
 
 @Isolated // Some tests read the log, which all share.
 class HttpProviderTest {
@@ -89,6 +93,34 @@ class HttpProviderTest {
         answering(new HttpResponse(200, Headers.of("date", date), "{\"result\":\"blocked\"}".getBytes(UTF_8)))
                 .send(ORDER, call(Operation.BOOK, CallRequest.onHoldUntil(10_000)), ORIGIN, answers::add);
         assertThat(answers).containsExactly(new Provider.Blocked(late));
+    }
+
+    @Test
+    void theLargestMemoGoesOutWithItsCallAndComesBackInALookUp() {
+        byte[] bytes = new byte[CallRequest.MOST_MEMO_BYTES];
+        new Random(1).nextBytes(bytes);
+        ByteString memo = ByteString.copyFrom(bytes);
+        CallRequest note = CallRequest.toNote(Decision.SHIPMENT, ByteString.EMPTY, false);
+        answering(new HttpClient.NotSent("down"))
+                .send(ORDER, call(Operation.UNBOOK, note.withMemo(memo)), ORIGIN, _ -> {});
+        String spelt = JsonMapper.shared()
+                .readTree(sent.getFirst().body())
+                .required("memo")
+                .asString();
+        assertThat(spelt).matches("[A-Za-z0-9_-]{4096}");
+
+        // Together these memos are larger than the verdicts of a look-up may be.
+        String entries = String.join(
+                ",",
+                Collections.nCopies(40, "{'key':'k','operation':'unbook','result':'nothing','memo':'" + spelt + "'}"));
+        String body = "{'verdicts':[%s],'unanswered':[%s]}"
+                .formatted(entries, entries)
+                .replace('\'', '"');
+        answering(new HttpResponse(200, Headers.NONE, body.getBytes(UTF_8))).lookUp(ORDER, answers::add);
+        Provider.Listed listed = (Provider.Listed) answers.getFirst();
+        assertThat(listed.verdicts()).hasSize(40).map(Verdict::getMemo).containsOnly(memo);
+        assertThat(listed.unanswered()).hasSize(40).map(Verdict::getMemo).containsOnly(memo);
+        assertThatIllegalArgumentException().isThrownBy(() -> note.withMemo(memo.concat(ByteString.copyFromUtf8("1"))));
     }
 
     @Test

@@ -3,10 +3,12 @@ package larkspur.providers;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import larkspur.engine.fence.Witness;
 import larkspur.spi.Fence;
 import larkspur.spi.Position;
@@ -63,13 +65,44 @@ class HttpWitnessTest {
     }
 
     @Test
+    void anAdapterDeclaresItselfUnlessItIsOfAnEarlierRelease() {
+        answering(200, "{'id':'a-1','abilities':['memo','wings'],'predecessor':'a-0','new':1}")
+                .describe(answers::add);
+        answering(200, "{'id':'a-1','abilities':[],'predecessor':null}").describe(answers::add);
+        answering(404, "").describe(answers::add);
+
+        assertThat(answers)
+                .containsExactly(
+                        new Witness.Declaration("a-1", Set.of("memo", "wings"), Optional.of("a-0")),
+                        new Witness.Declaration("a-1", Set.of(), Optional.empty()),
+                        new Witness.Undeclared());
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            quoteCharacter = '"',
+            value = {
+                "200 | <html> | can't be read",
+                "200 | {'abilities':[]} | id is not",
+                "200 | {'id':'a b','abilities':[]} | id is not",
+                "200 | {'id':'a','abilities':[],'predecessor':7} | predecessor is not",
+                "200 | {'id':'a','abilities':'memo'} | abilities is not a list",
+                "503 | {'id':'a','abilities':[]} | was answered 503"
+            })
+    void aFlawedDeclarationCountsForNothing(int status, String body, String error) {
+        answering(status, body).describe(answers::add);
+        assertFailed(error);
+    }
+
+    @Test
     void callsAreListedByThePage() {
         answering(
                         200,
                         "{'calls':[{'position':AT,'order':'o','customer':'c','key':'k','operation':'authorize','amount':5,"
                                 + "'currency':'USD','client_key_digest':'ab','verdict':{'result':'declined'},'new':[]},"
                                 + "{'position':AT,'order':'o','customer':'c','key':'n','operation':'void','amount':null,"
-                                + "'reason':'cancelled','verdict':null}],'next_cursor':17}")
+                                + "'reason':'cancelled','memo':'bWVtbw','verdict':null}],'next_cursor':17}")
                 .calls("a/s1", Optional.of(AT), "x y&", answers::add);
         answering(200, "{'calls':[],'next_cursor':null}").calls("a/s1", Optional.empty(), "", answers::add);
         answering(410, "").calls("a/s1", Optional.empty(), "", answers::add);
@@ -77,8 +110,20 @@ class HttpWitnessTest {
         assertThat(sent.getFirst().target()).isEqualTo("/v1/calls?caller=a%2Fs1&after=" + AT + "&cursor=x%20y%26");
         Verdict declined = Verdict.newBuilder().setResult("declined").build();
         List<Witness.HeardCall> calls = List.of(
-                new Witness.HeardCall(AT, "o", "c", "k", "authorize", 5, "USD", "ab", "", Optional.of(declined)),
-                new Witness.HeardCall(AT, "o", "c", "n", "void", 0, "", "", "cancelled", Optional.empty()));
+                new Witness.HeardCall(
+                        AT, "o", "c", "k", "authorize", 5, "USD", "ab", "", ByteString.EMPTY, Optional.of(declined)),
+                new Witness.HeardCall(
+                        AT,
+                        "o",
+                        "c",
+                        "n",
+                        "void",
+                        0,
+                        "",
+                        "",
+                        "cancelled",
+                        ByteString.copyFromUtf8("memo"),
+                        Optional.empty()));
         assertThat(answers)
                 .containsExactly(
                         new Witness.Page(calls, "17"), new Witness.Page(List.of(), ""), new Witness.Forgotten());

@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import larkspur.platform.Loop;
@@ -31,12 +32,16 @@ final class Books {
     private static final int LINES_IN_A_CHUNK = 1_024;
     private static final byte[] EMPTY = {};
 
+    /** The key of the id's row among the totals. An earlier release rewrites their own row without what it doesn't know. */
+    private static final byte[] ID = "id".getBytes(UTF_8);
+
     private record Totals(int format, String owner, long lastSeq, Instant keysForgottenUpTo, Stats stats) {}
 
     private final String owner;
     private final Store store;
     private final Loop loop;
     private final Stats stats;
+    private @Nullable String id;
     private final Map<String, Long> freeUnits = new HashMap<>();
     private final Map<String, Long> counters = new HashMap<>();
     private Consumer<String> onUnitsMoved = _ -> {};
@@ -54,6 +59,8 @@ final class Books {
         byte[] stored = store.get(Table.TOTALS, EMPTY);
         Totals totals =
                 stored == null ? new Totals(FORMAT, owner, 0, Instant.EPOCH, new Stats()) : totals(stored, owner);
+        byte[] storedId = store.get(Table.TOTALS, ID);
+        id = storedId == null ? null : new String(storedId, UTF_8);
         lastSeq = totals.lastSeq;
         keysForgottenUpTo = totals.keysForgottenUpTo;
         stats = totals.stats;
@@ -81,6 +88,15 @@ final class Books {
             throw new IllegalArgumentException("its data belongs to " + totals.owner + ", and this is " + owner);
         }
         return totals;
+    }
+
+    /** Names these records for good. It is drawn when it is first asked for, and may be told once that is {@linkplain #afterWritten written}. */
+    String id(Supplier<String> fresh) {
+        if (id == null) {
+            id = fresh.get();
+            changes().newId = id;
+        }
+        return id;
     }
 
     Stats stats() {
@@ -287,6 +303,9 @@ final class Books {
         byte[] totals = EMPTY;
         boolean touched;
 
+        @Nullable
+        String newId;
+
         @Override
         public void writeTo(Store.Sink sink) {
             for (LedgerLine line : lines.values()) {
@@ -302,6 +321,9 @@ final class Books {
             positions.forEach(call ->
                     sink.put(Table.POSITIONS, call.getKey().indexKey().getBytes(UTF_8), bytes(call.getValue())));
             sink.put(Table.TOTALS, EMPTY, totals);
+            if (newId != null) {
+                sink.put(Table.TOTALS, ID, newId.getBytes(UTF_8));
+            }
         }
     }
 }

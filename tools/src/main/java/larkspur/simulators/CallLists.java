@@ -23,7 +23,10 @@ final class CallLists {
     record OfOrder(List<Verdict> verdicts, List<Unanswered> unanswered) {}
 
     record Unanswered(
-            String key, Operation operation, @Nullable String reason) {}
+            String key,
+            Operation operation,
+            @Nullable String reason,
+            @Nullable String memo) {}
 
     record Page(List<Entry> calls, @JsonInclude @Nullable String nextCursor) {}
 
@@ -38,6 +41,7 @@ final class CallLists {
             @Nullable String currency,
             @Nullable String clientKeyDigest,
             @Nullable String reason,
+            @Nullable String memo,
             @Nullable Verdict verdict) {}
 
     private final Books books;
@@ -86,7 +90,7 @@ final class CallLists {
 
     private static void add(Map<String, Unanswered> calls, @Nullable String key, Operation operation, Contents body) {
         if (key != null) {
-            calls.putIfAbsent(key, new Unanswered(key, operation, body.reason()));
+            calls.putIfAbsent(key, new Unanswered(key, operation, body.reason(), body.memo()));
         }
     }
 
@@ -116,6 +120,7 @@ final class CallLists {
                 body.currency(),
                 body.clientKeyDigest(),
                 body.reason(),
+                body.memo(),
                 verdictsIn(books.linesOf(body.order())).stream()
                         .filter(verdict -> Objects.equals(verdict.key(), key))
                         .findFirst()

@@ -35,6 +35,7 @@ final class FenceRoutes {
     private final Capacity capacity;
     private final Callers callers;
     private final CallLists lists;
+    private final Declaration declaration;
 
     FenceRoutes(
             Loop loop,
@@ -43,7 +44,9 @@ final class FenceRoutes {
             Conditions conditions,
             Capacity capacity,
             Callers callers,
-            CallLists lists) {
+            CallLists lists,
+            Declaration declaration) {
+        this.declaration = declaration;
         this.loop = loop;
         this.random = random;
         this.books = books;
@@ -59,6 +62,10 @@ final class FenceRoutes {
         } else {
             exchange.respond(Answers.wrongMethod("POST"));
         }
+    }
+
+    void adapter(Exchange exchange) {
+        Controls.get(exchange, () -> serve(Operation.ADAPTER, exchange, declaration::answer));
     }
 
     void fences(Exchange exchange) {
@@ -90,6 +97,8 @@ final class FenceRoutes {
         String prefix = Query.parse(request.query(), Set.of("prefix"), "/v1/fences takes only prefix")
                 .getOrDefault("prefix", "");
         return Answers.json(Map.of(
+                "adapter_id",
+                declaration.id(),
                 "fences",
                 callers.known(prefix).stream()
                         .map(row -> new Listed(row.caller(), Calls.given(row.fence()), Calls.given(row.highest())))

@@ -86,6 +86,17 @@ final class Fields {
         return object.hasNonNull(name) ? choice(name, choices) : null;
     }
 
+    /** Empty if the field is absent. */
+    List<String> choices(String name, List<String> choices) {
+        JsonNode list = object.path(name);
+        List<String> words =
+                list.valueStream().map(word -> word.stringValue("")).toList();
+        if ((object.hasNonNull(name) && !list.isArray()) || !choices.containsAll(words)) {
+            throw wrong(name, "a list with any of " + choices);
+        }
+        return words;
+    }
+
     BadInput wrong(String name, String expected) {
         String found = object.has(name) ? "is " + object.get(name) : "is missing";
         return new BadInput(name + " in " + where + " must be " + expected + ", but " + found);

@@ -74,8 +74,16 @@ public final class Simulator implements HttpHandler {
         Callers callers = new Callers(books);
         OpenCalls open = new OpenCalls();
         desk = new CallHandler(loop, steadyClock, random, books, conditions, keys, capacity, stockroom, callers, open);
-        FenceRoutes fences =
-                new FenceRoutes(loop, random, books, conditions, capacity, callers, new CallLists(books, open));
+        FenceRoutes fences = new FenceRoutes(
+                loop,
+                random,
+                books,
+                conditions,
+                capacity,
+                callers,
+                new CallLists(books, open),
+                new Declaration(provider, books, conditions, clock, random));
+        routes.put("/v1/" + Operation.ADAPTER, fences::adapter);
         routes.put("/v1/" + Operation.FENCE, fences::fence);
         routes.put("/v1/" + Operation.FENCES, fences::fences);
         routes.put("/v1/" + Operation.CALLS, fences::calls);

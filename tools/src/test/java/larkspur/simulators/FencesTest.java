@@ -50,9 +50,9 @@ class FencesTest {
         at("b-6").authorize("k6");
         assertThat(install("b", "a", "a-5").status()).as("a repeat").isEqualTo(200);
         assertThat(install("c", "a", "z").status()).as("a rival").isEqualTo(412);
-        assertThat(rig.get("/v1/fences?prefix=shop%2Fs1").body())
-                .isEqualTo(json("{'fences':[{'caller':'shop/s1/payment','fence':'b','highest':'b-6'}]}"));
-        assertThat(rig.get("/v1/fences?prefix=shop/s2").body()).isEqualTo(json("{'fences':[]}"));
+        assertThat(rig.get("/v1/fences?prefix=shop%2Fs1").body().get("fences"))
+                .isEqualTo(json("[{'caller':'shop/s1/payment','fence':'b','highest':'b-6'}]"));
+        assertThat(rig.get("/v1/fences?prefix=shop/s2").body().get("fences")).isEmpty();
     }
 
     @Test

@@ -10,6 +10,7 @@ import java.util.concurrent.CountDownLatch;
 import java.util.logging.LogManager;
 import larkspur.adapter.AdapterServer;
 import larkspur.adapter.Database;
+import larkspur.adapter.Declaration;
 import larkspur.adapter.Plans;
 import larkspur.transport.Identity;
 import larkspur.transport.Urls;
@@ -66,6 +67,12 @@ public final class StripeAdapterCommand implements Callable<Integer> {
     private boolean allowPlaintext;
 
     @Option(
+            names = "--predecessor",
+            paramLabel = "ID",
+            description = "The id of the adapter that this one replaces, from its GET /v1/adapter. It is stored.")
+    private @Nullable String predecessor;
+
+    @Option(
             names = {"-h", "--help"},
             usageHelp = true,
             description = "Show this help.")
@@ -104,7 +111,7 @@ public final class StripeAdapterCommand implements Callable<Integer> {
         String stripeKey = variable("LARKSPUR_STRIPE_KEY");
         requireKey("LARKSPUR_STRIPE_KEY", stripeKey);
         Identity identity = tlsDir == null ? null : new Identity(tlsDir);
-        try (Database database = new Database(variable("LARKSPUR_DATABASE_URL"));
+        try (Database database = openDatabase();
                 AdapterServer server = new AdapterServer(
                         new StripeBackend(stripeUrl, stripeKey, new Plans(database)),
                         database,
@@ -116,6 +123,14 @@ public final class StripeAdapterCommand implements Callable<Integer> {
             new CountDownLatch(1).await();
         }
         return ExitCode.OK;
+    }
+
+    private Database openDatabase() {
+        Database database = new Database(variable("LARKSPUR_DATABASE_URL"));
+        if (predecessor != null) {
+            new Declaration(database).namePredecessor(predecessor);
+        }
+        return database;
     }
 
     private static String variable(String name) {

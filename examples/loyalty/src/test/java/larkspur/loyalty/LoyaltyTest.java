@@ -326,6 +326,11 @@ class LoyaltyTest {
         }
 
         @Override
+        public void describe(Consumer<DescribeAnswer> callback) {
+            throw new UnsupportedOperationException("only a node's wiring asks for this");
+        }
+
+        @Override
         public void install(Installation request, Consumer<InstallAnswer> callback) {
             loop.execute(() -> callback.accept(new Installed()));
         }

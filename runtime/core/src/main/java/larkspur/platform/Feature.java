@@ -7,6 +7,8 @@ package larkspur.platform;
 public enum Feature {
     /** A booking waits at the warehouse for a dispatch, which follows the capture. */
     DISPATCH(6),
+    /** A call may carry a memo, which its adapter stores and gives back. */
+    MEMO(6),
     ;
 
     private final int firstVersion;

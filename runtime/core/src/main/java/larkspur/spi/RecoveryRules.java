@@ -21,7 +21,8 @@ public interface RecoveryRules extends Recoverable {
             String operation,
             long amount,
             String currency,
-            String clientKeyDigest) {}
+            String clientKeyDigest,
+            ByteString memo) {}
 
     /** An effect that a provider has taken back after its verdict. No call shows that. */
     record Reversal(String reference, String customer, String effect) {}

@@ -1,7 +1,9 @@
 package larkspur.engine.fence;
 
+import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import larkspur.spi.Fence;
 import larkspur.spi.Position;
@@ -13,6 +15,9 @@ import larkspur.spi.v1.Verdict;
  * later, on the loop.
  */
 public interface Witness {
+    /** Asks the region's adapter who it is, and what it can do. */
+    void describe(Consumer<DescribeAnswer> callback);
+
     /** Installs a fence, if the current one may be replaced and the provider has heard nothing above the request's limit. */
     void install(Installation request, Consumer<InstallAnswer> callback);
 
@@ -39,6 +44,20 @@ public interface Witness {
      */
     record Installation(
             String caller, Fence fence, List<Fence> replaces, boolean replacesNone, Optional<Position> upTo) {}
+
+    sealed interface DescribeAnswer {}
+
+    /**
+     * What an adapter declares.
+     *
+     * @param id names the adapter's records, at whatever address they are served
+     * @param abilities may have names that this release does not know
+     * @param predecessor the id of the adapter that served the region before this one
+     */
+    record Declaration(String id, Set<String> abilities, Optional<String> predecessor) implements DescribeAnswer {}
+
+    /** The adapter was written for release 0.5.0 or earlier, so it has no id and declares no ability. */
+    record Undeclared() implements DescribeAnswer {}
 
     sealed interface InstallAnswer {}
 
@@ -72,7 +91,7 @@ public interface Witness {
     }
 
     /** There was no answer, or none that can be used. A fence may have been installed all the same. */
-    record Failed(String error) implements InstallAnswer, CallsAnswer, FencesAnswer, ReversalsAnswer {}
+    record Failed(String error) implements DescribeAnswer, InstallAnswer, CallsAnswer, FencesAnswer, ReversalsAnswer {}
 
     record CallerFence(String caller, Fence fence, Optional<Position> highest) {}
 
@@ -87,5 +106,6 @@ public interface Witness {
             String currency,
             String clientKeyDigest,
             String reason,
+            ByteString memo,
             Optional<Verdict> verdict) {}
 }

@@ -178,7 +178,8 @@ final class Listing {
                             call.operation(),
                             call.amount(),
                             call.currency(),
-                            call.clientKeyDigest()));
+                            call.clientKeyDigest(),
+                            call.memo()));
         }
         RecoveryRow.change(tx, row -> {
             RecoveryFindings.Builder findings = row.getReportBuilder().getFindingsBuilder();
