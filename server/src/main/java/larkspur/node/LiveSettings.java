@@ -35,7 +35,6 @@ import larkspur.feed.FeedSettings;
 import larkspur.intake.feed.FeedMode;
 import larkspur.platform.Loop;
 import larkspur.platform.Network;
-import larkspur.platform.Releases;
 import larkspur.replication.Stores;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -271,13 +270,8 @@ public final class LiveSettings {
     private void compareKeys() {
         if (isFounder()) {
             KeyHistory history = new KeyHistory(directory.clusterMap(), own.secret());
-            List<ClusterOption> unknown = directory.wasMarked()
-                    ? history.unknownToCopyIn(own.cluster())
-                    : history.unknownIn(own.cluster()).stream()
-                            // Release 0.4.0 did not record the single keys of a list that it replaced.
-                            .filter(option ->
-                                    directory.clusterVersion() >= Releases.VERSION_5 || revisionOf(option) == 0)
-                            .toList();
+            List<ClusterOption> unknown =
+                    directory.wasMarked() ? history.unknownToCopyIn(own.cluster()) : history.unknownIn(own.cluster());
             unknown.stream().filter(own.given()::contains).forEach(option -> disputed.put(option, text(option)));
         }
         if (!disputed.isEmpty() || !unreadable().isEmpty()) {

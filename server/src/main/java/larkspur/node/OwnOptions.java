@@ -5,7 +5,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.stream.Stream;
 import larkspur.directory.ClusterMap;
 import larkspur.directory.Directory;
 import larkspur.directory.v1.Command;
@@ -16,7 +15,6 @@ import larkspur.directory.v1.NodeOption;
 import larkspur.directory.v1.NodeRecord;
 import larkspur.directory.v1.Setting;
 import larkspur.platform.Loop;
-import larkspur.platform.Releases;
 
 /** What this node was started with. It tells the directory, which fills missing settings from that, and compares the two. */
 final class OwnOptions {
@@ -41,7 +39,7 @@ final class OwnOptions {
     }
 
     /**
-     * Adds one that only fills a missing setting. It is never called edited, so a directory led by release 0.4.0 takes it for no wish either.
+     * Adds one that only fills a missing setting.
      *
      * @param given false for a value that the node has only from the member that it joined
      */
@@ -72,29 +70,12 @@ final class OwnOptions {
     /** Tells the directory once, unless the map shows that it has nothing to learn. */
     void declare() {
         if (!declared
-                && !mayCompleteOldVote()
                 && (!isRecorded()
                         || !differing().isEmpty()
                         || !settings().keySet().containsAll(options.keySet()))) {
             declared = true;
             submit();
         }
-    }
-
-    /** A leader of release 0.4.0 would count this node's stale option beside another founder's recorded edit to the same value. */
-    private boolean mayCompleteOldVote() {
-        return directory.clusterVersion() < Releases.VERSION_5
-                && Stream.of(ClusterOption.values()).anyMatch(option -> {
-                    Setting own = options.getOrDefault(option.flag, Option.getDefaultInstance())
-                            .getSetting();
-                    Setting current = settings().getOrDefault(option.flag, own);
-                    return current.getDigest() != own.getDigest()
-                            && directory.clusterMap().seats().stream()
-                                    .anyMatch(seat -> has(seat, option.flag, own)
-                                            && seat.getOptionsOrThrow(option.flag)
-                                                            .getEdited()
-                                                    >= current.getVersion());
-                });
     }
 
     /** The flags that this node was given with other values than the cluster's. */
@@ -144,10 +125,6 @@ final class OwnOptions {
         directory.submit(Command.newBuilder().setDeclare(declaration), outcome -> {
             if (!(outcome instanceof Directory.Done)) {
                 loop.schedule(PAUSE, this::submit);
-            } else if (!fillings.isEmpty()) {
-                // Release 0.4.0 takes an option that differs from the recorded one for an edit.
-                fillings.clear();
-                submit();
             }
         });
     }

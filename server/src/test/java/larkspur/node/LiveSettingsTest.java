@@ -89,7 +89,7 @@ class LiveSettingsTest {
     }
 
     @Test
-    void theEditsThatFoundersOfTheLastReleaseReportChangeNothing() {
+    void anOptionThatFoundersReportAsEditedChangesNoSetting() {
         KeyedCluster cluster = new KeyedCluster(3);
         for (int founder : FOUNDERS) {
             Command.Builder command = Command.newBuilder();

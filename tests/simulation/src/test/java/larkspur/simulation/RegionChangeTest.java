@@ -138,23 +138,6 @@ class RegionChangeTest {
         });
     }
 
-    @Test
-    @ExpectedToFail(value = "Former regions are kept only from cluster version 5", withExceptions = KnownFailure.class)
-    void earlierOrdersAreRefundedAfterAChangeAtClusterVersion4() {
-        List<SeenOrder> orders =
-                BeyondARestoreTest.outcome(plan(Layout.ONE_SHARD, 2), BackupTest.AT_VERSION_4, shop -> {
-                    List<Exchange> placed = refundable(finished(shop));
-                    change(shop, 0, 1, 2);
-                    shop.read(placed).forEach(order -> shop.refund(order, "refund", 1));
-                    shop.idle(5);
-                    return shop.read(placed);
-                });
-
-        KnownFailure.of(() -> assertThat(orders)
-                .extracting(order -> order.getRefunds(0).getStatus())
-                .containsOnly("refunded"));
-    }
-
     /** The plant hides the marks, which release 0.4.0 did not leave. */
     @Test
     @ExpectedToFail(value = "No region can show that another exists", withExceptions = KnownFailure.class)
