@@ -89,6 +89,18 @@ record Replaying(OpenStep step) {
         return failing;
     }
 
+    /** The provider may take days to let the last hold go, so a replay doesn't wait for that. The void goes on by itself. */
+    void reversalIsPending() {
+        Reversing reversing = awaitedReversal();
+        if (reversing != null) {
+            stopWaiting(
+                    reversing,
+                    null,
+                    Reason.PROCESSING_ERROR,
+                    "the provider is still working on the last authorization; replay the order once it has finished");
+        }
+    }
+
     /** A replay that waits for a reversal has it tried on its own schedule, since the reversal's may be down to once a minute. */
     Optional<Duration> nextAttemptIn(long failingMillis, Duration budget) {
         return awaitedReversal() != null && failingMillis < budget.toMillis()

@@ -250,6 +250,7 @@ public final class HttpProvider implements Provider {
         boolean inDoubt = !verdicts.keyNotExecuted(response.body()).equals(keyOf(order, call));
         String error = describe(path, response);
         return switch (response.status()) {
+            case 202 -> new Pending(inDoubt);
             case 400 -> new Invalid(error, inDoubt);
             case 409 -> inDoubt ? new InDoubt(error) : new Unusable(error);
             case 412 -> fenced(path, response, inDoubt);
@@ -277,6 +278,7 @@ public final class HttpProvider implements Provider {
     private Answer answerToLookUp(HttpResponse response, Function<byte[], Answer> reader) {
         return switch (response.status()) {
             case 200 -> reader.apply(response.body());
+            case 202 -> new Pending(true);
             case 412 -> fenced(LOOK_UP, response, false);
             case 429 -> new Throttled(false);
             // A refused key is no fault of this order, which therefore waits as in an outage.

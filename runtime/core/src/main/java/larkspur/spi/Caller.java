@@ -103,6 +103,15 @@ public interface Caller extends Service {
     }
 
     /**
+     * The provider is still working on a follow-up, which is asked about until it has a verdict, however long that takes.
+     *
+     * @return the longest that the next question may be put off
+     */
+    default Duration onFollowUpPending(Transaction tx, Subject subject, Call call) {
+        return Duration.ofMillis(Backoff.LONGEST_WAIT_MILLIS);
+    }
+
+    /**
      * Called several times a second, since a follow-up that waits for a provider that is down is not tried, and so doesn't fail.
      *
      * @return true to be called again sooner

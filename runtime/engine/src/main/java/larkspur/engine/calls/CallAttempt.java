@@ -275,6 +275,7 @@ final class CallAttempt implements Runnable, Consumer<Answer> {
             case Provider.Decided _, Provider.Blocked _, Provider.Duplicate _ -> true;
             case Provider.Refused _ -> !lookedUp;
             case Provider.Throttled(boolean inDoubt) -> !lookedUp && !inDoubt;
+            case Provider.Pending(boolean inDoubt) -> !lookedUp && !inDoubt;
             case Provider.Invalid(String _, boolean inDoubt) -> !lookedUp && !inDoubt;
             case Provider.Fenced(Optional<Fence> _, boolean inDoubt) -> !lookedUp && !inDoubt;
             case Provider.InDoubt _, Provider.Unusable _, Provider.Listed _ -> false;
@@ -294,6 +295,7 @@ final class CallAttempt implements Runnable, Consumer<Answer> {
                                 && other.sharesTimelineWith(region().origin().position()));
             }
             case Provider.Throttled _ -> new Outcome.Throttled();
+            case Provider.Pending _ -> new Outcome.Pending();
             case Provider.Refused(String error) -> new Outcome.Failed(error, false);
             case Provider.InDoubt(String error) -> new Outcome.Failed(error, false);
             case Provider.Unusable(String error) -> new Outcome.Unusable(error);

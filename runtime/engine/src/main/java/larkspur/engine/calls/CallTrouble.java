@@ -19,6 +19,14 @@ record CallTrouble(
     static final long NOT_FAILING = Long.MIN_VALUE;
     static final CallTrouble NONE = new CallTrouble(null, 0, NOT_FAILING, "", 0, 0);
 
+    /** The error of a call that waits for the provider to finish. It is stored, so its words must stay. */
+    static final String PENDING = "the provider is still working on it";
+
+    /** Whether the provider last said that it is still working on the call. */
+    boolean isPending() {
+        return error.equals(PENDING);
+    }
+
     boolean isFailing() {
         return failingSince != NOT_FAILING;
     }
@@ -36,6 +44,7 @@ record CallTrouble(
         int inARow = answer instanceof Provider.Throttled ? throttles + 1 : 0;
         long since = switch (answer) {
             case Provider.Unusable _ -> unusableSince == 0 ? nowMillis : unusableSince;
+            case Provider.Pending _ -> 0;
             case Provider.Throttled _ -> leavingOut(Gate.waitMillisAfter(inARow), nowMillis);
             default -> leavingOut(Backoff.LONGEST_WAIT_MILLIS, nowMillis);
         };

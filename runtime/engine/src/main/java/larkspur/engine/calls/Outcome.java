@@ -24,6 +24,9 @@ sealed interface Outcome {
 
     record Throttled() implements Outcome {}
 
+    /** See {@link Provider.Pending}. */
+    record Pending() implements Outcome {}
+
     /** A look-up was turned down, or its answer can't be read. */
     record Unusable(String error) implements Outcome {}
 

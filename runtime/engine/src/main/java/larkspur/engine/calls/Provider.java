@@ -59,7 +59,7 @@ public interface Provider {
     /** What the answer tells the provider's gate. */
     static Gate.Result resultOf(Answer answer) {
         return switch (answer) {
-            case Decided _, Listed _, Invalid _ -> Gate.Result.ANSWERED;
+            case Decided _, Listed _, Invalid _, Pending _ -> Gate.Result.ANSWERED;
             case Blocked _, Duplicate _ -> Gate.Result.LOOKED_UP;
             case Throttled _ -> Gate.Result.THROTTLED;
             case Refused _, InDoubt _, Unusable _ -> Gate.Result.FAILED;
@@ -123,6 +123,13 @@ public interface Provider {
 
     /** A look-up was turned down, an answer can't be read, or a call can't be begun. The key stays in doubt, and asking again may never help. */
     record Unusable(String error) implements Answer {}
+
+    /**
+     * The provider is well, and is still working on the call or on what the call depends on. That can take days.
+     *
+     * @param inDoubt false if the provider says that nothing has executed under the call's own key
+     */
+    record Pending(boolean inDoubt) implements Answer {}
 
     /** This request may have executed, or may yet. */
     record InDoubt(String error) implements Answer {}

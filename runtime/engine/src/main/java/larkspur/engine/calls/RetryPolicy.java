@@ -16,6 +16,9 @@ final class RetryPolicy {
     private static final long LONGEST_PAUSE_MILLIS = 1700;
     private static final int FAILING_PER_PAUSE = 16;
 
+    private static final long LEAST_POLL_MILLIS = 2000;
+    private static final int PENDING_PER_POLL = 4;
+
     /** As long as the first back-off. */
     private static final long POSTPONEMENT_MILLIS = 1000;
 
@@ -59,6 +62,12 @@ final class RetryPolicy {
         return call.failingMillis - tookMillis >= budgetMillis
                 ? new GiveUp(retryIn(call, wait))
                 : retryIn(call, Math.clamp(budgetMillis - call.failingMillis, 0, wait));
+    }
+
+    /** Each wait is a quarter of the time so far, so a call that is pending for days costs its provider few requests. */
+    static Wait whilePending(History call, long longestMillis) {
+        long wait = jittered(call, Math.max(LEAST_POLL_MILLIS, call.failingMillis / PENDING_PER_POLL));
+        return new Wait(Lane.SECOND, Math.min(wait, longestMillis));
     }
 
     /** For a call that could not go on, through no fault of a provider. */

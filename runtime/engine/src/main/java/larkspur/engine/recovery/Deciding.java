@@ -205,8 +205,8 @@ final class Deciding {
             case Provider.Throttled _
             when inquiry.throttles < MOST_THROTTLES ->
                 ready.get(inquiry.provider).add(inquiry);
-            case Provider.Unusable _, Provider.InDoubt _
-            when mayStayInDoubt(inquiry, answer instanceof Provider.Unusable) -> {
+            case Provider.Unusable _, Provider.Pending _, Provider.InDoubt _
+            when mayStayInDoubt(inquiry, !(answer instanceof Provider.InDoubt)) -> {
                 inquiry.inDoubt.add(requireNonNull(inquiry.toClose));
                 inquiry.toClose = null;
                 ready.get(inquiry.provider).add(inquiry);
@@ -218,6 +218,8 @@ final class Deciding {
                         Result.SOME_UNCLOSED,
                         region + " does not close the key "
                                 + requireNonNull(inquiry.toClose).getKey() + ": " + error);
+            case Provider.Pending _ ->
+                giveUp(inquiry, Result.SOME_UNUSABLE, region + " is still working on a call of an order");
             case Provider.Unusable(String error) ->
                 giveUp(inquiry, Result.SOME_UNUSABLE, region + " gives no usable answer about an order: " + error);
             case Provider.Refused(String error) ->
