@@ -45,3 +45,10 @@ of the monotonic clock, and no bytes until the wall clock has stepped.
 If a simulator's wall clock has been set back by more than a restart takes, and it then restarts, its ledger has two instants for some times.
 A drift faster than we allow for makes the bounds wrong by at most one round trip. A `charge` of `unknown` is accepted whenever it is later resolved,
 since a history doesn't show whether a shard restarted.
+
+## The middle of three clocks
+
+Five rare seeds listed a customer's orders out of order. In each, one node's clock had been an hour off, and the cluster had two histories whose ids then interleaved wrongly. Orders are now dated by the middle one of the node's, payment's and the warehouse's clocks, so no one wrong clock counts.
+Two providers with the same wrong date outvote a node, and a node that has not heard both keeps to its own clock.
+
+That made the seeds less searching, since a stepped clock seldom reached an id any more. Providers with no dates at all would not do, because holds must end by payment's clock. So in three of four seeds with clock steps only the warehouse gives no date. The node's clock then counts for ids exactly as before, and the fourth seed covers the vote.

@@ -51,6 +51,10 @@ final class Twists {
 
     private void play() {
         List<Fault> faults = world.plan.faults();
+        if (faults.contains(Fault.CLOCK_STEP) && seed % 4 != 0) {
+            world.story.count("runs in which a stepped clock can reach ids", 1);
+            world.providers.leaveWarehouseUndated();
+        }
         if (Extra.FAILING_STORES.isIn(seed)) {
             world.simulation.runFor(FIRST_FULL_COPY);
         }
