@@ -9,10 +9,10 @@
 **Fix.** A folder without those notes is refused unless its log holds the last checkpoint of every store, or if its log has entries and there are no stores. Neither befalls a folder that was stopped, killed or frozen, but for a crash in the moment after a snapshot was installed or a replica
 deleted. The message names a file by which an operator can vouch for the folder, as for a backup that was copied while the nodes ran.
 
-**Still open.** A log passes if no store has had a checkpoint since it was copied, which is for a minute at most. The folder is then byte for byte that of a node which stopped at the copy, so no rule at the start can tell. So do an old log and old stores together, of any age: a model tester of this fix lost 41 of 85 orders that way. The true disks are then refused, since the folder names the other log. In one run on three nodes, deleting `log-id/` brought all their orders back. A log of another cluster passes if it happens to hold
+**What that left,** until such folders came to [need an operator's confirmation](../leaving-version-4.md#folders-of-020-or-earlier). A log passes if no store has had a checkpoint since it was copied, which is for a minute at most. The folder is then byte for byte that of a node which stopped at the copy, so no rule at the start can tell. So do an old log and old stores together, of any age: a model tester of this fix lost 41 of 85 orders that way. The true disks are then refused, since the folder names the other log. In one run on three nodes, deleting `log-id/` brought all their orders back. A log of another cluster passes if it happens to hold
 every checkpoint's term and index. The stores of 0.1.0 are not checked, since their checkpoints show only once they have been imported.
 
-**Tests.** `UpgradedLogTest`, of which `anOldLogThatIsLaterThanEveryCheckpointIsRefused` and `anOldLogBesideStoresThatAreAsOldIsRefused` are expected to fail.
+**Tests.** `UpgradedLogTest`, and `DataFolderTest` for the confirmation.
 
 **Cost.** Such a crash or backup needs an operator, once.
 

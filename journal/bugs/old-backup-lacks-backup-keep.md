@@ -4,4 +4,4 @@
 
 **Cause.** Release 0.4.0 did not store it in the backup.
 
-**Open.** No fix has been tried. The changelog says to set it again.
+**Fix.** `restore` refuses such a backup until `--backup-keep` is given. `EarlierReleasesIT` tests that.
