@@ -1,5 +1,9 @@
 package larkspur.orders;
 
+import larkspur.intake.v1.ListOrders;
+import larkspur.intake.orders.Storefront;
+import java.util.List;
+import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -117,6 +121,33 @@ class ShipmentsTest {
                 .isOne();
         bench.decide(Request.newBuilder().setReplay(RulesBench.nameOf(order)));
         assertThat(bench.payment.calls).isEmpty();
+    }
+
+    @Test
+    void pendingShipmentsCountTowardTheSizeOfAReadAndOfAPage() {
+        confirm();
+        List<Order> orders = new ArrayList<>(List.of(order));
+        for (int key = 0; key < 99; key++) {
+            bench.payment.answer("captured");
+            orders.add(bench.place("key-" + key));
+            confirm();
+        }
+        Shipment.Builder shipment = Shipment.newBuilder().setCarrier("DHL").setTrackingNumber("9".repeat(80));
+        for (Order each : orders) {
+            for (int key = 0; key < 100; key++) {
+                bench.ask(Request.newBuilder()
+                        .setAddShipment(AddShipment.newBuilder()
+                                .setOrder(RulesBench.nameOf(each))
+                                .setShipment(shipment.setKeyDigest(key))));
+            }
+        }
+
+        Reply read = Reply.newBuilder().setOrder(bench.read(order)).build();
+        Reply page = bench.ask(Request.newBuilder()
+                .setList(ListOrders.newBuilder().setCustomer(order.getCustomer()).setLimit(100)));
+
+        assertThat(Storefront.sizeOf(read)).isGreaterThanOrEqualTo(read.getSerializedSize());
+        assertThat(page.getOrders().getOrdersCount()).isBetween(1, orders.size() - 1);
     }
 
     private void confirm() {

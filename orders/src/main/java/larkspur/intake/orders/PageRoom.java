@@ -1,5 +1,6 @@
 package larkspur.intake.orders;
 
+import larkspur.intake.v1.PendingChange;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import larkspur.intake.v1.Copy;
@@ -32,25 +33,37 @@ public final class PageRoom {
     /** Whether the next order is on the page. */
     public boolean takes(Copy copy) {
         OrderRow row = Bytes.decode(OrderRow.parser(), copy.getRow());
-        return takes(row.getBasket(), row.getShipmentsList());
+        return takes(row.getBasket().size() + sizeOf(row.getShipmentsList()));
     }
 
     boolean takes(StoredOrder order) {
-        return takes(order.basket(), order.state().shipments);
+        return takes(order.basket().size() + sizeOf(order.state().shipments) + sizeOf(order.state().wishedShipments));
     }
 
     boolean takes(Order order) {
-        return takes(order.getBasket(), order.getShipmentsList());
+        return takes(order.getBasket().size() + sizeOf(order.getShipmentsList()) + sizeOfPending(order));
     }
 
-    private boolean takes(ByteString basket, List<Shipment> shipments) {
+    private boolean takes(int orderBytes) {
         overflowed = orders <= 0 || bytes <= 0;
         orders--;
-        bytes -= basket.size();
-        for (int index = 0; index < shipments.size(); index++) {
-            bytes -= shipments.get(index).getSerializedSize();
-        }
+        bytes -= orderBytes;
         return !overflowed;
+    }
+
+    /** The same size as the order's state gives, so that the nodes and the archive end a page at the same order. */
+    private static int sizeOfPending(Order order) {
+        return order.getPendingChangesCount() == 0
+                ? 0
+                : sizeOf(order.getPendingChangesList().stream().map(PendingChange::getShipment).toList());
+    }
+
+    private static int sizeOf(List<Shipment> shipments) {
+        int size = 0;
+        for (int index = 0; index < shipments.size(); index++) {
+            size += shipments.get(index).getSerializedSize();
+        }
+        return size;
     }
 
     public boolean hasOverflowed() {

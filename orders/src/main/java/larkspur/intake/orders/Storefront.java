@@ -152,6 +152,7 @@ public final class Storefront {
         return reply.hasOrder()
                         && reply.getOrder().getRefundsCount() == 0
                         && reply.getOrder().getShipmentsCount() == 0
+                        && reply.getOrder().getPendingChangesCount() == 0
                         && mostBytes <= ReadRate.SMALL_BYTES
                 ? mostBytes
                 : reply.getSerializedSize();
