@@ -12,7 +12,9 @@ The console's page of an order read only payment's letter, so it had the same fa
 
 **Tests.** `ResolutionTest`, and "an order whose undo was refused can be dismissed" in `console.test.js`.
 
-## What is left
+## What that left
+
+The request now [names its letters](../naming-dead-letters.md), which closes this.
 
 The check is the caller's. A letter that is filed between that reading and the request's arrival is still acted on. To close that, the request must name the letters that it has seen, which needs a new field and a new refusal in the API. That was not tried.
 

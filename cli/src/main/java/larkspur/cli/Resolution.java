@@ -3,6 +3,7 @@ package larkspur.cli;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -34,13 +35,8 @@ abstract sealed class Resolution implements Callable<Integer> {
         }
 
         @Override
-        String body() {
-            return paymentToken == null
-                    ? ""
-                    : Json.MAPPER
-                            .createObjectNode()
-                            .put("payment_token", paymentToken)
-                            .toString();
+        ObjectNode body() {
+            return paymentToken == null ? super.body() : super.body().put("payment_token", paymentToken);
         }
 
         /** A failed capture may have been settled by other means. */
@@ -126,8 +122,8 @@ abstract sealed class Resolution implements Callable<Integer> {
     }
 
     /** Of the request for one order. */
-    String body() {
-        return "";
+    ObjectNode body() {
+        return Json.MAPPER.createObjectNode();
     }
 
     /** What this would do to a letter, if an operator must have asked for that. */
@@ -136,9 +132,8 @@ abstract sealed class Resolution implements Callable<Integer> {
     }
 
     /** The cluster acts on an order as a whole, and whoever names one letter may not know of the others. */
-    private void checkOtherLetters(String path) throws InterruptedException {
-        Api api = operator.api();
-        for (JsonNode found : DeadLettersCommand.lettersOf(api.get(path), api)) {
+    private void checkOtherLetters(List<JsonNode> letters) {
+        for (JsonNode found : letters) {
             JsonNode letter = found.path("dead_letter");
             if (letter.path("id").asString().equals(one.letter)) {
                 continue;
@@ -158,8 +153,17 @@ abstract sealed class Resolution implements Callable<Integer> {
     }
 
     private int resolveOne(String path) throws InterruptedException {
-        checkOtherLetters(path);
-        JsonNode order = dryRun ? operator.api().get(path) : operator.api().post(path + "/" + verb, body());
+        Api api = operator.api();
+        List<JsonNode> letters = DeadLettersCommand.lettersOf(api.get(path), api);
+        checkOtherLetters(letters);
+        ObjectNode body = body();
+        List<JsonNode> numbers =
+                letters.stream().map(found -> found.at("/dead_letter/number")).toList();
+        // A cancellation ends the order whatever is parked, and a cluster before version 6 shows no numbers.
+        if (!(this instanceof Cancel) && !numbers.isEmpty() && numbers.stream().allMatch(JsonNode::isNumber)) {
+            body.putArray("dead_letters").addAll(numbers);
+        }
+        JsonNode order = dryRun ? api.get(path) : api.post(path + "/" + verb, body.isEmpty() ? "" : body.toString());
         operator.print(
                 order,
                 out -> Table.printFields(order, out, "id", "customer", "status", "step", "replays", "hold", "charge"));

@@ -10,10 +10,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Stream;
-import larkspur.testkit.KnownFailure;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A command about one order does no more than it was asked. The order's capture has failed. */
 class ResolutionTest {
@@ -24,6 +22,7 @@ class ResolutionTest {
     private final Map<String, String> environment = new HashMap<>();
     private final List<String> posts = new CopyOnWriteArrayList<>();
     private final List<String> paths = new CopyOnWriteArrayList<>();
+    private String number = "";
 
     @Test
     void theReplayOfAnotherLetterChargesNoFailedCapture() throws IOException {
@@ -49,11 +48,12 @@ class ResolutionTest {
     }
 
     @Test
-    @ExpectedToFail(value = "The API dismisses whole orders", withExceptions = KnownFailure.class)
     void aDismissalByIdTellsTheClusterWhichLetterItMeans() throws IOException {
+        number = "'number': 17, ";
+
         run("dismiss", CAPTURE).succeeded();
 
-        KnownFailure.of(() -> assertThat(paths.getLast() + posts.getLast()).contains("payment"));
+        assertThat(posts).containsExactly("{\"dead_letters\":[17]}");
     }
 
     @Test
@@ -91,8 +91,8 @@ class ResolutionTest {
         paths.add(path);
         String id = path.replace("/v1/dead-letters/", "");
         if (reasons.containsKey(id)) {
-            return "{'dead_letter': {'id': '%s', 'service': '%s', 'reason': '%s', 'customer': 'ada', 'order': 'o'}, 'order': %s}"
-                    .formatted(id, id.substring(0, id.indexOf('~')), reasons.get(id), ORDER);
+            return "{'dead_letter': {%s'id': '%s', 'service': '%s', 'reason': '%s', 'customer': 'ada', 'order': 'o'}, 'order': %s}"
+                    .formatted(number, id, id.substring(0, id.indexOf('~')), reasons.get(id), ORDER);
         }
         return id.equals(path) ? ORDER : "";
     }

@@ -22,7 +22,7 @@ public record Problem(int status, String code, String detail, String field, Dura
             invalid_request unauthorized token_expired forbidden not_found method_not_allowed request_timeout not_cancellable
             not_dismissible capture_not_failed stale_token unsafe too_large tls_required unsupported_media_type key_reused
             key_expired not_charged refund_too_large too_many_refunds not_confirmed too_many_shipments not_erasable
-            internal_error backlog_full storage_full overloaded unavailable order_unknown""".split("\\s"));
+            internal_error backlog_full storage_full overloaded unavailable order_unknown unseen_dead_letter""".split("\\s"));
 
     /** Of a result that is not a success. */
     public static Problem of(HttpClient.Result result) {

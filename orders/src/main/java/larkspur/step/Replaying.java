@@ -32,12 +32,16 @@ record Replaying(OpenStep step) {
         } else if (step.replay > step.hold.heldInReplay()) {
             renew(Objects.requireNonNull(CallRequest.in(capture).of()), authorization);
         } else {
-            refuse(capture.withDoubt(false), Holds.LAPSED);
+            refuse(capture.withDoubt(false), Holds.LAPSED, true);
         }
     }
 
     /** A follow-up can't be done, and waits for a replay. If it is in doubt, it may have executed all the same. */
     void refuse(Call call, String cause) {
+        refuse(call, cause, false);
+    }
+
+    private void refuse(Call call, String cause, boolean holdLapsed) {
         String error = call.inDoubt()
                 ? call.operation().word() + " has no known outcome, and the adapter's log may say why: " + cause
                 : cause;
@@ -51,7 +55,9 @@ record Replaying(OpenStep step) {
                     error);
         } else {
             step.amend(step.existing().phase().withRefused(call));
-            step.announceFollowUpParked(OpenStep.reasonToRefuse(call), error);
+            step.publish(
+                    step.replay,
+                    new FollowUpParked(step.rules.step(), OpenStep.reasonToRefuse(call), error, holdLapsed));
         }
     }
 

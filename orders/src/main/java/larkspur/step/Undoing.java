@@ -1,5 +1,11 @@
 package larkspur.step;
 
+import java.util.Set;
+import larkspur.events.OrderEvent.RefusalConfirmed;
+import larkspur.events.OrderEvent.RefusalQueried;
+import larkspur.events.Steps;
+import larkspur.events.v1.Reason;
+import larkspur.spi.Call;
 import larkspur.step.Phase.Calling;
 import larkspur.step.Phase.Done;
 import larkspur.step.Phase.FollowingUp;
@@ -16,11 +22,28 @@ record Undoing(OpenStep step) {
             case Parked parked
             when parked.next().inDoubt() -> step.undo(parked.next().key());
             case Parked _ -> finish(step.replay);
+            // An operator may be dismissing it by now. A cancellation has removed its letter, so it is announced again.
+            case FollowingUp(var _, Call refused)
+            when refused != null && !refused.inDoubt() ->
+                step.announceFollowUpParked(
+                        Reason.PROVIDER_REFUSED, refused.operation().word() + " was refused");
             case Reversing _, FollowingUp _ -> {
                 step.retryRefused();
                 step.enterAtEnd(new FollowingUp(step.existing().phase().made(), null));
             }
             case Calling _ -> throw new IllegalStateException("an order ended during its forward call");
+        }
+    }
+
+    void confirmRefusal(RefusalQueried query) {
+        // A replay that has failed here, and is to be tried again, was sent before the question.
+        Set<Integer> replay = Set.of(Steps.replayedKind(step.rules.step()).getNumber());
+        if (query.step() == step.rules.step()
+                && step.phase() instanceof FollowingUp(var _, Call refused)
+                && refused != null
+                && !refused.inDoubt()
+                && !step.tx.isRetrying(step.subject.key(), replay)) {
+            step.publish(step.replay, new RefusalConfirmed(query.step(), query.letter()));
         }
     }
 

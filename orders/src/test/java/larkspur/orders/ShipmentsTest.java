@@ -1,13 +1,13 @@
 package larkspur.orders;
 
-import larkspur.intake.v1.ListOrders;
-import larkspur.intake.orders.Storefront;
-import java.util.List;
-import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import larkspur.intake.orders.Storefront;
 import larkspur.intake.v1.AddShipment;
+import larkspur.intake.v1.ListOrders;
 import larkspur.intake.v1.Order;
 import larkspur.intake.v1.Refusal;
 import larkspur.intake.v1.Reply;
@@ -144,7 +144,8 @@ class ShipmentsTest {
 
         Reply read = Reply.newBuilder().setOrder(bench.read(order)).build();
         Reply page = bench.ask(Request.newBuilder()
-                .setList(ListOrders.newBuilder().setCustomer(order.getCustomer()).setLimit(100)));
+                .setList(
+                        ListOrders.newBuilder().setCustomer(order.getCustomer()).setLimit(100)));
 
         assertThat(Storefront.sizeOf(read)).isGreaterThanOrEqualTo(read.getSerializedSize());
         assertThat(page.getOrders().getOrdersCount()).isBetween(1, orders.size() - 1);

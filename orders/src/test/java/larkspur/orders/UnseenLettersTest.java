@@ -2,25 +2,27 @@ package larkspur.orders;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import java.util.stream.Stream;
 import larkspur.events.OrderEvent.FollowUpParked;
 import larkspur.events.OrderRef;
 import larkspur.events.v1.Reason;
 import larkspur.events.v1.Step;
 import larkspur.intake.v1.Charge;
+import larkspur.intake.v1.DeadLetter;
 import larkspur.intake.v1.DeadLetterFilter;
 import larkspur.intake.v1.Job;
+import larkspur.intake.v1.ListDeadLetters;
 import larkspur.intake.v1.Order;
 import larkspur.intake.v1.Refusal;
 import larkspur.intake.v1.Reply;
 import larkspur.intake.v1.Request;
+import larkspur.intake.v1.SeenLetters;
 import larkspur.intake.v1.StartJob;
 import larkspur.intake.v1.Verb;
 import larkspur.spi.Message;
 import larkspur.spi.v1.Verdict;
-import larkspur.testkit.KnownFailure;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An operator's command meets a dead letter that it, or an earlier command, was not about. */
 class UnseenLettersTest {
@@ -95,7 +97,6 @@ class UnseenLettersTest {
     }
 
     @Test
-    @ExpectedToFail(value = "A refusal doesn't say which replay it follows", withExceptions = KnownFailure.class)
     void aReleaseThatAReplayHasSentAgainCannotBeDismissed() {
         Order order = bench.place("key");
         bench.payment.answer("authorized");
@@ -107,9 +108,76 @@ class UnseenLettersTest {
         bench.deliverAll();
         assertThat(bench.stock.calls).map(RulesBench.Sent::operation).containsExactly("release");
 
-        Refusal refusal = bench.decide(dismissal(order)).getRefusal();
+        assertThat(bench.decide(dismissal(order)).getRefusal()).isEqualTo(Refusal.NOT_DISMISSIBLE);
 
-        KnownFailure.of(() -> assertThat(refusal).isEqualTo(Refusal.NOT_DISMISSIBLE));
+        bench.stock.refuse("400");
+        bench.deliverAll();
+        assertThat(bench.decide(dismissal(order)).hasOrder()).isTrue();
+    }
+
+    @Test
+    void aCommandThatNamesItsLettersActsOnNoOther() {
+        Order order = bench.place("key");
+        bench.payment.answer("authorized");
+        bench.stock.answer("reserved");
+        bench.shipping.answer("undeliverable");
+        bench.payment.refuse("400");
+        bench.deliverAll();
+        SeenLetters seen = lettersOf(order);
+        bench.stock.refuse("400");
+        bench.deliverAll();
+
+        for (Request.Builder command : List.of(dismissal(order), replay(order))) {
+            assertThat(bench.decide(command.setSeenLetters(seen)).getRefusal()).isEqualTo(Refusal.UNSEEN_LETTER);
+        }
+
+        assertThat(lettersOf(order).getNumbersList()).hasSize(2);
+        assertThat(bench.decide(dismissal(order).setSeenLetters(lettersOf(order)))
+                        .hasOrder())
+                .isTrue();
+        assertThat(lettersOf(order).getNumbersList()).isEmpty();
+    }
+
+    @Test
+    void aLetterThatHasComeToStandForAFailedCaptureIsNotTheOneThatWasSeen() {
+        Order order = bench.place("key");
+        bench.payment.answer("authorized");
+        bench.stock.answer("reserved");
+        bench.shipping.answer("booked");
+        announceParked(bench.payment, order, Step.PAYMENT, Reason.PROCESSING_ERROR);
+        SeenLetters seen = lettersOf(order);
+        bench.payment.refuse("400");
+        bench.deliverAll();
+
+        assertThat(bench.decide(replay(order).setSeenLetters(seen)).getRefusal())
+                .isEqualTo(Refusal.UNSEEN_LETTER);
+        assertThat(bench.payment.calls).isEmpty();
+    }
+
+    @Test
+    void aReplayWithANewCardIsAnsweredOnceItsChargeIsParked() {
+        Order order = refuseCapture();
+        Request request =
+                replay(order).setPaymentToken("tok_new").setActionKey(1).build();
+        assertThat(bench.ask(request.toBuilder()).getRefusal()).isEqualTo(Refusal.NOT_NOTED);
+
+        announceParked(bench.payment, order, Step.PAYMENT, Reason.PROCESSING_ERROR);
+
+        assertThat(bench.ask(request.toBuilder()).getOrder().getCharge()).isEqualTo(Charge.CHARGING);
+    }
+
+    private SeenLetters lettersOf(Order order) {
+        Reply page = bench.ask(Request.newBuilder()
+                .setReadDeadLetters(ListDeadLetters.newBuilder().setOrder(RulesBench.nameOf(order))));
+        return SeenLetters.newBuilder()
+                .addAllNumbers(page.getDeadLetters().getDeadLettersList().stream()
+                        .map(DeadLetter::getNumber)
+                        .toList())
+                .build();
+    }
+
+    private static Request.Builder replay(Order order) {
+        return Request.newBuilder().setReplay(RulesBench.nameOf(order));
     }
 
     private Order refuseCapture() {

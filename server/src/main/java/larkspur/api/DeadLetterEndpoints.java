@@ -112,6 +112,9 @@ final class DeadLetterEndpoints {
         Json.reason(json, letter.getReason());
         Json.text(json, "error", letter.getError());
         Json.time(json, "parked_at", letter.getParkedAt());
+        if (letter.hasNumber()) {
+            json.writeNumberProperty("number", letter.getNumber());
+        }
     }
 
     /** What a shard said when asked whether it has any letter. */

@@ -164,6 +164,11 @@ final class Problem extends RuntimeException {
             case NOT_RECONCILED ->
                 unavailable(
                         "Most nodes of a shard have restarted, so its orders are being checked with the providers and the backup. Ask again later.");
+            case UNSEEN_LETTER ->
+                new Problem(
+                        409,
+                        "unseen_dead_letter",
+                        "The order has a dead letter that the request did not name, so nothing was done. Read its dead letters again.");
             case NOT_DISMISSIBLE ->
                 new Problem(409, "not_dismissible", "Only a final order's refused capture or undo can be dismissed.");
             case ARCHIVE_UNAVAILABLE ->

@@ -1,6 +1,9 @@
 package larkspur.intake.operator;
 
 import java.util.Optional;
+import larkspur.events.Steps;
+import larkspur.events.v1.Step;
+import larkspur.intake.orders.DeadLetters;
 import larkspur.intake.orders.OperatorCommands;
 import larkspur.intake.orders.RefusalFence;
 import larkspur.intake.orders.StoredOrder;
@@ -8,6 +11,7 @@ import larkspur.intake.orders.Storefront;
 import larkspur.intake.orders.Wishes;
 import larkspur.intake.v1.Action;
 import larkspur.intake.v1.Charge;
+import larkspur.intake.v1.DeadLetterFilter;
 import larkspur.intake.v1.OrderName;
 import larkspur.intake.v1.Refusal;
 import larkspur.intake.v1.Reply;
@@ -18,6 +22,9 @@ import larkspur.spi.Transaction;
 
 /** Answers a request to replay, cancel or dismiss one order, and records an operator's in the {@link ActionLog}. */
 public final class OrderActions {
+    private static final DeadLetterFilter PAYMENTS = DeadLetterFilter.newBuilder()
+            .setService(Steps.service(Step.PAYMENT))
+            .build();
 
     private OrderActions() {}
 
@@ -42,9 +49,14 @@ public final class OrderActions {
         boolean changesNothing = order.get().awaitsNote()
                 || (verb == Verb.REPLAY && order.get().letterCount() == 0)
                 || (verb == Verb.CANCEL && order.get().status() == Status.CANCELLED);
+        if (request.hasSeenLetters()
+                && !DeadLetters.areAmong(order.get(), request.getSeenLetters().getNumbersList())) {
+            return Storefront.refuse(Refusal.UNSEEN_LETTER);
+        }
         if (!repeated
                 && request.getActionKey() != 0
-                && OperatorCommands.mayOverturnRefusal(verb, order.get(), request.getPaymentToken())) {
+                && (request.hasSeenLetters()
+                        || OperatorCommands.mayOverturnRefusal(verb, order.get(), request.getPaymentToken()))) {
             Optional<Reply.Builder> stale = RefusalFence.challenge(tx, request);
             if (stale.isPresent()) {
                 return stale.get();
@@ -92,10 +104,12 @@ public final class OrderActions {
 
     /**
      * Until the provider has heard of a replay with a new card, a restore can lose it without a trace, and then charges the old card. So
-     * it is answered only once the charge has ended.
+     * it is answered only once the charge has ended, or is parked and needs an operator.
      */
     private static boolean awaitsNewCard(StoredOrder order, Request request) {
-        return !request.getPaymentToken().isEmpty() && order.show().getCharge() == Charge.CHARGING;
+        return !request.getPaymentToken().isEmpty()
+                && order.show().getCharge() == Charge.CHARGING
+                && DeadLetters.of(order, PAYMENTS).isEmpty();
     }
 
     private static Reply.Builder refuse(Refusal refusal, StoredOrder order) {

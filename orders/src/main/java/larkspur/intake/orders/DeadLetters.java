@@ -3,6 +3,7 @@ package larkspur.intake.orders;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -22,6 +23,7 @@ import larkspur.intake.v1.LetterRow;
 import larkspur.intake.v1.ListDeadLetters;
 import larkspur.intake.v1.OrderName;
 import larkspur.intake.v1.OrderRow.Letter;
+import larkspur.platform.Feature;
 import larkspur.spi.Bytes;
 import larkspur.spi.Half;
 import larkspur.spi.Transaction;
@@ -49,9 +51,12 @@ public final class DeadLetters {
             return DeadLetters.matches(filter, key.byteAt(0) << Byte.SIZE | Byte.toUnsignedInt(key.byteAt(1)));
         }
 
-        DeadLetter view() {
-            return DeadLetter.newBuilder()
-                    .setService(service(key.byteAt(0)))
+        DeadLetter view(Transaction tx) {
+            DeadLetter.Builder view = DeadLetter.newBuilder();
+            if (Feature.NAMED_DEAD_LETTERS.isOnAt(tx.clusterVersion())) {
+                view.setNumber(row.getNumber());
+            }
+            return view.setService(service(key.byteAt(0)))
                     .setReasonValue(key.byteAt(1))
                     .setOrder(OrderName.newBuilder()
                             .setCustomer(order().customer())
@@ -64,7 +69,13 @@ public final class DeadLetters {
 
     /** Files a letter, unless the order has one from that step already: a replay takes up all that a step has parked. */
     static void file(StoredOrder order, OrderState state, Step step, Reason reason, String error, boolean forward) {
-        if (state.trouble.letters().stream().anyMatch(letter -> letter.getStep() == step)) {
+        Optional<Letter> earlier = letterOf(state, step);
+        if (earlier.isPresent()) {
+            // A replay would now do more than whoever saw the letter expects.
+            if (reason == Reason.PROVIDER_REFUSED || (forward && !earlier.get().getForward())) {
+                Filed filed = filed(order, earlier.get());
+                replace(order, filed, filed.row().toBuilder().setNumber(LetterNumbers.next(order.tx())));
+            }
             state.trouble = state.trouble.withLetters(state.trouble.letters().stream()
                     .map(letter ->
                             letter.getStep() == step && forward ? letter(step, letter.getReason(), true) : letter)
@@ -85,6 +96,31 @@ public final class DeadLetters {
                         .setNumber(number)
                         .build());
         recount(tx, letter, 1);
+    }
+
+    static Optional<Filed> at(StoredOrder order, Step step) {
+        return letterOf(order.state(), step).map(letter -> filed(order, letter));
+    }
+
+    static void replace(StoredOrder order, Filed letter, LetterRow.Builder row) {
+        Tables.DEAD_LETTERS.put(order.tx(), letter.key(), row.build());
+    }
+
+    /** Whether every letter of the order has one of these numbers. */
+    public static boolean areAmong(StoredOrder order, List<Long> numbers) {
+        return of(order, DeadLetterFilter.getDefaultInstance()).stream()
+                .allMatch(letter -> numbers.contains(letter.row().getNumber()));
+    }
+
+    private static Optional<Letter> letterOf(OrderState state, Step step) {
+        return state.trouble.letters().stream()
+                .filter(letter -> letter.getStep() == step)
+                .findFirst();
+    }
+
+    private static Filed filed(StoredOrder order, Letter letter) {
+        ByteString key = keyOf(order, letter);
+        return new Filed(key, Tables.DEAD_LETTERS.getOrEmpty(order.tx(), key));
     }
 
     static void removeAll(StoredOrder order, OrderState state) {
@@ -139,12 +175,12 @@ public final class DeadLetters {
         if (request.hasOrder()) {
             StoredOrder.find(tx, request.getOrder())
                     .ifPresent(order ->
-                            of(order, request.getFilter()).forEach(letter -> page.addDeadLetters(letter.view())));
+                            of(order, request.getFilter()).forEach(letter -> page.addDeadLetters(letter.view(tx))));
             return page;
         }
         for (Filed letter : find(tx, request.getFilter(), request.getCursor(), request.getLimit() + 1)) {
             if (page.getDeadLettersCount() < request.getLimit()) {
-                page.addDeadLetters(letter.view());
+                page.addDeadLetters(letter.view(tx));
             } else {
                 page.setNextCursor(letter.key());
             }
@@ -155,8 +191,7 @@ public final class DeadLetters {
     public static List<Filed> of(StoredOrder order, DeadLetterFilter filter) {
         return order.state().trouble.letters().stream()
                 .filter(letter -> matches(filter, causeOf(letter)))
-                .map(letter -> keyOf(order, letter))
-                .map(key -> new Filed(key, Tables.DEAD_LETTERS.getOrEmpty(order.tx(), key)))
+                .map(letter -> filed(order, letter))
                 .toList();
     }
 

@@ -36,13 +36,14 @@ public final class OperatorCommands {
 
     /** Whether the order takes this command now, and may have refused it earlier. A refused cancellation stays refused, and a plain replay never is. */
     public static boolean mayOverturnRefusal(Verb verb, StoredOrder order, String paymentToken) {
-        return verb == Verb.DISMISS
-                ? takesDismissal(order.state())
-                : !paymentToken.isEmpty() && order.hasFailedCapture();
+        return verb == Verb.DISMISS ? takesDismissal(order) : !paymentToken.isEmpty() && order.hasFailedCapture();
     }
 
-    private static boolean takesDismissal(OrderState order) {
-        return order.wishes(Decision.DISMISSED) || isDismissible(order);
+    private static boolean takesDismissal(StoredOrder order) {
+        OrderState state = order.state();
+        return (state.wishes(Decision.DISMISSED) || isDismissible(state))
+                && lettersToDismiss(state).stream()
+                        .noneMatch(letter -> RefusedUndos.isUnconfirmed(order, letter.getStep()));
     }
 
     private static Optional<Refusal> cancel(StoredOrder order) {
@@ -54,7 +55,7 @@ public final class OperatorCommands {
 
     private static Optional<Refusal> dismiss(StoredOrder order) {
         OrderState state = order.state();
-        if (!takesDismissal(state)) {
+        if (!takesDismissal(order)) {
             return Optional.of(Refusal.NOT_DISMISSIBLE);
         }
         // A wish's note names its steps, so a later letter needs a wish of its own, once that one is carried out.

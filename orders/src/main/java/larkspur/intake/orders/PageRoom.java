@@ -1,11 +1,10 @@
 package larkspur.intake.orders;
 
-import larkspur.intake.v1.PendingChange;
-import com.google.protobuf.ByteString;
 import java.util.List;
 import larkspur.intake.v1.Copy;
 import larkspur.intake.v1.Order;
 import larkspur.intake.v1.OrderRow;
+import larkspur.intake.v1.PendingChange;
 import larkspur.intake.v1.Shipment;
 import larkspur.spi.Bytes;
 
@@ -55,7 +54,9 @@ public final class PageRoom {
     private static int sizeOfPending(Order order) {
         return order.getPendingChangesCount() == 0
                 ? 0
-                : sizeOf(order.getPendingChangesList().stream().map(PendingChange::getShipment).toList());
+                : sizeOf(order.getPendingChangesList().stream()
+                        .map(PendingChange::getShipment)
+                        .toList());
     }
 
     private static int sizeOf(List<Shipment> shipments) {

@@ -44,6 +44,7 @@ public final class RefusalFence {
             Refusal.NOT_CONFIRMED,
             Refusal.TOO_MANY_SHIPMENTS,
             Refusal.NOT_DISMISSIBLE,
+            Refusal.UNSEEN_LETTER,
             Refusal.CAPTURE_NOT_FAILED);
 
     private RefusalFence() {}

@@ -9,6 +9,10 @@ public enum Feature {
     DISPATCH(6),
     /** A call may carry a memo, which its adapter stores and gives back. */
     MEMO(6),
+    /** A step confirms that an undo is still refused, before the dead letter can be dismissed. */
+    CONFIRMED_REFUSALS(6),
+    /** A replay or dismissal can name the dead letters that it may act on. */
+    NAMED_DEAD_LETTERS(6),
     ;
 
     private final int firstVersion;

@@ -41,7 +41,10 @@ class PagedIndexTest {
     void aPagedFileFindsEveryKeyThatItHasAndNoOther() {
         try (SortedFile file = new SortedFile(disk, "rows", "file", 0)) {
             assertThat(foundIn(file))
-                    .isEqualTo(IntStream.range(0, KEYS).map(half -> 2 * half).boxed().toList());
+                    .isEqualTo(IntStream.range(0, KEYS)
+                            .map(half -> 2 * half)
+                            .boxed()
+                            .toList());
         }
     }
 

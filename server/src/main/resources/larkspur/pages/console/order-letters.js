@@ -23,6 +23,12 @@ export function letterNotices(letters) {
   );
 }
 
+/** The body by which the cluster refuses to act on any other letter. Before cluster version 6 letters have no numbers. */
+export function naming(letters) {
+  const numbers = letters.map((letter) => letter.number);
+  return numbers.length > 0 && !numbers.includes(undefined) ? { dead_letters: numbers } : undefined;
+}
+
 /** A dialog may have been open for a long time. */
 export async function requireNoNewLetter(order, seen) {
   const isNew = (letter) => !seen.some(({ service, reason }) => service === letter.service && reason === letter.reason);

@@ -5,7 +5,7 @@ import { html } from "../lit-html.js";
 import { message, receipt, steps, timeline } from "../order-card.js";
 import { awaits, isFinal, refundSum, standing } from "../wording.js";
 import { confirm, isInDoubt, VERBS } from "./confirm.js";
-import { isRefusal, letterNotices, readLetters, requireNoNewLetter } from "./order-letters.js";
+import { isRefusal, letterNotices, naming, readLetters, requireNoNewLetter } from "./order-letters.js";
 import { badge, empty, notice, orderLink, section, table } from "./parts.js";
 import { refundKey } from "./refund-key.js";
 import { acted, api, changed } from "./session.js";
@@ -124,7 +124,8 @@ function propose(verb, order) {
     if (verb !== "cancel") {
       await requireNoNewLetter(order, letters);
     }
-    const after = await api(`${pathOf([order.customer, order.id])}/${verb}`, { method: "POST", key });
+    const options = { method: "POST", key, body: naming(letters) };
+    const after = await api(`${pathOf([order.customer, order.id])}/${verb}`, options);
     // The API takes a replay of an order that has nothing parked, and does nothing.
     if (
       verb === "replay" &&
