@@ -15,3 +15,6 @@ its next try was already over. Each failed try also puts off the request for met
 and 25 to 41 s in 15 runs after it. One of the tester's stalls had no probes in its log. That was not seen again, and is not explained.
 
 **Cost.** A short-lived thread for each connection. The wait that is left is the producer's `request.timeout.ms` on the dead connection. `status` says "no broker has answered" meanwhile, though only one is silent.
+
+**A second cause.** That test later failed once, with its record expired after 40 s. The producer asks for metadata only in the pause before its next try of the silent broker, and each failed try puts that request off by a pause of its own.
+Kafka's defaults make the second pause the longer one at first, and then both a second with random jitter, so it was left to chance. The defaults are now 250 ms at most for metadata, and 500 ms for a connection.

@@ -19,29 +19,25 @@ import org.apache.kafka.common.serialization.StringSerializer;
 
 /** Joins an operator's settings of the Kafka producer with the feed's own. */
 public final class ProducerSettings {
-    private static final Map<String, Object> DEFAULTS = Map.of(
-            ProducerConfig.CLIENT_ID_CONFIG,
-            "larkspur",
-            ProducerConfig.BATCH_SIZE_CONFIG,
-            64 << 10,
-            ProducerConfig.LINGER_MS_CONFIG,
-            10,
+    private static final Map<String, Object> DEFAULTS = Map.ofEntries(
+            Map.entry(ProducerConfig.CLIENT_ID_CONFIG, "larkspur"),
+            Map.entry(ProducerConfig.BATCH_SIZE_CONFIG, 64 << 10),
+            Map.entry(ProducerConfig.LINGER_MS_CONFIG, 10),
             // The feed tries again for ever, so this only decides how soon it can say what is wrong.
-            ProducerConfig.MAX_BLOCK_MS_CONFIG,
-            5000,
+            Map.entry(ProducerConfig.MAX_BLOCK_MS_CONFIG, 5000),
             // So that every node soon hears of a topic that was created again.
-            ProducerConfig.METADATA_MAX_AGE_CONFIG,
-            5000,
+            Map.entry(ProducerConfig.METADATA_MAX_AGE_CONFIG, 5000),
+            // Metadata is asked for only between tries to reach a silent broker, and each failed try puts that off too.
+            // With Kafka's
+            // equal pauses it was a matter of chance whether the producer heard of the new leader.
+            Map.entry(ProducerConfig.RETRY_BACKOFF_MAX_MS_CONFIG, 250),
+            Map.entry(ProducerConfig.RECONNECT_BACKOFF_MS_CONFIG, 500),
             // Kafka's own default is to wait for a token for ever, and a producer that waits for one can't be closed.
-            SaslConfigs.SASL_LOGIN_CONNECT_TIMEOUT_MS,
-            10_000,
-            SaslConfigs.SASL_LOGIN_READ_TIMEOUT_MS,
-            10_000,
+            Map.entry(SaslConfigs.SASL_LOGIN_CONNECT_TIMEOUT_MS, 10_000),
+            Map.entry(SaslConfigs.SASL_LOGIN_READ_TIMEOUT_MS, 10_000),
             // Or a broker could ask for this node's metrics.
-            ProducerConfig.ENABLE_METRICS_PUSH_CONFIG,
-            false,
-            ProducerConfig.METRIC_REPORTER_CLASSES_CONFIG,
-            "");
+            Map.entry(ProducerConfig.ENABLE_METRICS_PUSH_CONFIG, false),
+            Map.entry(ProducerConfig.METRIC_REPORTER_CLASSES_CONFIG, ""));
 
     private static final Map<String, Object> FIXED = Map.of(
             ProducerConfig.ACKS_CONFIG,
