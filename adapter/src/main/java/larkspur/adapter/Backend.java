@@ -1,15 +1,27 @@
 package larkspur.adapter;
 
 import java.util.Map;
-import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** A payment provider or a warehouse. Its methods may block, and are called from many threads and processes at once. */
 public interface Backend {
+    /** Takes the refunds that have come back. */
+    interface Returns {
+        /** The customer is needed only if the database has lost the order's calls. */
+        void add(String order, @Nullable String customer, String refund);
+    }
+
     Map<Operation, Action> actions();
 
     /** A cheap read with no effect. */
     void checkHealth() throws ProviderFailure;
 
-    /** Names the order and the id of each refund that the provider reports as failed. One that has been named may be left out. */
-    default void findReturnedRefunds(BiConsumer<String, String> found) throws ProviderFailure {}
+    /**
+     * Is called before each look-up. A backend that can find an order's effects at its provider stores those that a restored database has
+     * lost, with {@link Plans#putBack}.
+     */
+    default void putBackLostCalls(String order, String customer) throws ProviderFailure {}
+
+    /** Names each refund that the provider reports as failed or cancelled. One that has been named may be left out. */
+    default void findReturnedRefunds(Returns found) throws ProviderFailure {}
 }

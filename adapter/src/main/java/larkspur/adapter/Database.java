@@ -50,13 +50,6 @@ public final class Database implements AutoCloseable {
                 verdict jsonb,
                 UNIQUE (order_id, key));
             CREATE TABLE IF NOT EXISTS claims (request text PRIMARY KEY, owner text NOT NULL);
-            CREATE TABLE IF NOT EXISTS listed (
-                id text PRIMARY KEY,
-                order_id text,
-                list text NOT NULL,
-                before_gap boolean NOT NULL,
-                UNIQUE (order_id, id),
-                UNIQUE (list, before_gap, id));
             CREATE TABLE IF NOT EXISTS returned_refunds (
                 id bigint GENERATED ALWAYS AS IDENTITY PRIMARY KEY,
                 order_id text NOT NULL,
@@ -120,17 +113,18 @@ public final class Database implements AutoCloseable {
         }
     }
 
-    interface RowReader<T> {
+    /** Makes a value of one row. */
+    public interface RowReader<T> {
         T read(ResultSet row) throws SQLException;
     }
 
     /** Each statement sees all that was committed before it began. */
-    record Transaction(Connection connection) {
-        void run(String sql, @Nullable Object... values) {
+    public record Transaction(Connection connection) {
+        public void run(String sql, @Nullable Object... values) {
             var _ = query(sql, _ -> true, values);
         }
 
-        <T> List<T> query(String sql, RowReader<T> reader, @Nullable Object... values) {
+        public <T> List<T> query(String sql, RowReader<T> reader, @Nullable Object... values) {
             try (PreparedStatement statement = prepare(sql)) {
                 for (int i = 0; i < values.length; i++) {
                     statement.setObject(i + 1, values[i]);
@@ -207,8 +201,17 @@ public final class Database implements AutoCloseable {
         pool = new HikariDataSource(config);
     }
 
+    /** Creates a backend's own tables. The statements run at each start, so they must do nothing the second time. */
+    public void define(String schema) {
+        transact(tx -> {
+            tx.run("SELECT pg_advisory_xact_lock(0, 1)");
+            tx.run(schema);
+            return true;
+        });
+    }
+
     /** On return, all that the work has written or read is durable, also on a synchronous standby. */
-    <T> T transact(Function<Transaction, T> work) {
+    public <T> T transact(Function<Transaction, T> work) {
         try (Connection connection = pool.getConnection()) {
             Transaction tx = new Transaction(connection);
             tx.run(SETTINGS + BARRIER);
@@ -245,7 +248,7 @@ public final class Database implements AutoCloseable {
     }
 
     /** One statement in a transaction of its own. */
-    <T> List<T> query(String sql, RowReader<T> reader, @Nullable Object... values) {
+    public <T> List<T> query(String sql, RowReader<T> reader, @Nullable Object... values) {
         return transact(tx -> tx.query(sql, reader, values));
     }
 

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
+import org.jspecify.annotations.Nullable;
 
 /** The list of refunds that have come back. It is stored, since a provider tells of them only for a while. */
 final class ReturnedRefunds {
@@ -51,14 +52,17 @@ final class ReturnedRefunds {
     }
 
     /** The lock makes rows commit in the order of their ids, so that no cursor skips one. */
-    private void add(String order, String refund) {
+    private void add(String order, @Nullable String customer, String refund) {
         database.transact(tx -> {
             tx.run("LOCK returned_refunds IN EXCLUSIVE MODE");
             tx.run(
                     "INSERT INTO returned_refunds (order_id, customer, refund)"
-                            + " SELECT order_id, customer, ? FROM calls WHERE order_id = ? LIMIT 1 ON CONFLICT DO NOTHING",
+                            + " SELECT ?, customer, ? FROM coalesce((SELECT customer FROM calls WHERE order_id = ? LIMIT 1), ?::text) customer"
+                            + " WHERE customer IS NOT NULL ON CONFLICT DO NOTHING",
+                    order,
                     refund,
-                    order);
+                    order,
+                    customer);
             return refund;
         });
     }

@@ -20,12 +20,14 @@ final class Routes {
     }
 
     private final Map<String, Route> routes = new HashMap<>();
+    private final Backend backend;
     private final FenceTable fences;
     private final CallTable calls;
     private final KeyTable keys;
     private final KeyProtocol protocol;
 
     Routes(Backend backend, Database database) {
+        this.backend = backend;
         fences = new FenceTable(database);
         calls = new CallTable(database);
         keys = new KeyTable(database);
@@ -77,7 +79,7 @@ final class Routes {
         } catch (FenceTable.Refusal refusal) {
             return Answers.json(412, refusal.body);
         } catch (ProviderFailure failure) {
-            LOG.warn("{} failed: {}", name, failure.getMessage());
+            LOG.warn("{} has no answer yet: {}", name, failure.getMessage());
             return Answers.error(statusOf(failure), failure.getMessage());
         } catch (Database.Failure failure) {
             LOG.warn("{} failed: {}", name, failure.getMessage());
@@ -101,7 +103,7 @@ final class Routes {
             return Answers.notExecuted(400, bad.getMessage(), key);
         } catch (ProviderFailure failure) {
             LOG.warn("{} is in doubt: {}", key, failure.getMessage());
-            return Answers.error(500, failure.getMessage());
+            return Answers.error(failure.kind() == ProviderFailure.Kind.PENDING ? 202 : 500, failure.getMessage());
         }
     }
 
@@ -129,6 +131,9 @@ final class Routes {
         String close = Input.optionalNameIn(body, "close");
         if (close != null) {
             calls.admit(request.headers(), CallTable.LOOK_UP, close, body);
+        }
+        backend.putBackLostCalls(order, Input.customerIn(body));
+        if (close != null) {
             protocol.review(protocol.close(close, order));
         }
         return Answers.json(200, calls.ofOrder(order));
@@ -171,6 +176,7 @@ final class Routes {
 
     private static int statusOf(ProviderFailure failure) {
         return switch (failure.kind()) {
+            case PENDING -> 202;
             case THROTTLED -> 429;
             case UNAVAILABLE -> 503;
             case UNDECIDED, REFUSED -> 409;

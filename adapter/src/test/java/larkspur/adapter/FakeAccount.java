@@ -3,12 +3,14 @@ package larkspur.adapter;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import larkspur.transport.HttpResponse;
 import tools.jackson.databind.JsonNode;
@@ -29,6 +31,10 @@ public final class FakeAccount {
     private final List<ObjectNode> events = new ArrayList<>();
     private final Set<String> detached = new HashSet<>();
     private String statusOfRefunds = "succeeded";
+    private Consumer<ObjectNode> onConfirmed = _ -> {};
+
+    /** How many seconds before now the next objects are dated. */
+    private long age;
 
     public synchronized Money of(String order) {
         List<ObjectNode> own = intents.values().stream()
@@ -56,6 +62,38 @@ public final class FakeAccount {
         }
     }
 
+    /** Dates the next objects so long ago, which lets a test have a history without waiting for one. */
+    synchronized void backdate(Duration time) {
+        age = time.toSeconds();
+    }
+
+    /** Changes each hold as its confirmation makes it, before that is answered. */
+    synchronized void onConfirmed(Consumer<ObjectNode> change) {
+        onConfirmed = change;
+    }
+
+    synchronized void editIntents(Consumer<ObjectNode> change) {
+        intents.values().forEach(change);
+    }
+
+    synchronized void editRefunds(Consumer<ObjectNode> change) {
+        refunds.forEach(change);
+    }
+
+    /** As in the Dashboard, for every hold. Stripe lets some shops take more than was held. */
+    public synchronized void captureByHand(long amount) {
+        withStatus("requires_capture").forEach(intent -> receive(intent, amount));
+    }
+
+    /** As in the Dashboard, for every charge. Takes the names and values of metadata in turn. */
+    public synchronized void refundByHand(long amount, String... metadata) {
+        Map<String, String> given = new HashMap<>(Map.of("amount", Long.toString(amount)));
+        for (int i = 0; i < metadata.length; i += 2) {
+            given.put("metadata[" + metadata[i] + "]", metadata[i + 1]);
+        }
+        withStatus("succeeded").forEach(intent -> refund(intent, given));
+    }
+
     synchronized void detach(String card) {
         detached.add(card);
     }
@@ -70,7 +108,7 @@ public final class FakeAccount {
     }
 
     /** Sets the status of new refunds and of those that are pending. */
-    synchronized void setRefunds(String status) {
+    public synchronized void setRefunds(String status) {
         statusOfRefunds = status;
         refunds.stream()
                 .filter(refund -> text(refund, "status").equals("pending"))
@@ -79,13 +117,18 @@ public final class FakeAccount {
 
     /** A card's bank may send a refund back for up to 30 days after it succeeded. */
     synchronized void failRefunds() {
+        endRefunds("failed", "refund.failed");
+    }
+
+    /** Gives every refund that status, and tells of it in an event of that type. */
+    synchronized void endRefunds(String status, String type) {
         for (ObjectNode refund : refunds) {
-            if (!text(refund, "status").equals("failed")) {
+            if (!text(refund, "status").equals(status)) {
                 ObjectNode event = object("event", "evt_" + events.size(), Map.of())
-                        .put("type", "refund.failed")
+                        .put("type", type)
                         .put("api_version", "2024-10-28.acacia");
                 event.putObject("data")
-                        .set("object", refund.put("status", "failed").deepCopy());
+                        .set("object", refund.put("status", status).deepCopy());
                 events.add(event);
             }
         }
@@ -96,20 +139,19 @@ public final class FakeAccount {
             return create(given);
         }
         if (step.equals("list")) {
-            return page(List.copyOf(intents.values()).reversed(), given);
-        }
-        if (step.equals("search")) {
-            List<ObjectNode> found = intents.values().stream()
-                    .filter(intent -> given.get("query")
-                            .equals("metadata['larkspur_order']:'"
-                                    + intent.at("/metadata/larkspur_order").asString("") + "'"))
-                    .toList();
-            return json(200, Map.of("object", "search_result", "data", found, "has_more", false));
+            return page(
+                    intents.values().stream()
+                            .map(intent -> shown(intent, given))
+                            .sorted(Comparator.comparing(
+                                    intent -> intent.path("created").asLong(0)))
+                            .toList()
+                            .reversed(),
+                    given);
         }
         if (step.equals("events")) {
             return page(
                     events.reversed().stream()
-                            .filter(event -> text(event, "type").equals(given.get("type")))
+                            .filter(event -> given.containsValue(text(event, "type")))
                             .toList(),
                     given);
         }
@@ -150,7 +192,7 @@ public final class FakeAccount {
         if (amount < 50 || amount > 99_999_999) {
             return error(400, "param", "amount", "code", amount < 50 ? "amount_too_small" : "amount_too_large");
         }
-        if (!given.get("customer").equals("cus_1")) {
+        if (!given.get("customer").matches("cus_1|cus_other")) {
             String hint = given.get("customer").equals("cus_live") ? "; a similar object exists in live mode" : "";
             return error(400, "param", "customer", "code", "resource_missing", "message", "No such customer" + hint);
         }
@@ -160,12 +202,13 @@ public final class FakeAccount {
         ObjectNode intent = object("payment_intent", "pi_" + intents.size(), given)
                 .put("status", "requires_confirmation")
                 .put("amount", amount);
-        Stream.of("currency", "payment_method", "capture_method").forEach(name -> intent.put(name, given.get(name)));
+        Stream.of("currency", "customer", "payment_method", "capture_method")
+                .forEach(name -> intent.put(name, given.get(name)));
         intents.put(text(intent, "id"), intent);
         return show(intent, given);
     }
 
-    private static HttpResponse confirm(ObjectNode intent, Map<String, String> given) {
+    private HttpResponse confirm(ObjectNode intent, Map<String, String> given) {
         return switch (text(intent, "payment_method")) {
             case "pm_empty" -> decline(intent, "code", "card_declined", "decline_code", "insufficient_funds");
             case "pm_link" -> error(400, "code", "payment_intent_incompatible_payment_method");
@@ -174,7 +217,10 @@ public final class FakeAccount {
                 "true".equals(given.get("error_on_requires_action"))
                         ? decline(intent, "code", "authentication_required")
                         : show(intent.put("status", "requires_action"), given);
-            default -> show(hold(intent), given);
+            default -> {
+                onConfirmed.accept(hold(intent));
+                yield show(intent, given);
+            }
         };
     }
 
@@ -204,21 +250,27 @@ public final class FakeAccount {
         long amount = Long.parseLong(given.getOrDefault("amount_to_capture", text(intent, "amount")));
         return amount > intent.path("amount_capturable").asLong()
                 ? error(400, "code", "amount_too_large")
-                : show(
-                        intent.put("status", "succeeded")
-                                .put("amount_capturable", 0)
-                                .put("amount_received", amount),
-                        given);
+                : show(receive(intent, amount), given);
+    }
+
+    private static ObjectNode receive(ObjectNode intent, long amount) {
+        if (intent.path("latest_charge") instanceof ObjectNode charge) {
+            charge.put("amount_captured", amount);
+        }
+        return intent.put("status", "succeeded").put("amount_capturable", 0).put("amount_received", amount);
     }
 
     private HttpResponse refund(ObjectNode intent, Map<String, String> given) {
         long amount = Long.parseLong(given.get("amount"));
         long before = sum(
                 refundsOf(text(intent, "id"))
-                        .filter(refund -> !text(refund, "status").equals("failed")),
+                        .filter(refund -> !text(refund, "status").matches("failed|canceled")),
                 "amount");
         if (before + amount > intent.path("amount_received").asLong()) {
             return error(400, "param", "amount");
+        }
+        if (intent.path("latest_charge") instanceof ObjectNode charge) {
+            charge.put("amount_refunded", before + amount);
         }
         refunds.add(object("refund", "re_" + refunds.size(), given)
                 .put("payment_intent", text(intent, "id"))
@@ -227,27 +279,31 @@ public final class FakeAccount {
         return json(200, refunds.getLast());
     }
 
-    static HttpResponse page(List<ObjectNode> all, Map<String, String> given) {
+    static HttpResponse page(List<ObjectNode> items, Map<String, String> given) {
+        long since = Long.parseLong(given.getOrDefault("created[gte]", "0"));
+        List<ObjectNode> all = items.stream()
+                .filter(item -> item.path("created").asLong(since) >= since)
+                .toList();
         int from = all.stream().map(item -> text(item, "id")).toList().indexOf(given.getOrDefault("starting_after", ""))
                 + 1;
         int to = Math.min(all.size(), from + Integer.parseInt(given.getOrDefault("limit", "10")));
         return json(200, Map.of("object", "list", "data", all.subList(from, to), "has_more", to < all.size()));
     }
 
-    /** A charge is only an id unless the request expands it. */
     private static HttpResponse show(ObjectNode intent, Map<String, String> given) {
-        return json(
-                200,
-                given.containsValue("latest_charge")
-                        ? intent
-                        : intent.deepCopy()
-                                .put(
-                                        "latest_charge",
-                                        intent.at("/latest_charge/id").asString(null)));
+        return json(200, shown(intent, given));
+    }
+
+    /** A charge is only an id unless the request expands it. */
+    private static ObjectNode shown(ObjectNode intent, Map<String, String> given) {
+        return given.containsValue("latest_charge")
+                ? intent
+                : intent.deepCopy()
+                        .put("latest_charge", intent.at("/latest_charge/id").asString(null));
     }
 
     /** Takes names and values in turn. */
-    static HttpResponse error(int status, String... fields) {
+    public static HttpResponse error(int status, String... fields) {
         Map<String, String> error =
                 new HashMap<>(Map.of("type", status == 402 ? "card_error" : "invalid_request_error"));
         for (int i = 0; i < fields.length; i += 2) {
@@ -260,9 +316,12 @@ public final class FakeAccount {
         return HttpResponse.of(status, "application/json", JsonMapper.shared().writeValueAsBytes(body));
     }
 
-    private static ObjectNode object(String type, String id, Map<String, String> given) {
-        ObjectNode object =
-                JsonMapper.shared().createObjectNode().put("object", type).put("id", id);
+    private ObjectNode object(String type, String id, Map<String, String> given) {
+        ObjectNode object = JsonMapper.shared()
+                .createObjectNode()
+                .put("object", type)
+                .put("id", id)
+                .put("created", Instant.now().getEpochSecond() - age);
         ObjectNode metadata = object.putObject("metadata");
         given.keySet().stream()
                 .filter(name -> name.startsWith("metadata["))

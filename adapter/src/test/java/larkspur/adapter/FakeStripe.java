@@ -44,7 +44,8 @@ public final class FakeStripe implements AutoCloseable {
     private final Map<String, Saved> saved = new HashMap<>();
     private final List<Runnable> late = new ArrayList<>();
     private final Map<String, Fault> faults = new ConcurrentHashMap<>();
-    private final Map<String, Integer> refusals = new ConcurrentHashMap<>();
+    private final Map<String, HttpResponse> refusals = new ConcurrentHashMap<>();
+    private final Map<String, HttpResponse> nextAnswers = new ConcurrentHashMap<>();
     private final Map<String, Runnable> beforeEffect = new ConcurrentHashMap<>();
     private final Map<String, Runnable> beforeAnswer = new ConcurrentHashMap<>();
     private final Queue<String> heard = new ConcurrentLinkedQueue<>();
@@ -54,17 +55,26 @@ public final class FakeStripe implements AutoCloseable {
         return URI.create("http://127.0.0.1:" + gateway.port());
     }
 
-    /** A step is create, confirm, capture, cancel, read, list, search, card, events, refund or refunds. */
+    /** A step is create, confirm, capture, cancel, read, list, card, events, refund or refunds. */
     public void failNext(String step, Fault fault) {
         faults.put(step, fault);
     }
 
-    /** Gives every request for this step that status, and no effect, until {@link #heal}. */
-    void refuse(String step, int status) {
-        refusals.put(step, status);
+    /** Gives the next request for this step that answer, and no effect. */
+    void failNext(String step, HttpResponse answer) {
+        nextAnswers.put(step, answer);
     }
 
-    void heal() {
+    /** Gives every request for this step that status, and no effect, until {@link #heal}. */
+    void refuse(String step, int status) {
+        refuse(step, FakeAccount.error(status));
+    }
+
+    public void refuse(String step, HttpResponse answer) {
+        refusals.put(step, answer);
+    }
+
+    public void heal() {
         refusals.clear();
     }
 
@@ -116,9 +126,9 @@ public final class FakeStripe implements AutoCloseable {
                     401, "message", "Invalid key: " + request.headers().get("authorization")));
         }
         heard.add(step);
-        Integer refusal = refusals.get(step);
+        HttpResponse refusal = refusals.getOrDefault(step, nextAnswers.remove(step));
         if (refusal != null) {
-            return Optional.of(FakeAccount.error(refusal));
+            return Optional.of(refusal);
         }
         Optional.ofNullable(beforeEffect.remove(step)).ifPresent(Runnable::run);
         Optional<HttpResponse> answer = suffer(faults.remove(step), request);
@@ -174,7 +184,6 @@ public final class FakeStripe implements AutoCloseable {
         boolean post = request.method().equals("POST");
         return switch (request.path()) {
             case "/v1/payment_intents" -> post ? "create" : "list";
-            case "/v1/payment_intents/search" -> "search";
             case "/v1/events" -> "events";
             case "/v1/refunds" -> post ? "refund" : "refunds";
             case String path when path.startsWith("/v1/payment_methods/") -> "card";

@@ -10,14 +10,10 @@ import java.util.stream.IntStream;
 import larkspur.adapter.FakeAccount.Money;
 import larkspur.adapter.TestAdapter.Reply;
 import larkspur.adapter.stripe.StripeBackend;
-import larkspur.testkit.KnownFailure;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A second hold that is asked for because the first has been forgotten. */
 class LastGuardTest {
@@ -101,40 +97,6 @@ class LastGuardTest {
     }
 
     @Test
-    void aHoldThatTheDatabaseHasLostIsFoundAtStripeBeforeItsOrderGetsAnother() {
-        adapter.post("authorize", "hold", CARD);
-        loseRows();
-        assertThat(adapter.closeKey("hold")).isEqualTo("closed");
-
-        assertDuplicate(adapter.post("authorize", "second", CARD));
-        assertThat(adapter.closeKey("hold")).isEqualTo("authorized");
-        assertThat(stripe.account.of(ORDER)).isEqualTo(HELD);
-    }
-
-    @Test
-    void aChargeThatTheDatabaseHasLostIsNotMadeAgainByAReplay() {
-        adapter.post("authorize", "hold", CARD);
-        adapter.post("capture", "capture1", "'of':'hold'," + TOTAL);
-        loseRows();
-        adapter.post("void", "void", "'of':'hold'");
-
-        assertDuplicate(adapter.post("authorize", "second", CARD));
-        assertThat(adapter.post("capture", "capture2", "'of':'hold'," + TOTAL).summary())
-                .isEqualTo("captured");
-        assertThat(stripe.account.of(ORDER)).isEqualTo(new Money(0, 1000, 0));
-    }
-
-    @Test
-    void aLostHoldIsFoundBehindAHundredLaterOnesOfItsCustomer() {
-        adapter.post("authorize", "hold", CARD);
-        IntStream.range(0, 100).forEach(n -> adapter.post("ord_later" + n, "authorize", "later" + n, CARD));
-        loseRows();
-        adapter.post("authorize", "second", CARD);
-
-        assertThat(stripe.account.of(ORDER)).isEqualTo(HELD);
-    }
-
-    @Test
     void theIntentsThatThrottledConfirmationsLeaveAreNotRead() {
         stripe.refuse("confirm", 429);
         IntStream.range(0, 5).forEach(_ -> adapter.post("authorize", "hold", CARD));
@@ -146,71 +108,11 @@ class LastGuardTest {
     }
 
     @Test
-    void aLongListIsReadOnceThoughItsReadingBreaksOff() {
-        adapter.post("authorize", "hold", CARD);
-        loseRows();
-        stripe.account.addOtherIntents(350);
-        stripe.beforeNextAnswer("list", () -> stripe.beforeNextAnswer("list", () -> stripe.refuse("list", 429)));
-        assertThat(adapter.post("authorize", "second", CARD).summary()).isEqualTo("429 not_executed");
-        stripe.heal();
-        long before = stripe.count("list");
-
-        assertDuplicate(adapter.post("authorize", "second", CARD));
-        assertThat(stripe.count("list")).isEqualTo(before + 3);
-        assertThat(adapter.post("ord_2", "authorize", "other", CARD).summary()).isEqualTo("authorized");
-        assertThat(stripe.count("list")).isEqualTo(before + 4);
-    }
-
-    @Test
-    void aLostHoldIsFoundBetweenTwoReadingsOfALongList() {
-        stripe.account.addOtherIntents(150);
-        adapter.post("ord_2", "authorize", "other", CARD);
-        adapter.database.query("CREATE TABLE dump AS TABLE listed", _ -> true);
-        adapter.post("authorize", "hold", CARD);
-        stripe.account.addOtherIntents(250);
-        loseRows();
-        adapter.database.query("INSERT INTO listed TABLE dump", _ -> true);
-
-        assertDuplicate(adapter.post("authorize", "second", CARD));
-    }
-
-    @ParameterizedTest
-    @CsvSource({"void, voided, 0", "capture, captured, 1000"})
-    void aHoldThatTheDatabaseHasLostCanBeEnded(String operation, String result, long charged) {
-        adapter.post("authorize", "hold", CARD);
-        loseRows();
-
-        assertThat(adapter.post(operation, "end", "'of':'hold'," + TOTAL).summary())
-                .isEqualTo(result);
-        assertThat(stripe.account.of(ORDER)).isEqualTo(new Money(0, charged, 0));
-    }
-
-    @Test
-    @ExpectedToFail(value = "A void names no customer whose list could be read", withExceptions = KnownFailure.class)
-    void aLostHoldIsVoidedInAnAccountWithoutSearch() {
-        adapter.post("authorize", "hold", CARD);
-        loseRows();
-        stripe.refuse("search", 400);
-
-        assertThat(adapter.post("void", "void", "'of':'hold'").status()).isEqualTo(200);
-        KnownFailure.of(() -> assertThat(stripe.account.of(ORDER)).isEqualTo(NONE));
-    }
-
-    @Test
     void aPaidRefundIsNotDeniedThoughTheDatabaseHasLostItAndItsCapture() {
         chargeAndRefund();
         adapter.database.query("DELETE FROM keys WHERE key <> 'hold'", _ -> true);
 
         assertThat(adapter.post("refund", "again", REFUND).summary()).isEqualTo("refunded");
-        assertThat(stripe.account.of(ORDER)).isEqualTo(new Money(0, 1000, 300));
-    }
-
-    @Test
-    void aRefundWaitsForAnOperatorIfTheDatabaseHasLostItsWholeOrder() {
-        chargeAndRefund();
-        loseRows();
-
-        assertThat(adapter.post("refund", "again", REFUND).summary()).isEqualTo("409 not_executed");
         assertThat(stripe.account.of(ORDER)).isEqualTo(new Money(0, 1000, 300));
     }
 
@@ -228,10 +130,6 @@ class LastGuardTest {
         adapter.post("authorize", "hold", CARD);
         adapter.post("capture", "capture", "'of':'hold'," + TOTAL);
         adapter.post("refund", "refund", REFUND);
-    }
-
-    private void loseRows() {
-        adapter.database.query("TRUNCATE calls, keys, listed", _ -> true);
     }
 
     private TestAdapter newAdapter() {

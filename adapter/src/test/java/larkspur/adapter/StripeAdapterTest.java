@@ -14,48 +14,14 @@ import java.util.stream.IntStream;
 import larkspur.adapter.FakeAccount.Money;
 import larkspur.adapter.FakeStripe.Fault;
 import larkspur.adapter.TestAdapter.Reply;
-import larkspur.adapter.stripe.StripeBackend;
-import larkspur.testkit.KnownFailure;
-import org.junit.jupiter.api.AutoClose;
-import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Each test judges by the money at the fake, which check-provider can't see. */
-class StripeAdapterTest {
-    private static final Money NONE = new Money(0, 0, 0);
-    private static final Money HELD = new Money(1000, 0, 0);
-    private static final Money CHARGED = new Money(0, 1000, 0);
-    private static final Money PARTLY_REFUNDED = new Money(0, 1000, 300);
-
-    @AutoClose
-    private static Postgres postgres;
-
-    @AutoClose
-    private final FakeStripe stripe = new FakeStripe();
-
-    @AutoClose
-    private TestAdapter adapter;
-
-    private String databaseUrl;
-
-    @BeforeAll
-    static void startPostgres() throws IOException {
-        System.setProperty("sun.net.http.retryPost", "false");
-        postgres = new Postgres();
-    }
-
-    @BeforeEach
-    void startAdapter() throws IOException {
-        databaseUrl = postgres.createDatabase();
-        adapter = adapterWith(FakeStripe.KEY);
-    }
-
+class StripeAdapterTest extends StripeFixture {
     @Test
     void passesCheckProviderBesideAClustersFence() {
         String fence = "'caller':'cluster/s0','fence':'%s','replaces':['%s'],'up_to':''";
@@ -196,7 +162,7 @@ class StripeAdapterTest {
 
     @Test
     void anUnknownCustomerIsDeclinedOnlyOnceTheKeyHasKnownAnother() {
-        assertThat(authorizeAt(adapter, "stranger", "cus_2/pm_good").summary()).isEqualTo("503 not_executed");
+        assertThat(authorizeAt(adapter, "stranger", "cus_2/pm_good").summary()).isEqualTo("400 not_executed");
         authorize(FakeAccount.EMPTY_CARD, 1000, "USD");
         Reply reply = authorizeAt(adapter, "stranger", "cus_2/pm_good");
         assertThat(List.of(reply.summary(), reply.field("decline_code")))
@@ -217,11 +183,9 @@ class StripeAdapterTest {
     }
 
     @Test
-    void aCardThatIsRemovedJustBeforeItsConfirmationIsDeclinedUnderTheNextKey() {
+    void aCardThatIsRemovedJustBeforeItsConfirmationIsDeclined() {
         stripe.beforeNextEffect("confirm", () -> stripe.account.detach("pm_good"));
-        authorize();
-        assertThat(adapter.closeKey("hold")).isEqualTo("closed");
-        assertThat(authorizeAt(adapter, "next", GOOD_CARD).summary()).isEqualTo("declined");
+        assertThat(authorize().field("decline_code")).isEqualTo("invalid_payment_method");
     }
 
     @ParameterizedTest
@@ -253,7 +217,7 @@ class StripeAdapterTest {
     @Test
     void aRefusalWithNoCauseDeclinesNoSavedCard() {
         stripe.refuse("create", 400);
-        assertThat(authorize().summary()).isEqualTo("503 not_executed");
+        assertThat(authorize().summary()).isEqualTo("400 not_executed");
     }
 
     @ParameterizedTest
@@ -288,11 +252,11 @@ class StripeAdapterTest {
 
     @Test
     void aKeyStaysOpenWhileItsIntentIsProcessing() {
-        assertThat(authorize("cus_1/pm_processing", 1000, "USD").summary()).isEqualTo("500");
-        assertThat(adapter.closeKey("hold")).isEqualTo("503");
-        assertThat(voidHold().summary()).isEqualTo("503 not_executed");
+        assertThat(authorize("cus_1/pm_processing", 1000, "USD").summary()).isEqualTo("202");
+        assertThat(adapter.closeKey("hold")).isEqualTo("202");
+        assertThat(voidHold().summary()).isEqualTo("202 not_executed");
         stripe.account.finishProcessing();
-        assertThat(voidHold().summary()).isEqualTo("voided");
+        assertThat(voidHold().summary()).isEqualTo("nothing");
         assertThat(money()).isEqualTo(NONE);
     }
 
@@ -337,7 +301,7 @@ class StripeAdapterTest {
     void aCallThatALookUpOvertakesHoldsOnlyWhatThatLookUpReported(String step, String outcome, long held) {
         CompletableFuture<String> reported = new CompletableFuture<>();
         stripe.beforeNextEffect(step, () -> reported.complete(adapter.closeKey("hold")));
-        assertThat(authorize().summary()).isIn("blocked", "500");
+        assertThat(authorize().summary()).isEqualTo(outcome.replace("closed", "blocked"));
         assertThat(reported).isCompletedWithValue(outcome);
         assertThat(adapter.closeKey("hold")).isEqualTo(outcome);
         assertThat(money()).isEqualTo(new Money(held, 0, 0));
@@ -437,15 +401,19 @@ class StripeAdapterTest {
         assertThat(money()).isEqualTo(PARTLY_REFUNDED);
     }
 
+    /** No second request is sent, since the first may only be held up. */
     @Test
-    @ExpectedToFail(value = "a second request could be paid too, so none is sent", withExceptions = KnownFailure.class)
-    void aRefundIsPaidOnceIfStripeExecutesItsFirstRequestADayLate() {
-        refundInDoubt(Fault.LATE_REQUEST);
-        String meanwhile = adapter.closeKey("try1");
-        stripe.forgetKeys();
+    void aSmallRefundWhoseRequestIsLostIsFoundOnceAnOperatorHasMadeIt() {
+        authorize();
+        capture();
+        stripe.refuse("refund", 502);
+        refund("try1", "r1", 300);
+        stripe.heal();
+        assertThat(adapter.closeKey("try1")).isEqualTo("409");
 
+        stripe.account.refundByHand(300, "larkspur_refund", "r1");
+        assertThat(adapter.closeKey("try1")).isEqualTo("refunded");
         assertThat(money()).isEqualTo(PARTLY_REFUNDED);
-        KnownFailure.of(() -> assertThat(meanwhile).isEqualTo("refunded"));
     }
 
     @ParameterizedTest
@@ -464,8 +432,25 @@ class StripeAdapterTest {
         assertThat(adapter.closeKey("try1")).isEqualTo("refunded");
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aLargeRefundInDoubtIsPaidOnceHoweverLateItsLookUpComes(boolean ofRelease040) {
+        authorize();
+        capture();
+        stripe.failNext("refund", Fault.LATE_REQUEST);
+        refund("try1", "r1", 501);
+        if (ofRelease040) {
+            var _ = adapter.database.query("UPDATE keys SET plan = plan - 'guard'", _ -> true);
+        }
+        stripe.forgetKeys();
+
+        assertThat(adapter.closeKey("try1")).isEqualTo("refunded");
+        stripe.forgetKeys();
+        assertThat(money()).isEqualTo(new Money(0, 1000, 501));
+    }
+
     @Test
-    void aRefundThatRelease040LeftInDoubtIsNotSentAgain() {
+    void aSmallRefundThatRelease040LeftInDoubtIsNotSentAgain() {
         refundInDoubt(Fault.LATE_REQUEST);
         var _ = adapter.database.query("UPDATE keys SET plan = plan - 'guard'; DELETE FROM claims", _ -> true);
 
@@ -575,14 +560,19 @@ class StripeAdapterTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"succeeded, refunded", "failed, not_refunded"})
+    @CsvSource({"succeeded, refunded", "failed, not_refunded", "canceled, not_refunded"})
     void aPendingRefundHasNoVerdictUntilItEnds(String end, String result) {
         authorize();
         capture();
         stripe.account.setRefunds("pending");
-        assertThat(refund("try1", "r1", 300).summary()).isEqualTo("500");
-        assertThat(adapter.closeKey("try1")).isEqualTo("409");
+        assertThat(refund("try1", "r1", 300).summary()).isEqualTo("202");
+        stripe.forgetKeys();
+        assertThat(adapter.closeKey("try1")).isEqualTo("202");
+        // A recovery asks for it again under a new key.
+        assertThat(refund("try2", "r1", 300).summary()).isEqualTo("202");
+        assertThat(stripe.count("refund")).isOne();
         stripe.account.setRefunds(end);
+        assertThat(adapter.closeKey("try2")).isEqualTo(result);
         assertThat(adapter.closeKey("try1")).isEqualTo(result);
     }
 
@@ -633,43 +623,6 @@ class StripeAdapterTest {
         assertThat(reply.field("detail")).contains(cause);
         assertThat(authorize().summary()).isEqualTo("authorized");
         assertThat(authorize(GOOD_CARD, 2000, "USD").summary()).isEqualTo("422");
-    }
-
-    private TestAdapter adapterWith(String stripeKey) {
-        return new TestAdapter(plans -> new StripeBackend(stripe.url(), stripeKey, plans), databaseUrl);
-    }
-
-    /** After every late request and effect has arrived. */
-    private Money money() {
-        stripe.deliverLate();
-        return stripe.account.of(TestAdapter.ORDER);
-    }
-
-    private Reply authorize() {
-        return authorize(GOOD_CARD, 1000, "USD");
-    }
-
-    private Reply authorize(String token, long amount, String currency) {
-        return adapter.post(
-                "authorize",
-                "hold",
-                "'payment_token':'%s','amount':%d,'currency':'%s'".formatted(token, amount, currency));
-    }
-
-    private static Reply authorizeAt(TestAdapter adapter, String key, String token) {
-        return adapter.post("authorize", key, "'amount':1000,'currency':'USD','payment_token':'" + token + "'");
-    }
-
-    private Reply capture() {
-        return adapter.post("capture", "capture", "'of':'hold','amount':1000,'currency':'USD'");
-    }
-
-    private Reply voidHold() {
-        return adapter.post("void", "void", "'of':'hold'");
-    }
-
-    private Reply refund(String key, String id, long amount) {
-        return adapter.post("refund", key, "'refund':'%s','amount':%d,'currency':'USD'".formatted(id, amount));
     }
 
     /** The frozen process wakes with a list of refunds that is a day old, and with clocks that have not moved. */

@@ -91,7 +91,11 @@ final class TestAdapter implements AutoCloseable {
 
     /** Returns the key's result, "closed" if it has none, or the status of a failure. */
     String closeKey(String key) {
-        Reply reply = post("lookup", "none", "'close':'" + key + "'");
+        return closeKey(ORDER, key);
+    }
+
+    String closeKey(String order, String key) {
+        Reply reply = post(order, "lookup", "none", "'close':'" + key + "'");
         return reply.status != 200
                 ? reply.summary()
                 : reply.body

@@ -1,11 +1,9 @@
 package larkspur.adapter.stripe;
 
-import com.stripe.exception.CardException;
-import com.stripe.exception.InvalidRequestException;
+import static java.util.Objects.requireNonNullElse;
+
 import com.stripe.exception.StripeException;
-import com.stripe.model.Charge;
 import com.stripe.model.PaymentIntent;
-import com.stripe.model.StripeError;
 import com.stripe.param.PaymentIntentConfirmParams;
 import com.stripe.param.PaymentIntentCreateParams;
 import java.time.Duration;
@@ -22,12 +20,17 @@ import larkspur.adapter.Attempt;
 import larkspur.adapter.Call;
 import larkspur.adapter.Plan;
 import larkspur.adapter.ProviderFailure;
+import larkspur.adapter.ProviderFailure.Kind;
 import larkspur.adapter.Verdict;
-import org.jspecify.annotations.Nullable;
 
 /** Creates an unconfirmed intent, which holds nothing, and confirms it once its id has been committed. */
-record AuthorizeAction(Intents intents, Account account, Refusals refusals, LostHolds lost) implements Action {
+record AuthorizeAction(Intents intents, IntentCopy copy, Refusals refusals, LostHolds lost) implements Action {
     private static final Pattern TOKEN = Pattern.compile("(cus_\\w+)/((?:pm|card)_\\w+)");
+
+    /** The fields of its plans, besides the intent. Those of releases before 0.6.0 lack them. */
+    private static final String ORDER = "order";
+
+    private static final String CREATED = "created";
 
     /** Only releases before 0.4.0 authorize a total of zero. */
     private static final Duration LIFE_OF_AN_EMPTY_HOLD = Duration.ofDays(365);
@@ -35,7 +38,7 @@ record AuthorizeAction(Intents intents, Account account, Refusals refusals, Lost
     @Override
     public Prepared prepare(Call call, List<Attempt> earlier) throws ProviderFailure {
         if (call.amount() == 0) {
-            return authorized(Instant.now().plus(LIFE_OF_AN_EMPTY_HOLD));
+            return Holds.authorized(Instant.now().plus(LIFE_OF_AN_EMPTY_HOLD));
         }
         Matcher token = TOKEN.matcher(call.text("payment_token"));
         if (!token.matches()) {
@@ -45,45 +48,96 @@ record AuthorizeAction(Intents intents, Account account, Refusals refusals, Lost
         if (amount.isEmpty()) {
             return declined("unsupported_currency_or_amount");
         }
-        account.verifyKey();
+        PaymentIntentCreateParams.Builder request = PaymentIntentCreateParams.builder()
+                .setAmount(amount.getAsLong())
+                .setCurrency(call.text("currency").toLowerCase(Locale.ROOT))
+                .setCustomer(token.group(1))
+                .setPaymentMethod(token.group(2))
+                .addPaymentMethodType("card")
+                .setCaptureMethod(PaymentIntentCreateParams.CaptureMethod.MANUAL)
+                .putMetadata(Metadata.ORDER, call.order())
+                .putMetadata(Metadata.KEY, call.key())
+                .putMetadata(Metadata.CUSTOMER, call.text("customer"));
+        call.body()
+                .path("client_key_digest")
+                .stringValueOpt()
+                .ifPresent(digest -> request.putMetadata(Metadata.CLIENT_KEY_DIGEST, digest));
         try {
-            PaymentIntent intent = intents.service()
-                    .create(PaymentIntentCreateParams.builder()
-                            .setAmount(amount.getAsLong())
-                            .setCurrency(call.text("currency").toLowerCase(Locale.ROOT))
-                            .setCustomer(token.group(1))
-                            .setPaymentMethod(token.group(2))
-                            .addPaymentMethodType("card")
-                            .setCaptureMethod(PaymentIntentCreateParams.CaptureMethod.MANUAL)
-                            .putMetadata(Intents.ORDER, call.order())
-                            .putMetadata(Intents.KEY, call.key())
-                            .build());
-            return new Plan(Map.of(Intents.INTENT, intent.getId()));
-        } catch (InvalidRequestException e) {
-            return declined(refusals.declineCode(e, token.group(1), token.group(2)));
+            PaymentIntent intent = intents.service().create(request.build());
+            intents.account().noteIntentMade();
+            return new Plan(Map.of(
+                    Intents.INTENT, intent.getId(), ORDER, call.order(), CREATED, Long.toString(createdAt(intent))));
         } catch (StripeException e) {
-            throw Failures.of(e);
+            return declined(refusals.declineCode(e, token.group(1), token.group(2)));
         }
     }
 
     @Override
     public List<Attempt> standingAtProvider(Call call) throws ProviderFailure {
-        Matcher token = TOKEN.matcher(call.text("payment_token"));
-        return token.matches() ? lost.listed(call.order(), token.group(1)) : List.of();
+        try {
+            return lost.putBack(call);
+        } catch (ProviderFailure failure) {
+            throw withoutBlamingStripe(failure);
+        }
     }
 
     @Override
     public Verdict execute(Plan plan) throws ProviderFailure {
+        String id = plan.get(Intents.INTENT);
+        if (!copy.takeToConfirm(id, plan.get(ORDER), Long.parseLong(plan.get(CREATED)))) {
+            throw new ProviderFailure(Kind.PENDING, id + " is not confirmed, and the next key gets another intent");
+        }
         try {
-            PaymentIntent intent = confirm(plan.get(Intents.INTENT));
-            return verdictOf(intent).orElseThrow(() -> Failures.unfinished(intent));
-        } catch (CardException e) {
-            return declined(plan.get(Intents.INTENT), e.getStripeError());
-        } catch (StripeException e) {
-            if ("payment_intent_incompatible_payment_method".equals(e.getCode())) {
-                return declined(plan.get(Intents.INTENT), e.getStripeError());
+            return confirmFirst(plan);
+        } catch (ProviderFailure failure) {
+            if (failure.didNothing()) {
+                copy.spend(id);
             }
-            throw Failures.of(e);
+            throw withoutBlamingStripe(failure);
+        }
+    }
+
+    /** Only this request's own refusal shows that nothing is held. Once it may have executed, not even a rate limit frees the key. */
+    private Verdict confirmFirst(Plan plan) throws ProviderFailure {
+        String id = plan.get(Intents.INTENT);
+        PaymentIntent intent;
+        try {
+            intent = confirm(id);
+        } catch (StripeException e) {
+            if (Failures.causeOf(e) == Failures.Cause.RATE_LIMIT) {
+                throw Failures.of(e);
+            }
+            return judgeRefusal(plan, e);
+        }
+        Optional<Verdict> verdict;
+        try {
+            verdict = conclude(plan, intent);
+        } catch (ProviderFailure failure) {
+            throw failure.inDoubtIfThrottled();
+        }
+        if (verdict.isEmpty()) {
+            throw Status.of(intent) == Status.CANCELED
+                    ? new ProviderFailure(Kind.REFUSED, id + " was cancelled by its confirmation")
+                    : Failures.unfinished(intent);
+        }
+        return verdict.get();
+    }
+
+    /** A proxy may have sent the confirmation twice, so only a card's decline is believed without a look at the intent. */
+    private Verdict judgeRefusal(Plan plan, StripeException refusal) throws ProviderFailure {
+        String id = plan.get(Intents.INTENT);
+        if (Failures.causeOf(refusal) == Failures.Cause.REQUEST
+                && "card_error".equals(refusal.getStripeError().getType())) {
+            return declined(id, Refusals.codeOf(refusal.getStripeError()));
+        }
+        try {
+            PaymentIntent intent = intents.readAfter(refusal, plan);
+            Optional<Verdict> verdict = conclude(plan, intent);
+            return verdict.isPresent()
+                    ? verdict.get()
+                    : declined(id, refusals.declineCode(refusal, intent.getCustomer(), intent.getPaymentMethod()));
+        } catch (ProviderFailure failure) {
+            throw failure.inDoubtIfThrottled();
         }
     }
 
@@ -93,36 +147,40 @@ record AuthorizeAction(Intents intents, Account account, Refusals refusals, Lost
      */
     @Override
     public Optional<Verdict> settle(Plan plan) throws ProviderFailure {
-        PaymentIntent intent = intents.read(plan);
-        return verdictOf(
-                intent.getStatus().equals("requires_confirmation")
-                        ? intents.change(plan, _ -> confirmAgain(intent))
-                        : intent);
-    }
-
-    /** An intent on which Stripe errs is left as it was, to be called off. Otherwise one such card could keep its key open for good. */
-    private PaymentIntent confirmAgain(PaymentIntent intent) throws StripeException {
         try {
-            return confirm(intent.getId());
-        } catch (StripeException e) {
-            if (Failures.statusOf(e) < 500) {
-                throw e;
-            }
-            return intent;
+            PaymentIntent intent = intents.read(plan);
+            return conclude(
+                    plan, Status.of(intent) == Status.REQUIRES_CONFIRMATION ? confirmAgain(plan, intent) : intent);
+        } catch (ProviderFailure failure) {
+            throw withoutBlamingStripe(failure);
         }
     }
 
+    /** An intent on which Stripe errs is left as it was, to be called off. Otherwise one such card could keep its key open for good. */
+    private PaymentIntent confirmAgain(Plan plan, PaymentIntent intent) throws ProviderFailure {
+        Optional<String> order = Metadata.get(intent.getMetadata(), Metadata.ORDER);
+        if (order.isEmpty() || !copy.takeToConfirm(intent.getId(), order.get(), createdAt(intent))) {
+            return intent;
+        }
+        try {
+            return confirm(intent.getId());
+        } catch (StripeException e) {
+            return Failures.statusOf(e) >= 500 || Failures.statusOf(e) == 424 ? intent : intents.readAfter(e, plan);
+        }
+    }
+
+    /** An intent that has no verdict yet is called off, whatever its status. Stripe then says whether it can be cancelled. */
     @Override
     public Optional<Verdict> settleBeforeUndo(Plan plan) throws ProviderFailure {
         return verdictOf(intents.read(plan));
     }
 
-    /** A cancelled intent refuses a confirmation that is still on its way, and releases the hold of one that has just arrived. */
+    /** A cancellation also releases the hold of a confirmation that has just arrived. */
     @Override
     public void callOff(Plan plan) throws ProviderFailure {
-        PaymentIntent intent = intents.change(plan, intents.service()::cancel);
-        if (!intent.getStatus().equals("canceled")) {
-            throw Failures.unfinished(intent);
+        PaymentIntent intent = intents.cancel(plan);
+        if (Holds.wasCaptured(intent)) {
+            throw new ProviderFailure(Kind.REFUSED, intent.getId() + " has been captured");
         }
     }
 
@@ -138,37 +196,53 @@ record AuthorizeAction(Intents intents, Account account, Refusals refusals, Lost
                                 .build());
     }
 
-    static Optional<Verdict> verdictOf(PaymentIntent intent) throws ProviderFailure {
-        return switch (intent.getStatus()) {
-            case "requires_capture", "succeeded" ->
-                Optional.of(authorized(endOfHold(intent)).with("payment_reference", intent.getId()));
-            case "requires_payment_method" ->
-                Optional.ofNullable(intent.getLastPaymentError()).map(error -> declined(intent.getId(), error));
-            case "requires_confirmation", "requires_action", "canceled" -> Optional.empty();
-            default -> throw Failures.unfinished(intent);
+    /** Empty if the intent is unconfirmed or cancelled. One that could only become a hold of no use to the order is cancelled and declined. */
+    private Optional<Verdict> conclude(Plan plan, PaymentIntent intent) throws ProviderFailure {
+        Optional<Verdict> verdict = verdictOf(intent);
+        if (verdict.isPresent()) {
+            return verdict;
+        }
+        return switch (Status.of(intent)) {
+            case REQUIRES_ACTION -> Optional.of(cancelAndDecline(plan, "authentication_required"));
+            case REQUIRES_CAPTURE -> Optional.of(cancelAndDecline(plan, "insufficient_funds"));
+            case REQUIRES_CONFIRMATION, CANCELED -> Optional.empty();
+            case PROCESSING, SUCCEEDED, REQUIRES_PAYMENT_METHOD, UNKNOWN -> throw Failures.unfinished(intent);
         };
     }
 
-    private static Instant endOfHold(PaymentIntent intent) throws ProviderFailure {
-        return Optional.ofNullable(intent.getLatestChargeObject())
-                .map(Charge::getPaymentMethodDetails)
-                .map(Charge.PaymentMethodDetails::getCard)
-                .map(Charge.PaymentMethodDetails.Card::getCaptureBefore)
-                .map(Instant::ofEpochSecond)
-                .orElseThrow(() -> new ProviderFailure(
-                        ProviderFailure.Kind.UNDECIDED, intent.getId() + " has a charge with no capture_before"));
+    private Verdict cancelAndDecline(Plan plan, String code) throws ProviderFailure {
+        PaymentIntent intent = intents.cancel(plan);
+        return Holds.stands(intent) ? Holds.authorized(intent) : declined(intent.getId(), code);
     }
 
-    private static Verdict authorized(Instant end) {
-        return Verdict.of("authorized").with("expires_at", end.toString());
+    private static Optional<Verdict> verdictOf(PaymentIntent intent) {
+        if (Holds.stands(intent)) {
+            return Holds.isShort(intent) ? Optional.empty() : Optional.of(Holds.authorized(intent));
+        }
+        if (Status.of(intent).hasEnded() && intent.getLastPaymentError() != null) {
+            return Optional.of(declined(intent.getId(), Refusals.codeOf(intent.getLastPaymentError())));
+        }
+        return Status.of(intent) == Status.REQUIRES_PAYMENT_METHOD
+                ? Optional.of(declined(intent.getId(), "invalid_payment_method"))
+                : Optional.empty();
     }
 
-    private static Verdict declined(String intent, StripeError error) {
-        return declined(error.getDeclineCode() == null ? error.getCode() : error.getDeclineCode())
-                .with("payment_reference", intent);
+    /** Nodes show an undecided authorization as an outage. A pending one reads as delayed, and is parked at the end of its retry budget. */
+    private static ProviderFailure withoutBlamingStripe(ProviderFailure failure) {
+        return failure.kind() == Kind.UNDECIDED
+                ? new ProviderFailure(Kind.PENDING, String.valueOf(failure.getMessage()))
+                : failure;
     }
 
-    private static Verdict declined(@Nullable String code) {
+    private static long createdAt(PaymentIntent intent) {
+        return requireNonNullElse(intent.getCreated(), 0L);
+    }
+
+    private static Verdict declined(String intent, String code) {
+        return declined(code).with("payment_reference", intent);
+    }
+
+    private static Verdict declined(String code) {
         return Verdict.of("declined").with("decline_code", code);
     }
 }

@@ -1,22 +1,32 @@
 package larkspur.adapter.stripe;
 
+import com.stripe.exception.StripeException;
 import com.stripe.model.PaymentIntent;
 import com.stripe.param.PaymentIntentCaptureParams;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import larkspur.adapter.Action;
 import larkspur.adapter.Attempt;
 import larkspur.adapter.Call;
 import larkspur.adapter.Plan;
 import larkspur.adapter.ProviderFailure;
+import larkspur.adapter.ProviderFailure.Kind;
 import larkspur.adapter.Verdict;
 
-/** Captures an intent. Stripe does that only once, so a capture in doubt is settled by sending it again. */
+/**
+ * Captures an intent. Stripe does that only once, so a capture in doubt is settled by sending it again. Somebody may have captured the intent by
+ * hand, so the verdict goes by the amount that Stripe has received.
+ */
 record CaptureAction(Intents intents, LostHolds lost) implements Action {
     private static final Verdict CAPTURED = Verdict.of("captured");
     private static final Verdict NO_HOLD = Verdict.of("no_hold");
+
+    /** Stripe can refuse a hold that has expired before it has cancelled the intent. */
+    private static final Set<String> EXPIRED =
+            Set.of("capture_charge_authorization_expired", "charge_expired_for_capture");
 
     @Override
     public Prepared prepare(Call call, List<Attempt> earlier) {
@@ -35,24 +45,77 @@ record CaptureAction(Intents intents, LostHolds lost) implements Action {
 
     @Override
     public List<Attempt> standingAtProvider(Call call) throws ProviderFailure {
-        return lost.searched(call.order());
+        return lost.putBack(call);
     }
 
     @Override
     public Verdict execute(Plan plan) throws ProviderFailure {
-        PaymentIntentCaptureParams amount = PaymentIntentCaptureParams.builder()
-                .setAmountToCapture(Long.valueOf(plan.get(Intents.AMOUNT)))
-                .build();
-        PaymentIntent intent = intents.change(plan, id -> intents.service().capture(id, amount));
-        return switch (intent.getStatus()) {
-            case "succeeded" -> CAPTURED;
-            case "canceled", "requires_payment_method" -> NO_HOLD;
-            default -> throw Failures.unfinished(intent);
-        };
+        long amount = Long.parseLong(plan.get(Intents.AMOUNT));
+        PaymentIntent intent;
+        try {
+            intent = intents.service()
+                    .capture(
+                            plan.get(Intents.INTENT),
+                            PaymentIntentCaptureParams.builder()
+                                    .setAmountToCapture(amount)
+                                    .build());
+        } catch (StripeException e) {
+            return judgeRefusal(intents.readAfter(e, plan), amount, e);
+        }
+        // Stripe has carried out this very request, so an answer that names no amount needs none.
+        return Status.of(intent) == Status.SUCCEEDED && Holds.captured(intent).isEmpty()
+                ? CAPTURED
+                : verdictOf(intent, amount);
     }
 
+    /** A capture that Stripe can never make has its key closed, and the next key is refused. */
     @Override
     public Optional<Verdict> settle(Plan plan) throws ProviderFailure {
-        return intents.finish(plan, this);
+        try {
+            return intents.finish(plan, this);
+        } catch (ProviderFailure failure) {
+            if (failure.kind() != Kind.REFUSED) {
+                throw failure;
+            }
+            return Optional.empty();
+        }
+    }
+
+    /** Only a plan whose intent has been captured otherwise is called off, and Stripe refuses every copy of its request. */
+    @Override
+    public void callOff(Plan plan) {}
+
+    private static Verdict judgeRefusal(PaymentIntent intent, long amount, StripeException refusal)
+            throws ProviderFailure {
+        if (Status.of(intent) != Status.REQUIRES_CAPTURE || Holds.wasCaptured(intent)) {
+            return verdictOf(intent, amount);
+        }
+        if (EXPIRED.contains(String.valueOf(refusal.getCode()))) {
+            return NO_HOLD;
+        }
+        throw new ProviderFailure(Kind.UNDECIDED, Failures.describe(refusal));
+    }
+
+    private static Verdict verdictOf(PaymentIntent intent, long amount) throws ProviderFailure {
+        if (!Holds.wasCaptured(intent)) {
+            if (Status.of(intent).hasEnded()) {
+                return NO_HOLD;
+            }
+            throw Failures.unfinished(intent);
+        }
+        long captured = Holds.captured(intent)
+                .orElseThrow(() -> new ProviderFailure(
+                        Kind.UNDECIDED, intent.getId() + " has been captured, and shows no amount"));
+        if (captured == amount || Holds.kept(intent).equals(Optional.of(amount))) {
+            return CAPTURED;
+        }
+        if (Holds.wasTakenBack(intent)) {
+            return NO_HOLD;
+        }
+        throw new ProviderFailure(
+                Kind.REFUSED,
+                ("%s was captured for %d outside Larkspur, and its order's total is %d. Refund that capture in Stripe's"
+                                + " Dashboard and replay the order, or settle the difference and dismiss it")
+                        .formatted(intent.getId(), captured, amount));
     }
 }

@@ -5,69 +5,71 @@ import com.stripe.model.Event;
 import com.stripe.model.StripeCollection;
 import com.stripe.param.EventListParams;
 import com.stripe.service.EventService;
-import com.stripe.service.PaymentIntentService;
+import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.BiConsumer;
+import larkspur.adapter.Backend;
+import larkspur.adapter.Database;
 import larkspur.adapter.ProviderFailure;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
-/** Finds failed refunds in Stripe's events, which it lists for 30 days with the newest first. Its list of refunds has no filter by status. */
-final class FailedRefunds {
-    private final EventService events;
-    private final PaymentIntentService intents;
-    private final Set<String> seen = ConcurrentHashMap.newKeySet();
+/** Finds failed and cancelled refunds in Stripe's events, which it lists for 30 days. Its list of refunds has no filter by status. */
+record FailedRefunds(EventService events, IntentCopy intents, ListMarks marks) {
+    /** A cancelled refund may have only an update. Accounts on older versions of the API get only the last of these. */
+    private static final List<String> TYPES = List.of("refund.failed", "refund.updated", "charge.refund.updated");
 
-    /** Whether the last search ran to its end. Only then does a page with nothing new show that the later pages have nothing either. */
-    private volatile boolean caughtUp;
-
-    FailedRefunds(EventService events, PaymentIntentService intents) {
-        this.events = events;
-        this.intents = intents;
-    }
-
-    void find(BiConsumer<String, String> found) throws ProviderFailure {
-        EventListParams.Builder query =
-                EventListParams.builder().setType("refund.failed").setLimit(100L);
-        boolean mayStopEarly = caughtUp;
-        caughtUp = false;
-        try {
-            while (true) {
-                StripeCollection<Event> page = events.list(query.build());
-                boolean news = false;
-                for (Event event : page.getData()) {
-                    if (!seen.contains(event.getId())) {
-                        report(event, found);
-                        seen.add(event.getId());
-                        news = true;
-                    }
-                }
-                if (!page.getHasMore() || (mayStopEarly && !news)) {
-                    caughtUp = true;
-                    return;
-                }
-                query.setStartingAfter(page.getData().getLast().getId());
+    void find(Backend.Returns found) throws ProviderFailure {
+        // The copy names each refund's order, so no request about one order can hold the others up.
+        intents.catchUp();
+        marks.catchUp(new ListMarks.Source<Event>() {
+            @Override
+            public String name() {
+                return "events";
             }
-        } catch (StripeException e) {
-            throw Failures.statusOf(e) == 403
-                    ? new ProviderFailure(
-                            ProviderFailure.Kind.UNAVAILABLE, Failures.describe(e) + ". Let the Stripe key read events")
-                    : Failures.of(e);
-        }
+
+            @Override
+            public Duration overlap() {
+                return Duration.ofMinutes(10);
+            }
+
+            @Override
+            public StripeCollection<Event> page(long since, @Nullable String after) throws StripeException {
+                StripeCollection<Event> page = events.list(EventListParams.builder()
+                        .addAllType(TYPES)
+                        .setCreated(
+                                EventListParams.Created.builder().setGte(since).build())
+                        .setLimit(Pages.SIZE)
+                        .setStartingAfter(after)
+                        .build());
+                page.getData().forEach(event -> report(event, found));
+                return page;
+            }
+
+            @Override
+            public @Nullable Long createdAt(Event event) {
+                return event.getCreated();
+            }
+
+            /** Each refund has been committed by itself while its page was read. */
+            @Override
+            public void store(Database.Transaction tx, List<Event> page) {}
+        });
     }
 
     /** An event is in the account's version of the API, and the library makes objects only of those in its own. */
-    private void report(Event event, BiConsumer<String, String> found) throws StripeException {
-        JsonNode refund =
-                JsonMapper.shared().readTree(event.getDataObjectDeserializer().getRawJson());
-        JsonNode id = refund.path("metadata").path(RefundAction.REFUND);
-        JsonNode intent = refund.path("payment_intent");
-        if (id.isString() && intent.isString()) {
-            Optional.ofNullable(intents.retrieve(intent.asString()).getMetadata())
-                    .map(metadata -> metadata.get(Intents.ORDER))
-                    .ifPresent(order -> found.accept(order, id.asString()));
+    private void report(Event event, Backend.Returns found) {
+        if (event.getData() == null) {
+            return;
+        }
+        JsonNode refund = JsonMapper.shared().readTree(event.getData().toJson()).path("object");
+        Optional<String> id =
+                Metadata.usable(refund.path("metadata").path(Metadata.REFUND).stringValue(null));
+        if (id.isPresent() && RefundList.hasFailed(refund.path("status").stringValue(null))) {
+            Metadata.usable(refund.path("payment_intent").stringValue(null))
+                    .flatMap(intents::find)
+                    .ifPresent(intent -> found.add(intent.order(), intent.customer(), id.get()));
         }
     }
 }

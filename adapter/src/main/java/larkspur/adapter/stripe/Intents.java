@@ -1,7 +1,5 @@
 package larkspur.adapter.stripe;
 
-import com.stripe.exception.CardException;
-import com.stripe.exception.InvalidRequestException;
 import com.stripe.exception.StripeException;
 import com.stripe.model.PaymentIntent;
 import com.stripe.param.PaymentIntentRetrieveParams;
@@ -16,20 +14,11 @@ import larkspur.adapter.ProviderFailure;
 import larkspur.adapter.Verdict;
 
 /** What the actions on a PaymentIntent share. */
-record Intents(PaymentIntentService service) {
+record Intents(PaymentIntentService service, Account account) {
     /** The fields of plans. */
     static final String INTENT = "intent";
 
     static final String AMOUNT = "amount";
-
-    /** The fields of an intent's metadata. */
-    static final String ORDER = "larkspur_order";
-
-    static final String KEY = "larkspur_key";
-
-    interface Change {
-        PaymentIntent apply(String id) throws StripeException;
-    }
 
     /** The authorization that a capture or a void names, if it succeeded. */
     static Optional<Attempt> holdOf(Call call, List<Attempt> earlier) {
@@ -46,8 +35,30 @@ record Intents(PaymentIntentService service) {
                             .addExpand("latest_charge")
                             .build());
         } catch (StripeException e) {
-            throw Failures.of(e);
+            throw failureOf(e);
         }
+    }
+
+    /** The intent as it is after Stripe has turned a change down, which its state may explain. Any other error is thrown. */
+    PaymentIntent readAfter(StripeException refusal, Plan plan) throws ProviderFailure {
+        if (Failures.causeOf(refusal) != Failures.Cause.REQUEST) {
+            throw Failures.of(refusal);
+        }
+        return read(plan);
+    }
+
+    /** Returns only an intent that has been cancelled or captured. A cancelled one refuses a confirmation that is still on its way. */
+    PaymentIntent cancel(Plan plan) throws ProviderFailure {
+        PaymentIntent intent;
+        try {
+            intent = service.cancel(plan.get(INTENT));
+        } catch (StripeException e) {
+            intent = readAfter(e, plan);
+        }
+        if (Status.of(intent) != Status.CANCELED && Status.of(intent) != Status.SUCCEEDED) {
+            throw Failures.unfinished(intent);
+        }
+        return intent;
     }
 
     /** Repeats a change that can't happen twice. If it fails although the intent can be read, an operator may have to look. */
@@ -55,19 +66,19 @@ record Intents(PaymentIntentService service) {
         try {
             return Optional.of(action.execute(plan));
         } catch (ProviderFailure failure) {
-            read(plan);
+            if (failure.kind() == ProviderFailure.Kind.UNAVAILABLE) {
+                read(plan);
+            }
             throw failure.afterARead();
         }
     }
 
-    /** Returns the intent as it is afterwards, also if its state didn't allow the change. */
-    PaymentIntent change(Plan plan, Change change) throws ProviderFailure {
-        try {
-            return change.apply(plan.get(INTENT));
-        } catch (InvalidRequestException | CardException _) {
-            return read(plan);
-        } catch (StripeException e) {
-            throw Failures.of(e);
+    /** For a request about one order's objects. Another account's key would be told that none of them exists. */
+    ProviderFailure failureOf(StripeException e) throws ProviderFailure {
+        if (Failures.causeOf(e) != Failures.Cause.REQUEST) {
+            return Failures.of(e);
         }
+        account.verifyKey();
+        return new ProviderFailure(ProviderFailure.Kind.UNDECIDED, Failures.describe(e));
     }
 }

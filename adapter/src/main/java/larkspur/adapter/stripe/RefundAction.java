@@ -1,25 +1,21 @@
 package larkspur.adapter.stripe;
 
-import com.stripe.exception.CardException;
-import com.stripe.exception.InvalidRequestException;
 import com.stripe.exception.StripeException;
 import com.stripe.model.PaymentIntent;
 import com.stripe.model.Refund;
-import com.stripe.model.StripeCollection;
 import com.stripe.net.LiveStripeResponseGetter;
 import com.stripe.net.RequestOptions;
 import com.stripe.param.RefundCreateParams;
-import com.stripe.param.RefundListParams;
 import com.stripe.service.RefundService;
 import java.time.Duration;
 import java.time.Instant;
-import java.time.format.DateTimeFormatter;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import larkspur.adapter.Action;
 import larkspur.adapter.Attempt;
 import larkspur.adapter.Call;
@@ -27,6 +23,7 @@ import larkspur.adapter.Claims;
 import larkspur.adapter.Plan;
 import larkspur.adapter.ProviderFailure;
 import larkspur.adapter.Verdict;
+import larkspur.adapter.stripe.RefundList.Listing;
 
 /**
  * Refunds part or all of an order's capture. Refunds add up and none can be called off, so each has one idempotency key at Stripe through
@@ -37,10 +34,11 @@ import larkspur.adapter.Verdict;
  *
  * @param options gives all the settings of a request with that idempotency key
  */
-record RefundAction(RefundService refunds, Intents intents, Claims claims, Function<String, RequestOptions> options)
+record RefundAction(
+        RefundList refunds, Intents intents, LostHolds lost, Claims claims, Function<String, RequestOptions> options)
         implements Action {
-    /** The field of both the plan and the metadata. */
-    static final String REFUND = "larkspur_refund";
+    /** The plan's field for the refund's id. */
+    private static final String REFUND = "larkspur_refund";
 
     /** The plan's deadline. It is on Stripe's clock, since the clocks of a suspended machine may stand still. */
     private static final String SEND_BEFORE = "send_before";
@@ -48,7 +46,7 @@ record RefundAction(RefundService refunds, Intents intents, Claims claims, Funct
     /** Stripe may forget a key after 24 hours, and would then pay a repeat. */
     private static final Duration SAFE_TO_REPEAT = Duration.ofHours(23);
 
-    /** What keeps the plan from being paid twice. Plans of release 0.4.0 lack it, and may have been sent. */
+    /** What keeps the plan from being paid twice. Plans of release 0.4.0 lack it, and may have been sent without a claim. */
     private static final String GUARD = "guard";
 
     /** The refund is more than half of the charge, so Stripe refuses a second. */
@@ -56,25 +54,26 @@ record RefundAction(RefundService refunds, Intents intents, Claims claims, Funct
 
     private static final String BY_CLAIM = "claim";
 
+    /** Stripe had the refund already, so the plan only waits for its outcome. */
+    private static final String ALREADY_MADE = "made";
+
     /** With these, Stripe turns a request away before it does anything. A gateway can give even a 503 for one that it has passed on. */
     private static final Set<Integer> TURNED_AWAY = Set.of(401, 403, 404, 409, 429);
 
     private static final Verdict REFUNDED = Verdict.of("refunded");
     private static final Verdict NOT_REFUNDED = Verdict.of("not_refunded");
 
-    /** Whether Stripe listed a refund, and when by its own clock. */
-    private record Listing(Optional<Refund> refund, Instant at) {}
-
     @Override
     public Prepared prepare(Call call, List<Attempt> earlier) throws ProviderFailure {
-        Optional<Plan> capture = captureAmong(earlier);
+        Optional<Plan> capture = captureOf(call, earlier);
         OptionalLong amount = Amounts.of(call);
         if (capture.isEmpty() || amount.isEmpty()) {
             return NOT_REFUNDED;
         }
         String intent = capture.get().get(Intents.INTENT);
         String id = call.text("refund");
-        Listing listing = list(intent, id);
+        Listing listing = refunds.find(intent, id);
+        long charged = Long.parseLong(capture.get().get(Intents.AMOUNT));
         Plan plan = new Plan(Map.of(
                 Intents.INTENT,
                 intent,
@@ -83,11 +82,14 @@ record RefundAction(RefundService refunds, Intents intents, Claims claims, Funct
                 REFUND,
                 id,
                 GUARD,
-                amount.getAsLong() > Long.parseLong(capture.get().get(Intents.AMOUNT)) / 2 ? BY_TOTAL : BY_CLAIM,
+                listing.refund().isPresent() ? ALREADY_MADE : amount.getAsLong() > charged / 2 ? BY_TOTAL : BY_CLAIM,
                 SEND_BEFORE,
-                listing.at.plus(SAFE_TO_REPEAT).toString()));
-        if (listing.refund.isPresent()) {
-            return verdictOf(plan, listing.refund.get());
+                listing.at().plus(SAFE_TO_REPEAT).toString()));
+        if (listing.refund().isPresent()) {
+            // A pending refund keeps this key, so that the nodes ask about it by look-ups.
+            return isPending(listing.refund().get())
+                    ? plan
+                    : verdictOf(plan, listing.refund().get());
         }
         if (earlier.stream()
                 .filter(attempt -> attempt.verdict().isEmpty())
@@ -102,37 +104,43 @@ record RefundAction(RefundService refunds, Intents intents, Claims claims, Funct
      * Empty only if Stripe shows that the order is uncharged. A database that was restored can lack a capture and its refunds, and
      * "not_refunded" would then deny a refund that has been paid.
      */
-    private Optional<Plan> captureAmong(List<Attempt> earlier) throws ProviderFailure {
+    private Optional<Plan> captureOf(Call call, List<Attempt> earlier) throws ProviderFailure {
         for (Attempt attempt : earlier) {
             if (attempt.ended("captured")) {
                 return attempt.plan();
             }
         }
-        for (Plan plan :
-                earlier.stream().flatMap(attempt -> attempt.plan().stream()).toList()) {
+        List<Plan> plans = Stream.concat(lost.putBack(call).stream(), earlier.stream())
+                .flatMap(attempt -> attempt.plan().stream())
+                .toList();
+        boolean held = false;
+        for (Plan plan : plans) {
             PaymentIntent intent = intents.read(plan);
-            if (intent.getStatus().equals("succeeded")) {
+            Optional<Long> captured = Holds.captured(intent).filter(amount -> amount > 0);
+            if (captured.isPresent() && !Holds.wasTakenBack(intent)) {
                 return Optional.of(new Plan(Map.of(
                         Intents.INTENT,
                         intent.getId(),
                         Intents.AMOUNT,
-                        intent.getAmountReceived().toString())));
+                        captured.get().toString())));
             }
-            if (intent.getStatus().equals("requires_capture")) {
-                return Optional.empty();
-            }
+            held |= Status.of(intent) == Status.REQUIRES_CAPTURE;
         }
-        throw new ProviderFailure(
-                ProviderFailure.Kind.UNDECIDED,
-                "the adapter's database has no charge of this order. If it was restored, rebuild its rows");
+        if (held) {
+            return Optional.empty();
+        }
+        throw new ProviderFailure(ProviderFailure.Kind.UNDECIDED, "Stripe shows no charge of this order");
     }
 
     @Override
     public Verdict execute(Plan plan) throws ProviderFailure {
+        if (ALREADY_MADE.equals(plan.fields().get(GUARD))) {
+            return verdictOf(plan, list(plan).refund().orElseThrow(() -> undecided(plan, "Stripe no longer lists it")));
+        }
         RefundCreateParams refund = RefundCreateParams.builder()
                 .setPaymentIntent(plan.get(Intents.INTENT))
                 .setAmount(Long.valueOf(plan.get(Intents.AMOUNT)))
-                .putMetadata(REFUND, plan.get(REFUND))
+                .putMetadata(Metadata.REFUND, plan.get(REFUND))
                 .build();
         String key = plan.get(Intents.INTENT) + "/" + plan.get(REFUND);
         Claims.Claim claim = new Claims.Claim(key);
@@ -144,39 +152,45 @@ record RefundAction(RefundService refunds, Intents intents, Claims claims, Funct
             if (e.getCause() instanceof ProviderFailure failedCheck) {
                 throw failedCheck;
             }
-            if (TURNED_AWAY.contains(Failures.statusOf(e))) {
+            Failures.Cause cause = Failures.causeOf(e);
+            if (TURNED_AWAY.contains(Failures.statusOf(e))
+                    || cause == Failures.Cause.RATE_LIMIT
+                    || cause == Failures.Cause.ACCOUNT) {
                 claims.release(claim);
             }
-            // A 404 shows a key of another account, which knows nothing of this refund.
-            if (Failures.statusOf(e) == 404) {
+            if (cause == Failures.Cause.RATE_LIMIT) {
                 throw Failures.of(e);
             }
-            if ((e instanceof InvalidRequestException || e instanceof CardException) && Failures.statusOf(e) != 429) {
+            if (cause == Failures.Cause.REQUEST && isFinal(e)) {
                 // The cause may be an earlier request for this refund, which has just left too little of the charge.
-                Optional<Refund> made = list(plan).refund;
+                Optional<Refund> made = list(plan).refund();
                 return made.isPresent() ? verdictOf(plan, made.get()) : NOT_REFUNDED;
             }
             // Stripe has just listed the refunds, so this is no outage. It repeats a 500, and may yet finish the work
             // behind it.
-            throw Failures.statusOf(e) == 429 ? Failures.of(e) : undecided(plan, Failures.describe(e));
+            intents.account().verifyKey();
+            throw undecided(plan, Failures.describe(e));
         }
+    }
+
+    /** An error about the idempotency key shows that another request has used it. */
+    private static boolean isFinal(StripeException refusal) {
+        return (Failures.statusOf(refusal) == 400 || Failures.statusOf(refusal) == 402)
+                && !"idempotency_error".equals(refusal.getStripeError().getType());
     }
 
     @Override
     public Optional<Verdict> settle(Plan plan) throws ProviderFailure {
         Listing listing = list(plan);
-        if (listing.refund.isPresent()) {
-            return Optional.of(verdictOf(plan, listing.refund.get()));
-        }
-        requireSafeToSend(plan, listing);
-        return Optional.of(execute(plan));
+        return Optional.of(
+                listing.refund().isPresent() ? verdictOf(plan, listing.refund().get()) : execute(plan));
     }
 
     /** If Stripe can't be read, the verdict stands for now. The list of returned refunds corrects it. */
     @Override
     public Optional<Verdict> review(Plan plan, Verdict verdict) {
         try {
-            Optional<Refund> now = verdict.equals(REFUNDED) ? list(plan).refund : Optional.empty();
+            Optional<Refund> now = verdict.equals(REFUNDED) ? list(plan).refund() : Optional.empty();
             return now.isPresent()
                     ? Optional.of(verdictOf(plan, now.get())).filter(NOT_REFUNDED::equals)
                     : Optional.empty();
@@ -187,65 +201,50 @@ record RefundAction(RefundService refunds, Intents intents, Claims claims, Funct
 
     /** The claim comes last, once Stripe has been reached, so that an outage uses none up. */
     private void takeTurn(Plan plan, Claims.Claim claim) throws ProviderFailure {
-        requireSafeToSend(plan, list(plan));
-        String guard = plan.fields().getOrDefault(GUARD, "");
-        if (!guard.equals(BY_TOTAL) && !(guard.equals(BY_CLAIM) && claims.take(claim))) {
+        Listing now = list(plan);
+        if (isGuardedByTotal(plan)) {
+            return;
+        }
+        // Until the deadline, Stripe answers a repeat from its record of the key, should a restore have lost the claim.
+        if (now.at().isAfter(Instant.parse(plan.get(SEND_BEFORE)))) {
+            throw undecided(plan, "it is too old to be sent, since Stripe may have forgotten its key");
+        }
+        if (!BY_CLAIM.equals(plan.fields().get(GUARD)) || !claims.take(claim)) {
             throw undecided(plan, "its request may still execute, so no second one is sent");
         }
     }
 
-    /** Until the deadline, Stripe answers a repeat from its record of the key. Later an unlisted refund may yet come out of a 500. */
-    private static void requireSafeToSend(Plan plan, Listing now) throws ProviderFailure {
-        if (now.at.isAfter(Instant.parse(plan.get(SEND_BEFORE)))) {
-            throw undecided(plan, "it is too old to be sent, since Stripe may have forgotten its key");
-        }
+    /** Such a refund may be sent however often and however late. For a plan of release 0.4.0, Stripe says how much was charged. */
+    private boolean isGuardedByTotal(Plan plan) throws ProviderFailure {
+        return plan.fields().containsKey(GUARD)
+                ? plan.get(GUARD).equals(BY_TOTAL)
+                : Holds.captured(intents.read(plan))
+                        .filter(charged -> Long.parseLong(plan.get(Intents.AMOUNT)) > charged / 2)
+                        .isPresent();
     }
 
     private Listing list(Plan plan) throws ProviderFailure {
-        return list(plan.get(Intents.INTENT), plan.get(REFUND));
+        return refunds.find(plan.get(Intents.INTENT), plan.get(REFUND));
     }
 
-    /** Lists, since Stripe's search lags. The library's own paging would turn a failure into an unchecked exception. */
-    private Listing list(String intent, String id) throws ProviderFailure {
-        RefundListParams.Builder query =
-                RefundListParams.builder().setPaymentIntent(intent).setLimit(100L);
-        try {
-            while (true) {
-                StripeCollection<Refund> page = refunds.list(query.build());
-                Optional<Refund> found = page.getData().stream()
-                        .filter(refund -> refund.getMetadata() != null
-                                && id.equals(refund.getMetadata().get(REFUND)))
-                        .findFirst();
-                if (found.isPresent() || !page.getHasMore()) {
-                    return new Listing(found, dateOf(page));
-                }
-                query.setStartingAfter(page.getData().getLast().getId());
-            }
-        } catch (StripeException e) {
-            if (Failures.statusOf(e) == 0 || Failures.statusOf(e) == 429) {
-                throw Failures.of(e);
-            }
-            // A key without permission for refunds can still read the intent, which shows that this is no outage.
-            intents.read(new Plan(Map.of(Intents.INTENT, intent)));
-            throw Failures.of(e).afterARead();
-        }
+    private static boolean isPending(Refund refund) {
+        return "pending".equals(refund.getStatus()) || "requires_action".equals(refund.getStatus());
     }
 
-    private static Instant dateOf(StripeCollection<Refund> page) throws ProviderFailure {
-        String date = page.getLastResponse()
-                .headers()
-                .firstValue("Date")
-                .orElseThrow(() ->
-                        new ProviderFailure(ProviderFailure.Kind.UNAVAILABLE, "Stripe's answer has no Date header"));
-        return DateTimeFormatter.RFC_1123_DATE_TIME.parse(date, Instant::from);
-    }
-
+    /** A refund that somebody has made by hand under this one's id may be for another amount. */
     private static Verdict verdictOf(Plan plan, Refund refund) throws ProviderFailure {
-        return switch (refund.getStatus()) {
-            case "succeeded" -> REFUNDED;
-            case "failed", "canceled" -> NOT_REFUNDED;
-            default -> throw undecided(plan, refund.getId() + " has the status " + refund.getStatus());
-        };
+        if (RefundList.hasFailed(refund.getStatus())) {
+            return NOT_REFUNDED;
+        }
+        if (refund.getAmount() != null && refund.getAmount() != Long.parseLong(plan.get(Intents.AMOUNT))) {
+            throw undecided(
+                    plan, refund.getId() + " is for " + refund.getAmount() + ", and not " + plan.get(Intents.AMOUNT));
+        }
+        if ("succeeded".equals(refund.getStatus())) {
+            return REFUNDED;
+        }
+        String state = refund.getId() + " has the status " + refund.getStatus();
+        throw isPending(refund) ? new ProviderFailure(ProviderFailure.Kind.PENDING, state) : undecided(plan, state);
     }
 
     private static ProviderFailure undecided(Plan plan, String cause) {

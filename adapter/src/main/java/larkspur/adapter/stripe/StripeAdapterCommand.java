@@ -111,16 +111,16 @@ public final class StripeAdapterCommand implements Callable<Integer> {
         String stripeKey = variable("LARKSPUR_STRIPE_KEY");
         requireKey("LARKSPUR_STRIPE_KEY", stripeKey);
         Identity identity = tlsDir == null ? null : new Identity(tlsDir);
-        try (Database database = openDatabase();
-                AdapterServer server = new AdapterServer(
-                        new StripeBackend(stripeUrl, stripeKey, new Plans(database)),
-                        database,
-                        new InetSocketAddress(listen, port),
-                        identity,
-                        keys)) {
-            System.out.println("The adapter listens on " + listen.getHostAddress() + ":"
-                    + server.address().getPort());
-            new CountDownLatch(1).await();
+        try (Database database = openDatabase()) {
+            StripeBackend stripe = new StripeBackend(stripeUrl, stripeKey, new Plans(database));
+            try (var server =
+                    new AdapterServer(stripe, database, new InetSocketAddress(listen, port), identity, keys)) {
+                System.out.println("The adapter listens on " + listen.getHostAddress() + ":"
+                        + server.address().getPort());
+                stripe.awaitIntents();
+                System.out.println("The adapter has read the account's PaymentIntents, and serves all calls");
+                new CountDownLatch(1).await();
+            }
         }
         return ExitCode.OK;
     }

@@ -1,33 +1,38 @@
 package larkspur.adapter.stripe;
 
 import com.stripe.StripeClient;
-import com.stripe.exception.StripeException;
 import com.stripe.net.RequestOptions;
-import com.stripe.param.PaymentIntentListParams;
 import java.net.URI;
+import java.time.Duration;
 import java.util.Map;
-import java.util.function.BiConsumer;
 import larkspur.adapter.Action;
 import larkspur.adapter.Backend;
 import larkspur.adapter.Claims;
 import larkspur.adapter.Database;
-import larkspur.adapter.ListCopy;
 import larkspur.adapter.Operation;
 import larkspur.adapter.Plans;
 import larkspur.adapter.ProviderFailure;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Stripe as a payment provider. An order's hold is a PaymentIntent with manual capture. */
 public final class StripeBackend implements Backend {
+    private static final Logger LOG = LoggerFactory.getLogger(StripeBackend.class);
+
     /** Together they stay under the nodes' default --call-timeout. */
     private static final int CONNECT_TIMEOUT_MILLIS = 2_000;
 
     private static final int READ_TIMEOUT_MILLIS = 7_000;
 
+    private static final Duration PAUSE_AFTER_A_FAILURE = Duration.ofSeconds(2);
+
     private final String apiBase;
     private final String secretKey;
     private final StripeClient stripe;
-    private final Account account;
     private final Database database;
+    private final Intents intents;
+    private final IntentCopy copy;
+    private final LostHolds lost;
     private final FailedRefunds failedRefunds;
 
     /** Needs a JVM with -Dsun.net.http.retryPost=false. The JDK would otherwise resend a POST in silence, and a 429 could hide an earlier try. */
@@ -41,28 +46,47 @@ public final class StripeBackend implements Backend {
                 .setConnectTimeout(CONNECT_TIMEOUT_MILLIS)
                 .setReadTimeout(READ_TIMEOUT_MILLIS)
                 .build();
-        account = new Account(stripe.v1().paymentIntents(), plans);
         database = plans.database();
-        failedRefunds = new FailedRefunds(stripe.v1().events(), stripe.v1().paymentIntents());
+        database.define(ListMarks.SCHEMA + IntentCopy.SCHEMA);
+        Account account = new Account(stripe.v1().paymentIntents(), plans, secretKey);
+        intents = new Intents(stripe.v1().paymentIntents(), account);
+        copy = new IntentCopy(stripe.v1().paymentIntents(), account, database);
+        lost = new LostHolds(intents, copy, plans);
+        failedRefunds = new FailedRefunds(stripe.v1().events(), copy, new ListMarks(database));
     }
 
     @Override
     public Map<Operation, Action> actions() {
-        Intents intents = new Intents(stripe.v1().paymentIntents());
-        LostHolds lost = new LostHolds(intents, new ListCopy(database));
+        Refusals refusals = new Refusals(stripe.v1().paymentMethods(), intents.account());
+        RefundList refunds = new RefundList(stripe.v1().refunds(), intents);
         return Map.of(
-                Operation.AUTHORIZE,
-                        new AuthorizeAction(
-                                intents, account, new Refusals(stripe.v1().paymentMethods(), account), lost),
+                Operation.AUTHORIZE, new AuthorizeAction(intents, copy, refusals, lost),
                 Operation.CAPTURE, new CaptureAction(intents, lost),
                 Operation.VOID, new VoidAction(intents, lost),
-                Operation.REFUND,
-                        new RefundAction(stripe.v1().refunds(), intents, new Claims(database), this::optionsWith));
+                Operation.REFUND, new RefundAction(refunds, intents, lost, new Claims(database), this::optionsWith));
     }
 
     @Override
-    public void findReturnedRefunds(BiConsumer<String, String> found) throws ProviderFailure {
+    public void putBackLostCalls(String order, String customer) throws ProviderFailure {
+        lost.putBack(order, customer, null);
+    }
+
+    @Override
+    public void findReturnedRefunds(Returns found) throws ProviderFailure {
         failedRefunds.find(found);
+    }
+
+    /** Returns once the database has the account's intents. Calls would read them too, but a first start may have many to read before any comes. */
+    void awaitIntents() throws InterruptedException {
+        while (true) {
+            try {
+                copy.catchUp();
+                return;
+            } catch (ProviderFailure | Database.Failure failure) {
+                LOG.warn("Holds and look-ups must wait: {}", failure.getMessage());
+                Thread.sleep(PAUSE_AFTER_A_FAILURE);
+            }
+        }
     }
 
     /** The client's settings, for a request over another HTTP client. This version of StripeClient can't be given one. */
@@ -79,13 +103,6 @@ public final class StripeBackend implements Backend {
 
     @Override
     public void checkHealth() throws ProviderFailure {
-        account.verifyKey();
-        try {
-            stripe.v1()
-                    .paymentIntents()
-                    .list(PaymentIntentListParams.builder().setLimit(1L).build());
-        } catch (StripeException e) {
-            throw Failures.of(e);
-        }
+        copy.catchUp();
     }
 }

@@ -20,17 +20,13 @@ record VoidAction(Intents intents, LostHolds lost) implements Action {
 
     @Override
     public List<Attempt> standingAtProvider(Call call) throws ProviderFailure {
-        return lost.searched(call.order());
+        return lost.putBack(call);
     }
 
     @Override
     public Verdict execute(Plan plan) throws ProviderFailure {
-        PaymentIntent intent = intents.change(plan, intents.service()::cancel);
-        return switch (intent.getStatus()) {
-            case "canceled" -> Verdict.of("voided");
-            case "succeeded" -> Verdict.of("already_captured");
-            default -> throw Failures.unfinished(intent);
-        };
+        PaymentIntent intent = intents.cancel(plan);
+        return Verdict.of(Holds.wasCaptured(intent) && !Holds.wasTakenBack(intent) ? "already_captured" : "voided");
     }
 
     @Override

@@ -1,0 +1,296 @@
+package larkspur.adapter;
+
+import static larkspur.adapter.FakeAccount.GOOD_CARD;
+import static larkspur.adapter.TestAdapter.ORDER;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
+import larkspur.adapter.FakeAccount.Money;
+import larkspur.adapter.FakeStripe.Fault;
+import larkspur.adapter.TestAdapter.Reply;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The database goes back to a dump under a running adapter, which keeps its connections and is told nothing. */
+class RestoredDatabaseTest extends StripeFixture {
+    private static final String CARD = "'amount':1000,'currency':'USD','payment_token':'" + GOOD_CARD + "'";
+    private static final String KEYED = CARD + ",'client_key_digest':'d1'";
+
+    /** The dump has an order of two hours ago. The tests' own are from an hour ago, so that later ones can take the mark past them. */
+    @BeforeEach
+    void dumpAfterAnEarlierOrder() {
+        stripe.account.backdate(Duration.ofHours(2));
+        adapter.post("ord_earlier", "authorize", "earlier", CARD);
+        assertThat(adapter.health()).isEqualTo(200);
+        dump();
+        stripe.account.backdate(Duration.ofHours(1));
+    }
+
+    @Test
+    void aLookUpShowsALostHold() {
+        authorize();
+        passTheMarkAndRestore(1);
+
+        assertThat(adapter.post("lookup", "none", "'other':1").body().findValuesAsString("result"))
+                .containsExactly("authorized");
+        assertThat(adapter.closeKey("hold")).isEqualTo("authorized");
+        assertDuplicate(authorizeAt(adapter, "second", GOOD_CARD));
+        assertThat(money()).isEqualTo(HELD);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"void, voided, 0", "capture, captured, 1000"})
+    void aLostHoldCanBeEndedBehindManyLaterIntents(String operation, String result, long charged) {
+        authorize();
+        passTheMarkAndRestore(250);
+
+        assertThat(adapter.post(operation, "end", "'of':'hold','amount':1000,'currency':'USD'")
+                        .summary())
+                .isEqualTo(result);
+        assertThat(money()).isEqualTo(new Money(0, charged, 0));
+    }
+
+    @Test
+    void nothingIsDeniedOrHeldWhileStripeListsNothing() {
+        authorize();
+        passTheMarkAndRestore(1);
+        stripe.refuse("list", 503);
+
+        assertThat(voidHold().summary()).isEqualTo("503 not_executed");
+        assertThat(capture().summary()).isEqualTo("503 not_executed");
+        assertThat(adapter.closeKey("hold")).isEqualTo("503");
+        assertThat(authorizeAt(adapter, "second", GOOD_CARD).summary()).isEqualTo("503 not_executed");
+        stripe.heal();
+        assertThat(voidHold().summary()).isEqualTo("voided");
+    }
+
+    @Test
+    void aReplayWithAnotherCustomersCardDoesNotChargeAgain() {
+        authorize();
+        capture();
+        passTheMarkAndRestore(1);
+
+        assertDuplicate(authorizeAt(adapter, "second", "cus_other/pm_good"));
+        assertThat(voidHold().summary()).isEqualTo("already_captured");
+        assertDuplicate(authorizeAt(adapter, "third", "cus_other/pm_good"));
+        assertThat(capture().summary()).isEqualTo("captured");
+        assertThat(money()).isEqualTo(CHARGED);
+    }
+
+    @Test
+    void aClientKeyWhoseOrderIsLostIsNotChargedAgainThoughItsHoldWasRenewed() {
+        adapter.post("authorize", "hold", KEYED);
+        voidHold();
+        adapter.post("authorize", "renewed", CARD);
+        passTheMarkAndRestore(1);
+
+        assertDuplicate(adapter.post("ord_2", "authorize", "second", KEYED));
+        assertThat(stripe.account.of("ord_2")).isEqualTo(NONE);
+    }
+
+    @Test
+    void aLostConfirmationThatIsStillOnItsWayCanNeverHold() {
+        stripe.failNext("confirm", Fault.LATE_REQUEST);
+        authorize();
+        passTheMarkAndRestore(1);
+
+        assertThat(adapter.closeKey("hold")).isEqualTo("closed");
+        assertThat(money()).isEqualTo(NONE);
+    }
+
+    @Test
+    void theIntentOfAThrottledTryIsNotConfirmedBesideItsLostSuccessor() {
+        stripe.failNext("confirm", Fault.RATE_LIMIT);
+        stripe.beforeNextAnswer("confirm", this::dump);
+        assertThat(authorize().summary()).isEqualTo("429 not_executed");
+        String reference = authorize().field("payment_reference");
+        passTheMarkAndRestore(1);
+
+        assertThat(adapter.post("lookup", "none", "'close':'hold'").body().findValuesAsString("payment_reference"))
+                .containsExactly(reference);
+        assertThat(money()).isEqualTo(HELD);
+    }
+
+    @Test
+    void anIntentThatIsListedOnlyOnceTheMarkHasPassedItIsNotConfirmed() {
+        stripe.account.addOtherIntents(1);
+        stripe.account.backdate(Duration.ofMinutes(90));
+
+        assertThat(authorize().summary()).isEqualTo("202");
+        assertThat(adapter.closeKey("hold")).isEqualTo("closed");
+        assertThat(money()).isEqualTo(NONE);
+        stripe.account.backdate(Duration.ZERO);
+        assertThat(authorizeAt(adapter, "next", GOOD_CARD).summary()).isEqualTo("authorized");
+    }
+
+    @Test
+    void anIntentThatIsDatedAheadStopsNoOrder() {
+        stripe.account.backdate(Duration.ofDays(-1));
+        stripe.account.addOtherIntents(1);
+        stripe.account.backdate(Duration.ZERO);
+
+        assertThat(authorize().summary()).isEqualTo("authorized");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 1", "250, 1", "250, 2"})
+    void aRestoreInTheMiddleOfAReadingLeavesNoGap(int later, int page) {
+        authorize();
+        stripe.account.backdate(Duration.ofMinutes(30));
+        stripe.account.addOtherIntents(1);
+        adapter.post("ord_2", "lookup", "none", "'other':1");
+        stripe.account.backdate(Duration.ofMinutes(20));
+        stripe.account.addOtherIntents(later);
+        atPage(page, this::restore);
+        adapter.post("ord_2", "lookup", "none", "'other':1");
+
+        assertThat(adapter.closeKey("hold")).isEqualTo("authorized");
+    }
+
+    @Test
+    void aLongReadingThatBreaksOffIsFinishedByAnotherProcess() {
+        authorize();
+        passTheMarkAndRestore(350);
+        stripe.account.backdate(Duration.ofMinutes(1));
+        stripe.account.addOtherIntents(1);
+        atPage(2, () -> stripe.refuse("list", 429));
+        assertThat(authorizeAt(adapter, "second", GOOD_CARD).summary()).isEqualTo("429 not_executed");
+        stripe.heal();
+        long before = stripe.count("list");
+
+        try (var second = adapterWith(FakeStripe.KEY)) {
+            assertDuplicate(authorizeAt(second, "second", GOOD_CARD));
+        }
+        assertThat(stripe.count("list"))
+                .as("two old pages, and one from the top")
+                .isEqualTo(before + 3);
+    }
+
+    @Test
+    void callsThatComeDuringAReadingShareTheNext() {
+        CompletableFuture<Void> release = new CompletableFuture<>();
+        stripe.beforeNextAnswer("list", release::join);
+        long before = stripe.count("list");
+        Thread.startVirtualThread(() -> {
+            await().until(() -> adapter.database
+                            .query("SELECT FROM keys WHERE state = 'open'", _ -> true)
+                            .size()
+                    == 20);
+            release.complete(null);
+        });
+
+        List<String> results = IntStream.range(0, 20)
+                .boxed()
+                .gather(Gatherers.mapConcurrent(
+                        20,
+                        (Integer n) -> adapter.post("ord_" + n, "authorize", "hold" + n, CARD)
+                                .summary()))
+                .toList();
+
+        assertThat(results).containsOnly("authorized");
+        assertThat(stripe.count("list") - before).isLessThan(20);
+    }
+
+    @Test
+    void aPaidRefundIsFoundThoughItsWholeOrderIsLost() {
+        authorize();
+        capture();
+        refund("first", "r1", 300);
+        passTheMarkAndRestore(1);
+        stripe.forgetKeys();
+
+        assertThat(refund("again", "r1", 300).summary()).isEqualTo("refunded");
+        assertThat(money()).isEqualTo(PARTLY_REFUNDED);
+    }
+
+    @Test
+    void aReturnedRefundIsListedAgainThoughItsWholeOrderIsLost() {
+        authorize();
+        capture();
+        refund("first", "r1", 300);
+        stripe.account.failRefunds();
+        assertThat(adapter.get("returned-refunds").body().path("refunds")).hasSize(1);
+        passTheMarkAndRestore(1);
+
+        assertThat(adapter.get("returned-refunds")
+                        .body()
+                        .at("/refunds/0")
+                        .valueStream()
+                        .map(field -> field.asString()))
+                .containsExactlyInAnyOrder(ORDER, "ada", "r1");
+    }
+
+    @Test
+    void aHoldOfAnEarlierReleaseIsFoundAfterAnUpgrade() {
+        authorize();
+        stripe.account.editIntents(intent -> intent.withObject("metadata").remove("larkspur_customer"));
+        passTheMarkAndRestore(1);
+        var _ = adapter.database.query("""
+                DROP TABLE stripe_intents, stripe_marks, stripe_readings;
+                CREATE TABLE listed (id text PRIMARY KEY);
+                UPDATE keys SET plan = plan - 'order' - 'created'""", _ -> true);
+
+        try (var upgraded = adapterWith(FakeStripe.KEY)) {
+            assertThat(upgraded.post("void", "void", "'of':'hold'").summary()).isEqualTo("voided");
+            assertThat(upgraded.post("ord_earlier", "void", "other", "'of':'earlier'")
+                            .summary())
+                    .isEqualTo("voided");
+        }
+        assertThat(money()).isEqualTo(NONE);
+    }
+
+    @Test
+    void anEmptyDatabaseForgetsHowFarItReadWithAnotherKey() {
+        authorize();
+        var _ = adapter.database.query("""
+                TRUNCATE calls, keys, stripe_intents;
+                UPDATE stripe_marks SET reader = 'another', mark = extract(epoch FROM now())""", _ -> true);
+
+        try (var corrected = adapterWith(FakeStripe.KEY)) {
+            assertThat(corrected.closeKey("hold")).isEqualTo("authorized");
+        }
+    }
+
+    private void atPage(int page, Runnable hook) {
+        stripe.beforeNextAnswer("list", page == 1 ? hook : () -> atPage(page - 1, hook));
+    }
+
+    private void passTheMarkAndRestore(int laterIntents) {
+        stripe.account.backdate(Duration.ofMinutes(30));
+        stripe.account.addOtherIntents(laterIntents);
+        assertThat(adapter.post("ord_2", "lookup", "none", "'other':1").status())
+                .isEqualTo(200);
+        stripe.account.backdate(Duration.ZERO);
+        restore();
+    }
+
+    private void dump() {
+        try {
+            postgres.dump(databaseUrl);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private void restore() {
+        try {
+            postgres.restore(databaseUrl);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private static void assertDuplicate(Reply reply) {
+        assertThat(reply.summary()).isEqualTo("blocked");
+        assertThat(reply.body().at("/duplicate_of/order").asString("")).isEqualTo(ORDER);
+    }
+}
