@@ -1,4 +1,4 @@
-# For `promtool test rules`: every alert fires on its trouble, and none on a healthy sale.
+# For `promtool test rules`: every finding raises exactly one alert, and a healthy sale raises none.
 rule_files: [alerts.yml]
 evaluation_interval: 15s
 
@@ -7,98 +7,80 @@ tests:
     interval: 15s
     input_series:
       - {series: 'up{job="larkspur", instance="a"}', values: 1x80}
+      - {series: 'larkspur_health_age_seconds{instance="a"}', values: 0.5x80}
+      - {series: 'larkspur_health_judges_cluster{instance="a"}', values: 1x80}
       - {series: 'up{job="other", instance="b"}', values: 0x80}
-      - {series: 'larkspur_gate_operations_down{provider="payment"}', values: 0x80}
-      - {series: 'larkspur_gate_calls_per_second{provider="payment"}', values: Inf+0x80}
-      - {series: larkspur_orders_accepted_total, values: 0+15000x80}
-      - {series: 'larkspur_backlog_orders{instance="a", shard="0", state="moving"}', values: 2000x80}
-      - {series: 'larkspur_backlog_limit{instance="a", shard="0"}', values: 200000x80}
-      - {series: 'larkspur_backlog_limit{instance="c", shard="0"}', values: 0x80}
-      # A busy shard that has borrowed from the others.
-      - {series: 'larkspur_backlog_orders{instance="c", shard="1", state="moving"}', values: 1500x80}
-      - {series: 'larkspur_backlog_limit{instance="c", shard="1"}', values: 1000x80}
-      - {series: 'larkspur_feed_on{instance="c", shard="1"}', values: 1x80}
-      - {series: 'larkspur_dead_letters{reason="payment_unavailable"}', values: 0x80}
-      - {series: larkspur_replicas_leaderless, values: 0x78 1 0}
-      - {series: 'larkspur_oldest_pending_seconds{shard="0"}', values: 2x78 20 2}
-      - {series: larkspur_groups_closed, values: 0x78 1 0}
-      - {series: larkspur_fences_awaited, values: 8 8 0x78}
-      - {series: larkspur_fences_lost, values: 0x80}
-      - {series: larkspur_backup_on, values: 1x80}
-      - {series: larkspur_backup_groups_without_base, values: 8 8 0x78}
-      - {series: larkspur_backup_lag_seconds, values: 1x77 40 55 1}
-      - {series: larkspur_backup_failing, values: 0x80}
-      - {series: larkspur_purge_age_ratio, values: 0.7x80}
-      - {series: 'larkspur_feed_on{instance="a", shard="0"}', values: 1x80}
-      - {series: 'larkspur_feed_on{instance="c", shard="0"}', values: 0x80}
-      - {series: 'larkspur_feed_lag_seconds{instance="a", shard="0"}', values: 0.2x78 20 0.2}
-      - {series: 'larkspur_http_requests_seconds_count{method="POST", route="/v1/customers/{customer}/orders", status="202"}', values: 0+15000x80}
-      - {series: 'larkspur_http_requests_seconds_count{method="POST", route="/v1/customers/{customer}/orders", status="503"}', values: 0+10x80}
-      - {series: 'larkspur_http_requests_seconds_bucket{method="POST", route="/v1/customers/{customer}/orders", status="202", le="0.05"}', values: 0+14950x80}
-      - {series: 'larkspur_http_requests_seconds_bucket{method="POST", route="/v1/customers/{customer}/orders", status="202", le="+Inf"}', values: 0+15000x80}
-      - {series: larkspur_certificate_expiry_timestamp_seconds, values: 71280000x80}
-      - {series: 'disk_free_bytes{job="larkspur"}', values: 60x80}
-      - {series: 'disk_total_bytes{job="larkspur"}', values: 100x80}
+      - {series: 'larkspur_health_finding{instance="a", kind="no_leader", level="critical"}', values: _x79 1 stale}
+      - {series: 'larkspur_health_finding{instance="a", kind="shard_closed", level="critical"}', values: _x79 1 stale}
+      - {series: 'larkspur_health_finding{instance="a", kind="order_waiting", level="critical"}', values: _x78 1 1 1}
+      - {series: 'larkspur_health_finding{instance="a", kind="fence_awaited", level="critical"}', values: 1 1 stale}
+      - {series: 'larkspur_health_finding{instance="a", kind="no_health_check", level="notice"}', values: 1x80}
     promql_expr_test:
-      - expr: count_over_time(ALERTS{alertstate="firing"}[20m])
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 20m
         exp_samples: []
 
-  - name: everything at once
+  - name: every finding that has a rule of its own
     interval: 15s
     input_series:
-      - {series: 'up{job="larkspur", instance="a"}', values: 0x80}
-      - {series: 'larkspur_gate_operations_down{provider="payment"}', values: 1x80}
-      - {series: 'larkspur_gate_calls_per_second{provider="warehouse"}', values: 300x80}
-      - {series: larkspur_orders_accepted_total, values: 0+15000x80}
-      - {series: 'larkspur_backlog_orders{shard="0", state="moving"}', values: 150000x80}
-      - {series: 'larkspur_backlog_limit{shard="0"}', values: 200000x80}
-      - {series: 'larkspur_dead_letters{reason="payment_unavailable"}', values: 7x80}
-      - {series: 'larkspur_dead_letters{reason="processing_error"}', values: 1x80}
-      - {series: 'larkspur_dead_letters{reason="provider_refused"}', values: 1x80}
-      - {series: larkspur_replicas_unready, values: 3x80}
-      - {series: larkspur_replicas_leaderless, values: 3x80}
-      - {series: larkspur_groups_closed, values: 3x80}
-      - {series: larkspur_fences_awaited, values: 3x80}
-      - {series: larkspur_fences_lost, values: 3x80}
-      - {series: larkspur_backup_on, values: 0x80}
-      - {series: larkspur_backup_groups_without_base, values: 8x80}
-      - {series: larkspur_backup_lag_seconds, values: 0+15x80}
-      - {series: larkspur_backup_failing, values: 1x80}
-      - {series: larkspur_purge_age_ratio, values: 1.1x80}
-      - {series: 'larkspur_http_requests_seconds_count{method="POST", route="/v1/customers/{customer}/orders", status="202"}', values: 0+15000x80}
-      - {series: 'larkspur_http_requests_seconds_count{method="POST", route="/v1/customers/{customer}/orders", status="503"}', values: 0+500x80}
-      - {series: 'larkspur_http_requests_seconds_bucket{method="POST", route="/v1/customers/{customer}/orders", status="202", le="0.05"}', values: 0+10000x80}
-      - {series: 'larkspur_http_requests_seconds_bucket{method="POST", route="/v1/customers/{customer}/orders", status="202", le="0.1"}', values: 0+15000x80}
-      - {series: 'larkspur_http_requests_seconds_bucket{method="POST", route="/v1/customers/{customer}/orders", status="202", le="+Inf"}', values: 0+15000x80}
-      - {series: larkspur_certificate_expiry_timestamp_seconds, values: 86400x80}
-      - {series: 'larkspur_archive_failures_total{of="write"}', values: 0+7x80}
-      - {series: 'larkspur_backlog_limit{shard="1"}', values: 1x80}
-      - {series: 'larkspur_feed_on{shard="0"}', values: 1x80}
-      - {series: 'larkspur_feed_on{shard="1"}', values: 0x80}
-      - {series: 'larkspur_feed_lag_seconds{shard="0"}', values: 0+15x80}
-      - {series: 'disk_free_bytes{job="larkspur"}', values: 20x80}
-      - {series: 'disk_total_bytes{job="larkspur"}', values: 100x80}
+      - {series: 'up{job="larkspur", instance="a"}', values: 1x80}
+      - {series: 'larkspur_health_age_seconds{instance="a"}', values: 0.5x80}
+      - {series: 'larkspur_health_judges_cluster{instance="a"}', values: 1x80}
+      - {series: 'larkspur_health_finding{instance="a", kind="provider_down", level="critical", subject="payment-r0 refund", provider="payment"}', values: 1x80}
+      - {series: 'larkspur_health_finding{instance="a", kind="provider_failing", level="critical", subject="payment-r0 void", provider="payment"}', values: 1x80}
+      - {series: 'larkspur_health_finding{instance="a", kind="provider_throttles", level="warning", subject="warehouse", provider="warehouse"}', values: 1x80}
+      - {series: 'larkspur_health_finding{instance="a", kind="work_late", level="critical", subject="refund"}', values: 1x80}
+      - {series: 'larkspur_health_finding{instance="a", kind="order_waiting", level="critical"}', values: 1x80}
+      - {series: 'larkspur_health_finding{instance="a", kind="backlog_filling", level="critical"}', values: 1x80}
+      - {series: 'larkspur_health_finding{instance="a", kind="backlog_full", level="critical"}', values: 1x80}
+      - {series: 'larkspur_health_finding{instance="a", kind="dead_letters", level="critical", subject="payment_unavailable"}', values: 1x80}
+      - {series: 'larkspur_health_finding{instance="a", kind="dead_letters", level="critical", subject="processing_error"}', values: 1x80}
+      - {series: 'larkspur_health_finding{instance="a", kind="dead_letters", level="critical", subject="provider_refused"}', values: 1x80}
+      - {series: 'larkspur_health_finding{instance="a", kind="refund_failed", level="warning"}', values: 1x80}
+      - {series: 'larkspur_health_finding{instance="a", kind="replica_not_ready", level="warning"}', values: 1x80}
+      - {series: 'larkspur_health_finding{instance="a", kind="no_leader", level="critical"}', values: 1x80}
+      - {series: 'larkspur_health_finding{instance="a", kind="shard_silent", level="critical"}', values: 1x80}
+      - {series: 'larkspur_health_finding{instance="a", kind="shard_closed", level="critical"}', values: 1x80}
+      - {series: 'larkspur_health_finding{instance="a", kind="fence_lost", level="critical"}', values: 1x80}
+      - {series: 'larkspur_health_finding{instance="a", kind="fence_awaited", level="critical"}', values: 1x80}
+      - {series: 'larkspur_health_finding{instance="a", kind="orders_turned_away", level="critical"}', values: 1x80}
+      - {series: 'larkspur_health_finding{instance="a", kind="slow_accepts", level="warning"}', values: 1x80}
+      - {series: 'larkspur_health_finding{instance="a", kind="disk_filling", level="critical"}', values: 1x80}
+      - {series: 'larkspur_health_finding{instance="a", kind="storage_full", level="critical"}', values: 1x80}
+      - {series: 'larkspur_health_finding{instance="a", kind="certificate_expiring", level="warning", subject="node"}', values: 1x80}
+      - {series: 'larkspur_health_finding{instance="a", kind="certificate_expiring", level="critical", subject="provider"}', values: 1x80}
+      - {series: 'larkspur_health_finding{instance="a", kind="archive_failing", level="critical"}', values: 1x80}
+      - {series: 'larkspur_health_finding{instance="a", kind="erasure_late", level="warning"}', values: 1x80}
+      - {series: 'larkspur_health_finding{instance="a", kind="no_backup", level="notice"}', values: 1x80}
+      - {series: 'larkspur_health_finding{instance="a", kind="backup_behind", level="critical"}', values: 1x80}
+      - {series: 'larkspur_health_finding{instance="a", kind="backup_lacks_base", level="warning"}', values: 1x80}
+      - {series: 'larkspur_health_finding{instance="a", kind="backup_failing", level="warning"}', values: 1x80}
+      - {series: 'larkspur_health_finding{instance="a", kind="feed_behind", level="critical"}', values: 1x80}
+      - {series: 'larkspur_health_finding{instance="a", kind="feed_partly_on", level="critical"}', values: 1x80}
     promql_expr_test:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 20m
         exp_samples:
           - {labels: '{alertname="LarkspurProviderDown"}', value: 1}
+          - {labels: '{alertname="LarkspurProviderFailing"}', value: 1}
           - {labels: '{alertname="LarkspurProviderThrottles"}', value: 1}
           - {labels: '{alertname="LarkspurSlowSettling"}', value: 1}
+          - {labels: '{alertname="LarkspurOrderWaiting"}', value: 1}
           - {labels: '{alertname="LarkspurBacklogFilling"}', value: 1}
           - {labels: '{alertname="LarkspurStuckOrders"}', value: 1}
           - {labels: '{alertname="LarkspurPoison"}', value: 1}
           - {labels: '{alertname="LarkspurFollowUpRefused"}', value: 1}
-          - {labels: '{alertname="LarkspurNodeDown"}', value: 1}
+          - {labels: '{alertname="LarkspurRefundFailed"}', value: 1}
           - {labels: '{alertname="LarkspurReplicaNotReady"}', value: 1}
           - {labels: '{alertname="LarkspurNoLeader"}', value: 1}
           - {labels: '{alertname="LarkspurShardClosed"}', value: 1}
           - {labels: '{alertname="LarkspurFenceLost"}', value: 1}
+          - {labels: '{alertname="LarkspurFenceAwaited"}', value: 1}
           - {labels: '{alertname="LarkspurOrdersTurnedAway"}', value: 1}
           - {labels: '{alertname="LarkspurSlowAccepts"}', value: 1}
           - {labels: '{alertname="LarkspurDiskFilling"}', value: 1}
-          - {labels: '{alertname="LarkspurCertificateExpiring"}', value: 1}
+          - {labels: '{alertname="LarkspurStorageFull"}', value: 1}
+          - {labels: '{alertname="LarkspurCertificateExpiring"}', value: 2}
           - {labels: '{alertname="LarkspurArchiveFailing"}', value: 1}
           - {labels: '{alertname="LarkspurPurgeLate"}', value: 1}
           - {labels: '{alertname="LarkspurNoBackup"}', value: 1}
@@ -108,28 +90,39 @@ tests:
           - {labels: '{alertname="LarkspurFeedBehind"}', value: 1}
           - {labels: '{alertname="LarkspurFeedPartlyOn"}', value: 1}
 
-  - name: a quiet shop, whose troubles are too small to show in rates
+  - name: any other finding, also of a kind that these rules have never heard of
     interval: 15s
     input_series:
       - {series: 'up{job="larkspur", instance="a"}', values: 1x80}
-      - {series: 'larkspur_gate_operations_down{provider="payment"}', values: 0x80}
-      - {series: 'larkspur_gate_recent_calls{provider="payment"}', values: 3x80}
-      - {series: 'larkspur_gate_recent_failures{provider="payment"}', values: 3x80}
-      - {series: 'larkspur_gate_recent_calls{provider="warehouse"}', values: 0x80}
-      - {series: 'larkspur_gate_recent_failures{provider="warehouse"}', values: 0x80}
-      - {series: 'larkspur_dead_letters{reason="hold_expired"}', values: 1x80}
-      - {series: 'larkspur_storage_full{shard="0"}', values: 1x80}
-      - {series: 'larkspur_oldest_pending_seconds{shard="0"}', values: 22x80}
-      - {series: larkspur_fences_awaited, values: 1x80}
+      - {series: 'larkspur_health_age_seconds{instance="a"}', values: 0.5x80}
+      - {series: 'larkspur_health_judges_cluster{instance="a"}', values: 1x80}
+      - {series: 'larkspur_health_finding{instance="a", kind="memory_filling", level="critical"}', values: 1x80}
+      - {series: 'larkspur_health_finding{instance="a", kind="of_a_later_release", level="critical"}', values: 1x80}
+      - {series: 'larkspur_health_finding{instance="a", kind="node_stalls", level="warning"}', values: 1x80}
+      - {series: 'larkspur_health_finding{instance="a", kind="provider_failing", level="warning", subject="payment-r0 capture", provider="payment"}', values: 1x80}
+      - {series: 'larkspur_health_finding{instance="a", kind="work_late", level="warning", subject="replayed reserve"}', values: 1x80}
     promql_expr_test:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 20m
         exp_samples:
-          - {labels: '{alertname="LarkspurProviderFailing"}', value: 1}
-          - {labels: '{alertname="LarkspurStuckOrders"}', value: 1}
-          - {labels: '{alertname="LarkspurStorageFull"}', value: 1}
-          - {labels: '{alertname="LarkspurOrderWaiting"}', value: 1}
-          - {labels: '{alertname="LarkspurFenceAwaited"}', value: 1}
+          - {labels: '{alertname="LarkspurCritical"}', value: 2}
+          - {labels: '{alertname="LarkspurWarning"}', value: 3}
+
+  - name: a node that is down, one of release 0.5.0, one whose report is old, and no leader of the directory
+    interval: 15s
+    input_series:
+      - {series: 'up{job="larkspur", instance="a"}', values: 0x80}
+      - {series: 'up{job="larkspur", instance="b"}', values: 1x80}
+      - {series: 'up{job="larkspur", instance="c"}', values: 1x80}
+      - {series: 'larkspur_health_age_seconds{instance="c"}', values: 0+15x80}
+      - {series: 'larkspur_health_judges_cluster{instance="c"}', values: 0x80}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples:
+          - {labels: '{alertname="LarkspurNodeDown"}', value: 1}
+          - {labels: '{alertname="LarkspurNoHealthReport"}', value: 2}
+          - {labels: '{alertname="LarkspurClusterNotJudged"}', value: 1}
 
   - name: a job under another name
     interval: 15s
@@ -141,15 +134,20 @@ tests:
         exp_samples:
           - {labels: '{alertname="LarkspurNotScraped"}', value: 1}
 
-  - name: every kind of dead letter pages
+  - name: every kind of dead letter pages at once
     interval: 15s
     input_series:
-      - {series: 'up{job="larkspur"}', values: 1x80}
-      - {series: 'larkspur_dead_letters{reason="processing_error"}', values: 1x80}
-      - {series: 'larkspur_dead_letters{reason="provider_refused"}', values: 1x80}
-      - {series: 'larkspur_dead_letters{reason="payment_unavailable"}', values: 1x80}
+      - {series: 'up{job="larkspur", instance="a"}', values: 1x80}
+      - {series: 'larkspur_health_age_seconds{instance="a"}', values: 0.5x80}
+      - {series: 'larkspur_health_judges_cluster{instance="a"}', values: 1x80}
+      - {series: 'larkspur_health_finding{instance="a", kind="dead_letters", level="critical", subject="processing_error"}', values: 1x80}
+      - {series: 'larkspur_health_finding{instance="a", kind="dead_letters", level="critical", subject="provider_refused"}', values: 1x80}
+      - {series: 'larkspur_health_finding{instance="a", kind="dead_letters", level="critical", subject="hold_expired"}', values: 1x80}
+      - {series: 'larkspur_health_finding{instance="a", kind="dead_letters", level="critical", subject="a_later_reason"}', values: 1x80}
     promql_expr_test:
-      - expr: count(ALERTS{alertstate="firing", severity="page"})
-        eval_time: 1m
+      - expr: count by (alertname) (ALERTS{alertstate="firing", severity="page"})
+        eval_time: 15s
         exp_samples:
-          - {labels: '{}', value: 3}
+          - {labels: '{alertname="LarkspurPoison"}', value: 1}
+          - {labels: '{alertname="LarkspurFollowUpRefused"}', value: 1}
+          - {labels: '{alertname="LarkspurStuckOrders"}', value: 2}

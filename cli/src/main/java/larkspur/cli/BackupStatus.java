@@ -28,14 +28,5 @@ record BackupStatus(JsonNode cluster) {
                 withoutBase == 0
                         ? "%,.1f s behind".formatted(lagMillis / 1e3)
                         : "which has no current base of %,d of the groups yet".formatted(withoutBase));
-        List<JsonNode> failing = nodes.stream()
-                .filter(node -> node.path("backup").hasNonNull("trouble"))
-                .toList();
-        if (!failing.isEmpty()) {
-            out.printf(
-                    "The backup has failed in the last minute on node %s: %s%n",
-                    Table.few(failing.stream().map(node -> node.path("id"))),
-                    failing.getFirst().at("/backup/trouble").asString());
-        }
     }
 }

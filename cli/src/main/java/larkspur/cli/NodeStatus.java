@@ -10,9 +10,6 @@ import tools.jackson.databind.JsonNode;
 record NodeStatus(JsonNode json) {
     private static final String DIRECTORY = Directory.GROUP.name();
 
-    /** A healthy provider drops the odd call, and a retry hides that. From this share on, shoppers notice. */
-    private static final double FAILING_SHARE = 0.01;
-
     static List<NodeStatus> all(JsonNode cluster) {
         return cluster.path("nodes").valueStream().map(NodeStatus::new).toList();
     }
@@ -25,10 +22,10 @@ record NodeStatus(JsonNode json) {
         return gate(provider).startsWith("down");
     }
 
-    boolean isWell() {
+    boolean isWell(HealthStatus health) {
         return state().equals("ready")
                 && Stream.of("payment", "warehouse")
-                        .allMatch(provider -> gate(provider).equals("ok"));
+                        .allMatch(provider -> provider(provider, health).equals("ok"));
     }
 
     /** What the node says of itself, and what the directory makes of it. */
@@ -66,7 +63,7 @@ record NodeStatus(JsonNode json) {
     }
 
     /** Its own words for why it is not ready, or an empty text. Time alone may not mend that. */
-    String doubt() {
+    private String doubt() {
         return json.hasNonNull("doubt") ? json.path("doubt").asString() : "";
     }
 
@@ -79,13 +76,13 @@ record NodeStatus(JsonNode json) {
     }
 
     /** One that has a leader names the peers whose logs it is copying, and needs only time. */
-    Stream<JsonNode> replicasAwaitingPeers() {
+    private Stream<JsonNode> replicasAwaitingPeers() {
         return replicas()
                 .filter(replica -> !replica.path("waiting_for").isEmpty()
                         && !replica.path("leader").isNumber());
     }
 
-    Stream<JsonNode> damagedReplicas() {
+    private Stream<JsonNode> damagedReplicas() {
         return replicas().filter(replica -> replica.path("damaged").asBoolean(false));
     }
 
@@ -94,33 +91,26 @@ record NodeStatus(JsonNode json) {
         return groupsLed().filter(service -> !service.equals(DIRECTORY)).count();
     }
 
-    boolean leadsDirectory() {
-        return groupsLed().anyMatch(DIRECTORY::equals);
-    }
-
     private Stream<String> groupsLed() {
         return replicas()
                 .filter(replica -> replica.path("leader").equals(json.path("id")))
                 .map(replica -> replica.path("service").asString());
     }
 
-    /** How one node sees a provider. */
-    String gate(String provider) {
+    /** What the node's gate is doing to a provider's calls, if anything, and otherwise what the health report says of that provider. */
+    String provider(String provider, HealthStatus health) {
+        String gate = gate(provider);
+        return gate.isEmpty() ? health.ofProvider(provider, json.path("id")) : gate;
+    }
+
+    private String gate(String provider) {
         for (JsonNode gate : json.path("gates")) {
             if (gate.path("provider").asString().equals(provider)) {
                 if (!gate.path("down_operations").isEmpty()) {
                     return "down: " + Table.few(gate.path("down_operations").valueStream());
                 }
-                long calls = gate.path("recent_calls").asLong(0);
-                long failures = gate.path("recent_failures").asLong(0);
-                if (failures > 0 && failures >= FAILING_SHARE * calls) {
-                    return "%,d of %,d calls failed".formatted(failures, calls);
-                }
-                if (gate.path("last_calls_failed").asBoolean(false)) {
-                    return "last calls failed";
-                }
                 JsonNode limit = gate.path("calls_per_second");
-                return limit.isNumber() ? "held to %,.0f/s".formatted(limit.asDouble()) : "ok";
+                return limit.isNumber() ? "held to %,.0f/s".formatted(limit.asDouble()) : "";
             }
         }
         return "-";

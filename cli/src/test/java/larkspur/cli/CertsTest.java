@@ -27,8 +27,11 @@ class CertsTest {
     void hostsAreTakenAsPeopleTypeThem() throws IOException {
         certs(dir, "https://10.0.0.1:8080/, Node2.Example.com:8080", "::1+shop.example.com");
 
-        assertThat(new Identity(dir.resolve("10.0.0.1")).rehearse("10.0.0.1")).isAfter(Instant.now());
-        assertThat(new Identity(dir.resolve("node2.example.com")).rehearse("node2.example.com"))
+        assertThat(new Identity(dir.resolve("10.0.0.1")).rehearse("10.0.0.1").at())
+                .isAfter(Instant.now());
+        assertThat(new Identity(dir.resolve("node2.example.com"))
+                        .rehearse("node2.example.com")
+                        .at())
                 .isAfter(Instant.now());
         Identity both = new Identity(dir.resolve("::1"));
         assertThat(both.rehearse("[::1]")).isEqualTo(both.rehearse("shop.example.com"));
@@ -45,7 +48,7 @@ class CertsTest {
         assertThat(certs(dir, "later")).contains("Kept the CA");
 
         assertThat(dir.resolve("later/ca.pem")).hasSameBinaryContentAs(dir.resolve("first/ca.pem"));
-        assertThat(new Identity(dir.resolve("later")).rehearse("later")).isAfter(Instant.now());
+        assertThat(new Identity(dir.resolve("later")).rehearse("later").at()).isAfter(Instant.now());
     }
 
     @Test

@@ -22,6 +22,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import larkspur.api.OpenApi;
 import larkspur.cli.Storefront.Basket;
+import larkspur.health.Alarm;
 import larkspur.transport.Headers;
 import larkspur.transport.HttpResponse;
 import org.junit.jupiter.api.AfterAll;
@@ -134,12 +135,32 @@ class ConventionsIT {
                 .flatMap(query -> SELECTOR.matcher(query).results())
                 .toList();
         assertThat(selectors.stream().map(selector -> selector.group(1)))
-                .contains("larkspur_loop_lag_seconds", "larkspur_replicas_leaderless");
+                .contains("larkspur_loop_lag_seconds", "larkspur_health_age_seconds");
 
+        awaitMetric("larkspur_health_judges_cluster 1.0");
         List<String> served = metrics().toList();
         for (MatchResult selector : selectors) {
-            assertThat(served).as(selector.group()).anyMatch(line -> selects(selector, line));
+            if (selector.group(1).equals("larkspur_health_finding")) {
+                assertThat(kindsIn(selector)).as(selector.group()).allMatch(ConventionsIT::isKindOfFinding);
+            } else {
+                assertThat(served).as(selector.group()).anyMatch(line -> selects(selector, line));
+            }
         }
+        assertThat(served)
+                .contains(
+                        "larkspur_health_finding{kind=\"no_backup\",level=\"notice\",provider=\"\",subject=\"\"} 1.0");
+    }
+
+    /** A finding's series is served only while it lasts. */
+    private static Stream<String> kindsIn(MatchResult selector) {
+        return MATCHER.matcher(String.valueOf(selector.group(2)))
+                .results()
+                .filter(label -> label.group(1).equals("kind"))
+                .flatMap(label -> Stream.of(label.group(3).split("\\|")));
+    }
+
+    private static boolean isKindOfFinding(String kind) {
+        return Stream.of(Alarm.values()).anyMatch(alarm -> alarm.kind().equals(kind));
     }
 
     private static void setFaults(String rules) throws Exception {

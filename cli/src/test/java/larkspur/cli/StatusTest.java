@@ -40,56 +40,35 @@ class StatusTest {
     }
 
     @Test
-    void aWaitForAnOperatorIsNeitherCatchingUpNorHiddenByAnotherNodesDoubt() {
-        var text = new StringWriter();
-        StatusCommand.describe(Json.MAPPER.readTree("""
-                {"nodes": [{"id": 0, "url": "http://n", "state": "active", "up": true, "ready": false, "gates": [], "doubt": "Its map may be old.",
-                   "replicas": [{"service": "orders", "shard": 0, "ready": true, "leader": null, "waiting_for": []}]},
-                  {"id": 1, "url": "http://n", "state": "active", "up": true, "ready": false, "gates": [], "doubt": "Put its folder back.",
-                   "replicas": [{"service": "orders", "shard": 0, "ready": false, "leader": null, "waiting_for": []}]}],
-                 "moves": {"moving": 0, "repairing": 0, "degraded": 0, "groups": []}, "backlog": {"unanswered_shards": []}}
-                """), new PrintWriter(text));
-
-        assertThat(text.toString())
-                .contains("Node 0 is not ready. Its map may be old.", "Node 1 is not ready. Put its folder back.")
+    void aWaitForAnOperatorIsNotCalledCatchingUp() {
+        assertThat(describe("null", "\"ready\": false, \"doubt\": \"Put its folder back.\""))
+                .contains("not ready")
                 .doesNotContain("catching up");
     }
 
     @Test
-    void namesRefusalsAndAProviderThatFailedItsLastCalls() {
-        var text = new StringWriter();
+    void showsEachFindingInTheReportsOwnWordsWhateverItsKind() {
+        String text = describe("""
+                {"status": "critical", "nodes": [{"id": 0, "status": "ok"}], "findings": [
+                  {"kind": "provider_failing", "severity": "critical", "summary": "Refunds fail.", "detail": "503.", "provider": "payment",
+                   "nodes": [], "shards": [2, 7], "runbook": "docs/runbook.md#provider-down"},
+                  {"kind": "of_a_later_release", "severity": "warning", "summary": "News.", "detail": null, "provider": null,
+                   "nodes": [0], "shards": [], "runbook": "docs/later.md"}]}""", "\"ready\": true");
 
-        StatusCommand.describe(Json.MAPPER.readTree("""
-                {"nodes": [{"id": 0, "url": "http://n", "state": "active", "up": true, "ready": true, "replicas": [],
-                   "latency": {"turned_away": {"count": 1134}},
-                   "gates": [{"provider": "payment", "down_operations": [], "last_calls_failed": true}]}],
-                 "moves": {"moving": 0, "repairing": 0, "degraded": 0, "groups": []},
-                 "backlog": {"shards_storage_full": 24, "shards_backlog_full": 0, "unanswered_shards": []}}
-                """), new PrintWriter(text));
-
-        assertThat(text.toString())
-                .contains(
-                        "refused with storage_full in 24 of the shards", "in the last 5 s: 1,134", "last calls failed")
-                .doesNotContain("backlog_full");
+        assertThat(text)
+                .contains("CRITICAL  Refunds fail.", "503. Shards 2, 7. See docs/runbook.md#provider-down")
+                .contains("WARNING   News.", "Node 0. See docs/later.md")
+                .containsPattern("ready .* failing +ok")
+                .doesNotContain("Nothing needs attention");
     }
 
     @Test
-    void namesClosedShardsAndMissingFencesWithTheWayOut() {
-        var text = new StringWriter();
-
-        StatusCommand.describe(Json.MAPPER.readTree("""
-                {"nodes": [{"id": 0, "url": "http://n", "state": "active", "up": true, "ready": true, "replicas": [], "gates": [],
-                   "closed_shards": [{"shard": 7, "reason": "it is old", "recovering": false}, {"shard": 2, "reason": "it is old", "recovering": false}],
-                   "missing_fences": [{"shard": 3, "region": "payment-r0", "lost": true}, {"shard": 4, "region": "warehouse-r1", "lost": false}]}],
-                 "moves": {"moving": 0, "repairing": 0, "degraded": 0, "groups": []}, "backlog": {"unanswered_shards": []}}
-                """), new PrintWriter(text));
-
-        assertThat(text.toString())
-                .contains(
-                        "Closed, in shards 2, 7: it is old.",
-                        "run `larkspur recover`",
-                        "payment-r0 has lost the fence of shard 3",
-                        "warehouse-r1 has not taken the fence of shard 4");
+    void withoutAReportTheHealthIsUnknown() {
+        assertThat(describe("null", "\"ready\": true"))
+                .contains("health is unknown")
+                .containsPattern("ready .* \\? +\\?")
+                .doesNotContain("Nothing needs attention");
+        assertThat(new HealthStatus(Json.MAPPER.nullNode()).isAllClear()).isFalse();
     }
 
     @Test
@@ -99,16 +78,19 @@ class StatusTest {
             {"id": %d, "url": "http://n", "state": "%s", "up": %b, "ready": %3$b, "replicas": [],
              "gates": [{"provider": "payment", "down_operations": []}, {"provider": "warehouse", "down_operations": []}]}""".formatted(id, id == 700 ? "lost" : "active", id != 700))
                 .collect(Collectors.joining(","));
+        String reported = IntStream.range(0, 1000)
+                .mapToObj(id -> "{\"id\": %d, \"status\": \"%s\"}".formatted(id, id == 700 ? "unknown" : "ok"))
+                .collect(Collectors.joining(","));
         var text = new StringWriter();
 
         StatusCommand.describe(
-                Json.MAPPER.readTree(
-                        """
-                {"nodes": [%s], "backlog": {"unanswered_shards": %s},
+                Json.MAPPER.readTree("""
+                {"health": {"status": "critical", "findings": [], "nodes": [%s]}, "nodes": [%s], "backlog": {"unanswered_shards": %s},
                  "moves": {"moving": 1, "repairing": 1, "degraded": 0, "groups": [
                    {"service": "orders", "shard": 5, "state": "repairing", "voters": [1, 2], "learners": [3], "target": [1, 2, 3]},
                    {"service": "orders", "shard": 6, "state": "moving", "voters": [1, 2, 3], "learners": [], "target": [2, 1, 3]}]}}
-                """.formatted(nodes, IntStream.range(0, 500).boxed().toList())),
+                """.formatted(
+                                reported, nodes, IntStream.range(0, 500).boxed().toList())),
                 new PrintWriter(text));
 
         assertThat(text.toString())
@@ -116,5 +98,15 @@ class StatusTest {
                 .contains("999 nodes are ready", "and 494 more", "1 moving; 1 being repaired", "orders-5")
                 .doesNotContain("orders-6");
         assertThat(text.toString().lines()).hasSizeLessThan(24);
+    }
+
+    private static String describe(String health, String fieldsOfNode) {
+        var text = new StringWriter();
+        StatusCommand.describe(Json.MAPPER.readTree("""
+                {"health": %s, "nodes": [{"id": 0, "url": "http://n", "state": "active", "up": true, "replicas": [], %s,
+                   "gates": [{"provider": "payment", "down_operations": []}, {"provider": "warehouse", "down_operations": []}]}],
+                 "moves": {"moving": 0, "repairing": 0, "degraded": 0, "groups": []}, "backlog": {"unanswered_shards": []}}
+                """.formatted(health, fieldsOfNode)), new PrintWriter(text));
+        return text.toString();
     }
 }

@@ -38,7 +38,7 @@ final class IntakeSplit {
     private static final int MOST_ROWS_READ = 10_000;
 
     static final WorkTable<?> AWAITED_CHECKS =
-            WorkTable.of(Tables.AWAITED_CHECKS, (key, _) -> key.substring(Long.BYTES));
+            WorkTable.of("stock check", Tables.AWAITED_CHECKS, (key, _) -> key.substring(Long.BYTES));
 
     private IntakeSplit() {}
 
@@ -86,6 +86,8 @@ final class IntakeSplit {
                         Tables.CLIENT_KEYS,
                         Tables.SOUGHT_KEYS,
                         Tables.LATE_EVENTS,
+                        Tables.WAITING_REFUNDS,
+                        Tables.FAILED_REFUNDS,
                         Tables.ERASED_CUSTOMERS,
                         Tables.UNNOTED_ERASURES,
                         Tables.BEGUN_ERASURES,
@@ -98,6 +100,7 @@ final class IntakeSplit {
         BulkJobs.divide(tx, half);
         if (half.isChild()) {
             RefusalFence.leapAhead(tx);
+            Tables.REFUND_FAILURES.delete(tx, ByteString.EMPTY);
             ActionLog.leaveToParent(tx);
             Tables.LOAN_BOOK.set(tx, LoanBook.getDefaultInstance());
             RecoveryRow.change(tx, row -> row.getReportBuilder().clearFindings());

@@ -18,7 +18,7 @@ import larkspur.step.v1.ReversalWait;
 final class ReversalWaits {
     private static final Table<ReversalWait> WAITS = new Table<>('w', ReversalWait.getDefaultInstance());
 
-    static final WorkTable<?> WORK = WorkTable.of(WAITS, (key, _) -> key.substring(Long.BYTES));
+    static final WorkTable<?> WORK = WorkTable.of("wait for an undo", WAITS, (key, _) -> key.substring(Long.BYTES));
 
     /** @param outdated a recovery has dropped its void since, and the step's state of the order is about to be replaced */
     record Due(ByteString key, int replay, boolean outdated) {

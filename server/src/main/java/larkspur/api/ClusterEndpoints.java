@@ -30,6 +30,11 @@ final class ClusterEndpoints {
         return () -> census.take(loop, shards);
     }
 
+    Runnable healthReport(Call call) {
+        return () -> cluster.health(report ->
+                call.ok(json -> HealthJson.write(json.writeNumberProperty("answered_by", cluster.self()), report)));
+    }
+
     /** The tag is weak and names the map alone, so that it is the same at every node, whoever that node believes to lead. */
     Runnable topology(Call call) {
         return () -> {

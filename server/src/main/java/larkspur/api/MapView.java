@@ -8,7 +8,7 @@ import java.util.stream.Stream;
 import tools.jackson.core.JsonGenerator;
 
 /** The map as operators see it: what each node holds, and which groups are not as they should be. It asks nobody. */
-final class MapView {
+public final class MapView {
     private static final int MOST_GROUPS_SHOWN = 100;
 
     /** The worst first. */
@@ -25,7 +25,7 @@ final class MapView {
     private final int[] holds;
     private final int[] target;
 
-    MapView(Topology map) {
+    public MapView(Topology map) {
         this.map = map;
         holds = new int[map.nodes().size()];
         target = new int[map.nodes().size()];
@@ -62,6 +62,11 @@ final class MapView {
     /** The groups that lack a copy and are getting one. Each would close if one more of its voters stopped. */
     Stream<Topology.Group> repairs() {
         return map.groups().stream().filter(group -> condition(group) == Condition.REPAIRING);
+    }
+
+    /** Whether or not they are getting one. */
+    public Stream<Topology.Group> shortOfACopy() {
+        return map.groups().stream().filter(group -> condition(group).compareTo(Condition.REPAIRING) <= 0);
     }
 
     void writeMoves(JsonGenerator json) {

@@ -2,26 +2,29 @@ package larkspur.api;
 
 import com.google.protobuf.ByteString;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.HdrHistogram.Histogram;
 import tools.jackson.core.JsonGenerator;
 
 /**
- * How long one kind of request took on this node in the last few seconds. It travels in the node's report as a histogram, since
+ * How long one kind of request or call took on this node in the last few seconds. It travels in the node's report as a histogram, since
  * percentiles can't be added up. Each reader gets the same window, so nobody has to keep counters or notice a restart.
  */
-final class RecentLatency {
-    private static final int SECONDS = 5;
+public final class RecentLatency {
     private static final long LONGEST_MICROS = TimeUnit.MINUTES.toMicros(1);
 
     /** A ring, in which each histogram's start stamp says which second it holds. */
-    private final Histogram[] seconds =
-            Stream.generate(RecentLatency::empty).limit(SECONDS).toArray(Histogram[]::new);
+    private final Histogram[] seconds;
 
-    void record(long startNanos, long nowNanos) {
+    public RecentLatency(int windowSeconds) {
+        seconds = Stream.generate(RecentLatency::empty).limit(windowSeconds).toArray(Histogram[]::new);
+    }
+
+    public void record(long startNanos, long nowNanos) {
         long second = TimeUnit.NANOSECONDS.toSeconds(nowNanos);
-        Histogram current = seconds[Math.floorMod(second, SECONDS)];
+        Histogram current = seconds[Math.floorMod(second, seconds.length)];
         if (current.getStartTimeStamp() != second) {
             current.reset();
             current.setStartTimeStamp(second);
@@ -29,23 +32,43 @@ final class RecentLatency {
         current.recordValue(Math.min(TimeUnit.NANOSECONDS.toMicros(nowNanos - startNanos), LONGEST_MICROS));
     }
 
-    ByteString encode(long nowNanos) {
+    public long count(long nowNanos) {
+        return inWindow(nowNanos).mapToLong(Histogram::getTotalCount).sum();
+    }
+
+    public ByteString encode(long nowNanos) {
         Histogram sum = empty();
-        for (Histogram second : seconds) {
-            if (second.getStartTimeStamp() > TimeUnit.NANOSECONDS.toSeconds(nowNanos) - SECONDS) {
-                sum.add(second);
-            }
-        }
-        ByteBuffer bytes = ByteBuffer.allocate(sum.getNeededByteBufferCapacity());
-        sum.encodeIntoByteBuffer(bytes);
+        inWindow(nowNanos).forEach(sum::add);
+        return encode(sum);
+    }
+
+    public static ByteString encode(Histogram histogram) {
+        ByteBuffer bytes = ByteBuffer.allocate(histogram.getNeededByteBufferCapacity());
+        histogram.encodeIntoByteBuffer(bytes);
         return ByteString.copyFrom(bytes.flip());
     }
 
-    /** Writes the percentiles of these nodes' requests together. A node that did not answer has no bytes. */
-    static void write(JsonGenerator json, Stream<ByteString> encoded) {
+    /** A node that did not answer has no bytes. */
+    public static Histogram sumOf(Stream<ByteString> encoded) {
         Histogram sum = empty();
         encoded.filter(bytes -> !bytes.isEmpty())
                 .forEach(bytes -> sum.add(Histogram.decodeFromByteBuffer(ByteBuffer.wrap(bytes.toByteArray()), 0)));
+        return sum;
+    }
+
+    /** How many took about this long or longer. */
+    public static long countFrom(Histogram histogram, Duration time) {
+        return histogram.getCountBetweenValues(time.toNanos() / 1000, LONGEST_MICROS);
+    }
+
+    private Stream<Histogram> inWindow(long nowNanos) {
+        long first = TimeUnit.NANOSECONDS.toSeconds(nowNanos) - seconds.length + 1;
+        return Stream.of(seconds).filter(second -> second.getStartTimeStamp() >= first);
+    }
+
+    /** Writes the percentiles of these nodes' requests together. */
+    static void write(JsonGenerator json, Stream<ByteString> encoded) {
+        Histogram sum = sumOf(encoded);
         json.writeNumberProperty("count", sum.getTotalCount());
         for (int percentile : new int[] {50, 99}) {
             json.writeName("p" + percentile + "_ms");

@@ -18,14 +18,15 @@ import org.jspecify.annotations.Nullable;
 final class RequestMetrics {
     static final String UNROUTED = "none none";
 
+    private static final int RECENT_SECONDS = 5;
     private static final Duration LONGEST_SHARING = Duration.ofMillis(250);
 
     private final Loop loop;
     private final PrometheusMeterRegistry registry;
     private final Map<String, RouteTimers> routes = new HashMap<>();
-    private final RecentLatency accepts = new RecentLatency();
-    private final RecentLatency reads = new RecentLatency();
-    private final RecentLatency turnedAway = new RecentLatency();
+    private final RecentLatency accepts = new RecentLatency(RECENT_SECONDS);
+    private final RecentLatency reads = new RecentLatency(RECENT_SECONDS);
+    private final RecentLatency turnedAway = new RecentLatency(RECENT_SECONDS);
     private @Nullable HttpResponse lastScrape;
     private long scrapeSharedUntilNanos;
 

@@ -8,7 +8,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.SimpleFileVisitor;
 import java.nio.file.attribute.BasicFileAttributes;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -98,6 +101,13 @@ final class DiskRoom {
     private boolean isShort(String part, long takenBytes) {
         Space disk = disks.apply(folder.resolve(part));
         return disk.less(takenBytes).isShort() || limited(disk).less(takenBytes).isShort();
+    }
+
+    /** Of the rows' disk and the log's, the one with the smaller share free. */
+    Space fullest() {
+        return Collections.min(
+                List.of(ofRows(), ofLog()),
+                Comparator.comparingDouble(each -> (double) each.freeBytes / each.totalBytes));
     }
 
     boolean isFilling() {

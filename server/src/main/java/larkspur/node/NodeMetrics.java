@@ -7,6 +7,7 @@ import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
 import io.micrometer.core.instrument.binder.system.DiskSpaceMetrics;
 import io.micrometer.core.instrument.binder.system.ProcessorMetrics;
 import io.micrometer.core.instrument.binder.system.UptimeMetrics;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -23,27 +24,19 @@ import larkspur.api.v1.NodeReport;
 import larkspur.archive.Archive;
 import larkspur.directory.Directory;
 import larkspur.events.v1.Reason;
+import larkspur.health.HealthMetrics;
+import larkspur.health.HealthMonitor;
 import larkspur.intake.v1.Backlog;
 import larkspur.intake.v1.Causes;
-import larkspur.intake.v1.DeadLetterFilter;
 import larkspur.intake.v1.FeedBacklog;
 import larkspur.intake.v1.Reply;
 import larkspur.intake.v1.Request;
 import larkspur.transport.NettyLoop;
 
-/** The gauges that alarms rest on. A shard's backlog is shown by the node that leads it, so sums over nodes are true. */
+/** The node's gauges. A shard's backlog is shown by the node that leads it, so sums over nodes are true. */
 final class NodeMetrics {
     private static final Duration PERIOD = Duration.ofSeconds(2);
 
-    /** A disk can fill without a commit of the shard's. */
-    private static final int SAMPLES_BETWEEN_ASKING_ALL = 5;
-
-    private static final Request READ_BACKLOG =
-            Request.newBuilder().setReadBacklog(true).build();
-
-    private static final Request COUNT_DEAD_LETTERS = Request.newBuilder()
-            .setCountDeadLetters(DeadLetterFilter.getDefaultInstance())
-            .build();
     private static final List<Reason> LETTER_REASONS = Stream.of(Reason.values())
             .filter(reason -> reason != Reason.NO_REASON && reason != Reason.DUPLICATE && reason != Reason.UNRECOGNIZED)
             .toList();
@@ -52,17 +45,18 @@ final class NodeMetrics {
 
     private final NettyLoop loop;
     private final Cluster cluster;
-    private final MeterRegistry registry;
+    private final HealthMonitor health;
+    private final PrometheusMeterRegistry registry;
     private final Map<Series, Double> values = new HashMap<>();
     private final long process = new SecureRandom().nextLong();
     private final Map<Integer, OrderCounters> counters = new HashMap<>();
-    private final Map<Integer, Long> emptyAtCommit = new HashMap<>();
-    private long samples;
+    private final Map<Integer, Long> countedAtCommit = new HashMap<>();
     private final OutageLog outages = new OutageLog();
 
-    NodeMetrics(NettyLoop loop, Cluster cluster, MeterRegistry registry) {
+    NodeMetrics(NettyLoop loop, Node node, PrometheusMeterRegistry registry) {
         this.loop = loop;
-        this.cluster = cluster;
+        this.cluster = node.cluster();
+        this.health = node.health();
         this.registry = registry;
     }
 
@@ -71,6 +65,8 @@ final class NodeMetrics {
         new JvmMemoryMetrics().bindTo(registry);
         new ProcessorMetrics().bindTo(registry);
         new UptimeMetrics().bindTo(registry);
+        registry.getPrometheusRegistry().register(new HealthMetrics(loop, cluster, health));
+        health.start();
         sample();
     }
 
@@ -103,57 +99,33 @@ final class NodeMetrics {
         loop.schedule(PERIOD, this::sample);
     }
 
-    /** Each question costs a round of Raft, so a shard that is empty and has committed nothing since is seldom asked. */
+    /** Each question costs a round of Raft, so a shard that has committed nothing since is not asked for its counts. */
     private void sampleShards(NodeReport report) {
         Map<Integer, Long> commits = new HashMap<>();
         report.getReplicasList().stream()
                 .filter(replica -> !replica.getService().equals(Directory.GROUP.name()))
                 .forEach(replica -> commits.merge(replica.getShard(), replica.getCommitIndex(), Long::sum));
         commits.keySet().forEach(shard -> counters.computeIfAbsent(shard, this::countersOf));
-        if (++samples % SAMPLES_BETWEEN_ASKING_ALL == 0) {
-            emptyAtCommit.clear();
-        }
         counters.forEach((shard, ofShard) -> {
             long commit = commits.getOrDefault(shard, -1L);
-            if (!Long.valueOf(commit).equals(emptyAtCommit.get(shard))) {
-                sample(shard, ofShard, commit);
+            boolean leading = cluster.nodesOf(shard).getFirst() == cluster.self();
+            if (!Long.valueOf(commit).equals(countedAtCommit.put(shard, commit)) || !ofShard.isSettled()) {
+                ofShard.sample(leading);
             }
+            showBacklog(
+                    Tags.of("shard", Integer.toString(shard)),
+                    health.backlogOf(shard).filter(_ -> leading));
         });
     }
 
-    private void sample(int shard, OrderCounters ofShard, long commit) {
-        Tags tags = Tags.of("shard", Integer.toString(shard));
-        boolean leading = cluster.nodesOf(shard).getFirst() == cluster.self();
-        ofShard.sample(leading);
-        if (leading) {
-            ask(shard, READ_BACKLOG, reply -> {
-                Backlog backlog = reply.getBacklog();
-                show(tags, backlog);
-                set("oldest.pending.seconds", tags, reply.getOldestPendingMillis() / 1e3);
-                show(tags, reply.getFeedBacklog());
-                if (backlog.getMoving()
-                                        + backlog.getShardsStorageFull()
-                                        + reply.getFeedBacklog().getEvents()
-                                == 0
-                        && ofShard.isSettled()) {
-                    emptyAtCommit.put(shard, commit);
-                }
-            });
-            ask(shard, COUNT_DEAD_LETTERS, reply -> show(tags, reply.getCauses()));
-            return;
+    private void showBacklog(Tags shard, Optional<Reply> reading) {
+        if (reading.isPresent() || values.containsKey(new Series("backlog.limit", shard))) {
+            Reply reply = reading.orElse(Reply.getDefaultInstance());
+            show(shard, reply.getBacklog());
+            set("oldest.pending.seconds", shard, reply.getOldestPendingMillis() / 1e3);
+            show(shard, reply.getFeedBacklog());
+            show(shard, reply.getLetterCauses());
         }
-        if (values.containsKey(new Series("backlog.limit", tags))) {
-            show(tags, Backlog.getDefaultInstance());
-            show(tags, FeedBacklog.getDefaultInstance());
-            show(tags, Causes.getDefaultInstance());
-        }
-        if (ofShard.isSettled()) {
-            emptyAtCommit.put(shard, commit);
-        }
-    }
-
-    private void ask(int shard, Request request, Consumer<Reply> then) {
-        tryAsking(shard, request, answer -> answer.ifPresent(then));
     }
 
     private void tryAsking(int shard, Request request, Consumer<Optional<Reply>> then) {

@@ -234,9 +234,10 @@ final class NodeProcess {
                 other -> !node.directory().isConfirmed()
                         || !node.directory().clusterMap().groupsNeeding(other).isEmpty());
         PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
-        new NodeMetrics(loop, node.cluster(), registry).start(settings.dataDir());
+        new NodeMetrics(loop, node, registry).start(settings.dataDir());
         NodeMetrics.show(node, registry);
-        security.report(registry);
+        security.report(registry, node.health());
+        node.health().add(new ProcessChecks(room));
         HttpApi api =
                 new HttpApi(loop, node.cluster(), settings.cluster().keys(), InstantSource.system(), random, registry);
         node.settings().govern(api);

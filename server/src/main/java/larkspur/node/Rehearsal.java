@@ -175,7 +175,7 @@ final class Rehearsal {
                 KafkaSink::new,
                 Backup.Setup.real());
         PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
-        new NodeMetrics(loop, node.cluster(), registry).start(settings.dataDir());
+        new NodeMetrics(loop, node, registry).start(settings.dataDir());
         return new HttpApi(loop, node.cluster(), settings.cluster().keys(), InstantSource.system(), random, registry);
     }
 

@@ -8,6 +8,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import larkspur.api.v1.NodeHealth;
 import larkspur.api.v1.NodeReport;
 import larkspur.engine.gate.Gate;
 import larkspur.engine.transactions.NodeContext;
@@ -27,6 +28,7 @@ final class Reports {
     private final Supplier<String> feedTrouble;
     private final Map<Long, Consumer<Optional<NodeReport>>> asked = new HashMap<>();
     private Consumer<NodeReport.Builder> addition = _ -> {};
+    private Supplier<Optional<NodeHealth>> health = Optional::empty;
 
     Reports(
             NodeContext world,
@@ -54,6 +56,21 @@ final class Reports {
         send(node, NodeMessage.newBuilder(), callback);
     }
 
+    /** A node that has no health report answers with its ordinary one. */
+    void askForHealth(int node, Consumer<Optional<NodeReport>> callback) {
+        if (node == world.node()) {
+            callback.accept(Optional.of(health.get()
+                    .map(latest -> NodeReport.newBuilder().setHealth(latest).build())
+                    .orElseGet(this::own)));
+        } else {
+            send(node, NodeMessage.newBuilder().setWantsHealth(true), callback);
+        }
+    }
+
+    void takeHealthFrom(Supplier<Optional<NodeHealth>> latest) {
+        health = latest;
+    }
+
     /** For a node that may be alive behind a cut link. */
     void askThrough(int peer, int node, Consumer<Optional<NodeReport>> callback) {
         if (peer == world.node()) {
@@ -73,16 +90,17 @@ final class Reports {
     private void receive(int from, NodeMessage message) throws InvalidProtocolBufferException {
         if (message.hasReport()) {
             finish(message.getId(), Optional.of(NodeReport.parseFrom(message.getReport())));
+            return;
+        }
+        Consumer<Optional<NodeReport>> reply = answer -> answer.ifPresent(report -> world.network()
+                .send(
+                        from,
+                        Topic.NODE,
+                        message.toBuilder().setReport(report.toByteString()).build()));
+        if (message.getWantsHealth()) {
+            askForHealth(world.node(), reply);
         } else {
-            ask(
-                    message.hasAbout() ? message.getAbout() : world.node(),
-                    answer -> answer.ifPresent(report -> world.network()
-                            .send(
-                                    from,
-                                    Topic.NODE,
-                                    message.toBuilder()
-                                            .setReport(report.toByteString())
-                                            .build())));
+            ask(message.hasAbout() ? message.getAbout() : world.node(), reply);
         }
     }
 

@@ -5,10 +5,10 @@ import static larkspur.node.Checks.require;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.file.Path;
-import java.time.Instant;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import larkspur.directory.v1.Profile;
 import larkspur.transport.Identity;
 import larkspur.transport.Trust;
@@ -97,12 +97,14 @@ final class TlsOptions {
     Security open(Profile profile) {
         ProviderAccess providers = new ProviderAccess(Trust.of(providerCa), providerKeys());
         if (dir == null) {
-            return new Security(null, Instant.MAX, providers);
+            return new Security(null, Optional.empty(), providers);
         }
         Identity identity = new Identity(dir);
         identity.rehearse(Checks.address("--peer", profile.getPeer()).getHostString());
         return new Security(
-                identity, identity.rehearse(URI.create(profile.getUrl()).getHost()), providers);
+                identity,
+                Optional.of(identity.rehearse(URI.create(profile.getUrl()).getHost())),
+                providers);
     }
 
     private Map<ProviderKind, String> providerKeys() {

@@ -29,6 +29,7 @@ public final class Pages implements HttpHandler {
                     "console/confirm.js",
                     "console/order-letters.js",
                     "console/order-search.js")
+            .assets("larkspur/pages", "console/health.js", "console/refunds.js", "console/refund-outcome.js")
             .assets("larkspur/pages", "console/refund-key.js", "console/name-uuid.js")
             .assets("META-INF/resources/webjars/uplot/1.6.30/dist", "uPlot.esm.js", "uPlot.min.css");
 

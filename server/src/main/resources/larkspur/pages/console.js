@@ -1,18 +1,20 @@
 // The operator's console: signing in, the frame around the views, and the polling that feeds them.
 import { actionsUnderWay } from "./console/confirm.js";
 import { deadLetters } from "./console/dead-letters.js";
+import { attention } from "./console/health.js";
 import { nodes } from "./console/nodes.js";
 import { orderSearch } from "./console/order-search.js";
 import { overview } from "./console/overview.js";
 import { badge, notice } from "./console/parts.js";
 import { pollIntervalMs, Readings } from "./console/readings.js";
+import { refunds } from "./console/refunds.js";
 import { api, isSignedIn, signIn, signOut } from "./console/session.js";
 import { moment, short } from "./format.js";
 import { pause, url } from "./http.js";
 import { html, render } from "./lit-html.js";
 
 /** A view draws from the shared state and its address. One that needs more has a `read`, which runs only while it is open. */
-const VIEWS = new Map(Object.entries({ overview, nodes, "dead-letters": deadLetters, orders: orderSearch }));
+const VIEWS = new Map(Object.entries({ overview, nodes, "dead-letters": deadLetters, refunds, orders: orderSearch }));
 
 /** A node waits a second for each node and shard. One that takes this much longer than a round is frozen or cut off. */
 const OVERDUE_AFTER_MS = 5000;
@@ -20,6 +22,8 @@ const OVERDUE_AFTER_MS = 5000;
 const state = {
   cluster: null,
   readings: new Readings(),
+  /** The nodes' last report, why the next could not be had, and whether it is late. */
+  health: { report: null, trouble: "", late: false },
   heardAt: null,
   /** Whether a reading has taken longer than one does while all is well. */
   late: false,
@@ -103,6 +107,27 @@ async function poll() {
   }
 }
 
+/** The report costs one message to each node and none to a shard, so it is read often however large the cluster is. */
+async function pollHealth() {
+  const { health } = state;
+  for (;;) {
+    const interval = Math.max(2000, 5 * (health.report?.nodes.length ?? 0));
+    const late = setTimeout(() => {
+      health.late = true;
+      draw();
+    }, interval / 2);
+    try {
+      [health.report, health.trouble] = [await api("/v1/health"), ""];
+    } catch (failure) {
+      health.trouble = failure.status === 404 ? "The node that answered runs a release before 0.6.0." : failure.message;
+    }
+    clearTimeout(late);
+    health.late = false;
+    draw();
+    await pause(interval);
+  }
+}
+
 let signingIn = false;
 
 async function submitKey(event) {
@@ -119,6 +144,7 @@ async function submitKey(event) {
     signingIn = true;
     await signIn(typed);
     poll();
+    pollHealth();
   } catch (failure) {
     state.signInTrouble = failure.status === 401 ? "That is not one of this cluster's keys." : failure.message;
   }
@@ -185,7 +211,10 @@ function consolePage() {
         <h1 tabindex="-1">${view.title}</h1>
         <div class="announcement" role="status">${state.silence ? silence() : state.viewTrouble && notice("warn", state.viewTrouble)}${actionsUnderWay()}</div>
       </header>
-      <div class="stack ${state.silence ? "stale" : ""}">${state.cluster && view.draw(state, address)}</div>
+      <div class="stack ${state.silence ? "stale" : ""}">
+        <div class="stack alarms">${attention(state, view === overview)}</div>
+        ${state.cluster && view.draw(state, address)}
+      </div>
     </main>`;
 }
 
@@ -198,6 +227,7 @@ addEventListener("changed", draw);
 document.addEventListener("visibilitychange", () => {
   if (!document.hidden && state.heardAt && Date.now() - state.heardAt > OVERDUE_AFTER_MS) {
     state.silence ||= "This tab was out of view.";
+    state.health.late = true;
     draw();
   }
 });
@@ -212,4 +242,5 @@ addEventListener("hashchange", () => {
 draw();
 if (isSignedIn()) {
   poll();
+  pollHealth();
 }

@@ -13,8 +13,10 @@ import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import larkspur.api.Cluster.Answered;
 import larkspur.api.Cluster.Undecided;
+import larkspur.api.v1.ClusterHealth;
 import larkspur.api.v1.NodeReport;
 import larkspur.events.PackedBasket;
+import larkspur.health.HealthGathering;
 import larkspur.intake.v1.Order;
 import larkspur.intake.v1.PlaceOrder;
 import larkspur.intake.v1.Reply;
@@ -170,6 +172,11 @@ final class FakeCluster implements Cluster {
     @Override
     public void act(int node, Topology.Action action, Consumer<Topology.Result> callback) {
         callback.accept(directory.apply(node, action));
+    }
+
+    @Override
+    public void health(Consumer<ClusterHealth> callback) {
+        new HealthGathering(loop, this::report).gather(topology(), shards(), callback);
     }
 
     @Override

@@ -15,8 +15,8 @@ class RecentLatencyTest {
 
     @Test
     void percentilesAreOfAllNodesRequestsTogether() {
-        RecentLatency busy = new RecentLatency();
-        RecentLatency slow = new RecentLatency();
+        RecentLatency busy = new RecentLatency(5);
+        RecentLatency slow = new RecentLatency(5);
         for (int i = 0; i < 98; i++) {
             busy.record(SECOND - 10 * MILLI, SECOND);
         }
@@ -32,7 +32,7 @@ class RecentLatencyTest {
 
     @Test
     void aRequestIsForgottenAfterFiveSeconds() {
-        RecentLatency latency = new RecentLatency();
+        RecentLatency latency = new RecentLatency(5);
         latency.record(0, 100 * SECOND);
 
         assertThat(summary(latency.encode(104 * SECOND)).required("count").asInt())

@@ -153,6 +153,7 @@ public final class Backlogs {
         long stuck = totals.getStuckAtPayment() + totals.getStuckAtStock() + totals.getStuckAtShipping();
         return Backlog.newBuilder()
                 .setMoving(moving(totals))
+                .setReplaying(totals.getReplaying())
                 .setStuck(stuck)
                 .setFinishing(totals.getFinishing())
                 .setLimit(shareInForce(tx, totals))

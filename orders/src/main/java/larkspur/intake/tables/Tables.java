@@ -26,12 +26,14 @@ import larkspur.intake.v1.LetterRow;
 import larkspur.intake.v1.LoanBook;
 import larkspur.intake.v1.OrderRow;
 import larkspur.intake.v1.RecoveryNote;
+import larkspur.intake.v1.RefundFailures;
 import larkspur.intake.v1.Slice;
 import larkspur.intake.v1.SliceEnds;
 import larkspur.intake.v1.SoughtKey;
 import larkspur.intake.v1.StampGaps;
 import larkspur.intake.v1.Totals;
 import larkspur.intake.v1.UnnotedErasure;
+import larkspur.intake.v1.UnpaidRefund;
 import larkspur.spi.Cell;
 import larkspur.spi.Table;
 import larkspur.spi.v1.OutageClock;
@@ -89,6 +91,19 @@ public final class Tables {
 
     /** By job and order: how many of its letters the job counts once the order's wish has been noted. */
     public static final Table<UInt64Value> AWAITED_NOTES = new Table<>('s', UInt64Value.getDefaultInstance());
+
+    // Refunds that have not been paid. From cluster version 6.
+
+    /** These two are by order and then refund. */
+    public static final Table<UnpaidRefund> WAITING_REFUNDS =
+            new Table<>('b', UnpaidRefund.getDefaultInstance()).inSection('W');
+
+    public static final Table<UnpaidRefund> FAILED_REFUNDS =
+            new Table<>('b', UnpaidRefund.getDefaultInstance()).inSection('F');
+
+    /** One row, under the empty key. */
+    public static final Table<RefundFailures> REFUND_FAILURES =
+            new Table<>('b', RefundFailures.getDefaultInstance()).inSection('R');
 
     // The backlog.
 

@@ -13,6 +13,8 @@ public enum Feature {
     CONFIRMED_REFUSALS(6),
     /** A replay or dismissal can name the dead letters that it may act on. */
     NAMED_DEAD_LETTERS(6),
+    /** Each shard lists its refunds that wait or have failed. */
+    REFUND_LISTS(6),
     ;
 
     private final int firstVersion;

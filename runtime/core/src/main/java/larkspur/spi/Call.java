@@ -29,6 +29,11 @@ public record Call(Operation operation, Request request, CallKey key, int replay
             return 0;
         }
 
+        /** What operators call this work, which is the operation's name unless the request puts it to another use. */
+        default String kind(Operation operation) {
+            return operation.word();
+        }
+
         /** Whether the call must wait for the fence at every provider, and not only at its own. */
         default boolean needsBothFences(Operation operation) {
             return false;
@@ -56,6 +61,11 @@ public record Call(Operation operation, Request request, CallKey key, int replay
     /** Each provider witnesses only what it has heard, so some calls are safe only once both have vouched for the store. */
     public boolean needsBothFences() {
         return operation.needsBothFences() || request.needsBothFences(operation);
+    }
+
+    /** See {@link Request#kind}. */
+    public String kind() {
+        return request.kind(operation);
     }
 
     /** The same call under its next key, which is not in doubt. */

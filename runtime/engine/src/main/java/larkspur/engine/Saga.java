@@ -11,9 +11,13 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.stream.Stream;
 import larkspur.engine.calls.InheritedVerdicts;
+import larkspur.engine.calls.OldestWork;
+import larkspur.engine.calls.ProviderBinding;
 import larkspur.engine.fence.ForkedFence;
 import larkspur.engine.fence.GroupFence;
+import larkspur.engine.fence.Region;
 import larkspur.engine.flow.Admission;
 import larkspur.engine.flow.Share;
 import larkspur.engine.messaging.Inbox;
@@ -30,6 +34,7 @@ import larkspur.engine.v1.SagaMessage;
 import larkspur.replication.GroupId;
 import larkspur.replication.Store;
 import larkspur.replication.Stores;
+import larkspur.spi.Caller;
 import larkspur.spi.Half;
 import larkspur.spi.RequestHandler;
 import larkspur.spi.Service;
@@ -152,6 +157,34 @@ public final class Saga {
     /** See {@link larkspur.engine.messaging.SiblingGroups#isComparing}. */
     public boolean isComparing(GroupId group) {
         return led(group).filter(runtime -> runtime.siblings.isComparing()).isPresent();
+    }
+
+    /** The oldest work of each kind in each service of a group that this node leads. Some ages count from an earlier call of this. */
+    public List<OldestWork> oldestWorkOf(GroupId group) {
+        return led(group).stream()
+                .flatMap(runtime -> runtime.services().stream())
+                .flatMap(service -> service.oldestWork().stream())
+                .toList();
+    }
+
+    /** What a group that this node leads may ask of its providers. */
+    public List<ProviderOperation> operationsOf(GroupId group) {
+        List<ProviderOperation> operations = new ArrayList<>();
+        for (Participant participant : participantsOfShard.apply(group.shard())) {
+            if (runtimeOf(new StoreId(participant.service().name(), group.shard())) != null) {
+                participant.binding().ifPresent(binding -> addOperations(binding, operations));
+            }
+        }
+        return operations;
+    }
+
+    private static void addOperations(ProviderBinding binding, List<ProviderOperation> operations) {
+        Caller caller = binding.caller();
+        for (Region region : binding.provider().regions()) {
+            Stream.concat(Stream.of(caller.forwardOperation()), caller.followUpOperations().stream())
+                    .forEach(each ->
+                            operations.add(new ProviderOperation(region.provider(), region.number(), each.word())));
+        }
     }
 
     /** Has a group that this node leads look whether the map asks it to split, and returns what that waits for, or "". */

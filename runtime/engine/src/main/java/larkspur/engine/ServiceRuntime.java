@@ -2,12 +2,15 @@ package larkspur.engine;
 
 import com.google.protobuf.ByteString;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 import larkspur.engine.calls.Dispatcher;
 import larkspur.engine.calls.InheritedVerdicts;
 import larkspur.engine.calls.LedgerSource;
+import larkspur.engine.calls.OldestWork;
 import larkspur.engine.calls.Provider;
 import larkspur.engine.flow.Share;
 import larkspur.engine.messaging.Inbox;
@@ -63,6 +66,7 @@ final class ServiceRuntime implements ServiceStore.Outputs {
     final Inbox inbox;
     private final @Nullable Dispatcher dispatcher;
     private final List<LedgerSource> ledgers;
+    private final List<RowAges> rowAges;
     private @Nullable ShardRecovery recovery;
     private boolean written = true;
     private long writtenMillis;
@@ -82,6 +86,9 @@ final class ServiceRuntime implements ServiceStore.Outputs {
         this.outbox = new Outbox(store, router, local, setup.subscribers(), setup.roster());
         this.inbox = new Inbox(store, router);
         this.ledgers = participant.ledgers();
+        this.rowAges = Stream.concat(Stream.of(Outbox.WORK, Inbox.WORK), participant.service().workTables().stream())
+                .map(RowAges::new)
+                .toList();
         this.dispatcher = participant
                 .binding()
                 .map(binding -> new Dispatcher(store, binding, providers, router, setup.inherited()))
@@ -130,6 +137,13 @@ final class ServiceRuntime implements ServiceStore.Outputs {
 
     boolean hasCallsInFlight() {
         return dispatcher != null && dispatcher.hasCallsInFlight();
+    }
+
+    /** Throws if the store's rows can't be read. */
+    List<OldestWork> oldestWork() {
+        List<OldestWork> oldest = new ArrayList<>(dispatcher == null ? List.of() : dispatcher.oldestCalls());
+        rowAges.forEach(ages -> ages.look(store.rows(), store.elapsedMillis()).ifPresent(oldest::add));
+        return oldest;
     }
 
     boolean hasProvider() {

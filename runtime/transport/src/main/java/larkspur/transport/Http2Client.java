@@ -38,6 +38,7 @@ public final class Http2Client implements HttpClient, AutoCloseable {
 
     final InetSocketAddress address;
     final @Nullable SslContext tls;
+    final PresentedChains presented;
 
     final ClientLimits limits;
     final AnswerBudget answers;
@@ -86,6 +87,7 @@ public final class Http2Client implements HttpClient, AutoCloseable {
         this.loop = loop;
         this.address = InetSocketAddress.createUnresolved(baseUrl.getHost(), Urls.port(baseUrl));
         this.tls = Urls.hasTls(baseUrl) ? trust.context() : null;
+        this.presented = trust.presented();
         this.authority = Sockets.name(address);
         this.basePath = baseUrl.getRawPath().replaceFirst("/+$", "");
         this.second = second;
@@ -142,6 +144,7 @@ public final class Http2Client implements HttpClient, AutoCloseable {
 
     private void closeOnLoop() {
         closed = true;
+        presented.forget(this);
         failWaiting(CLOSED);
         pool.abortAll("the client was closed");
     }

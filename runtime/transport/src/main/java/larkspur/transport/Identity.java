@@ -8,8 +8,6 @@ import io.netty.handler.ssl.SslHandler;
 import java.io.ByteArrayInputStream;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
-import java.security.cert.X509Certificate;
-import java.time.Instant;
 
 /** A server's certificate and key, and the CA of its peers: {@code cert.pem}, {@code key.pem} and {@code ca.pem} in one folder. */
 public final class Identity {
@@ -53,11 +51,11 @@ public final class Identity {
     /**
      * Shakes hands with itself in memory, as this host, so that whatever a peer would refuse is refused now.
      *
-     * @return when the certificate expires
+     * @return the first certificate of its chain to expire
      * @throws IllegalArgumentException that names the cause
      * @throws IllegalStateException if the cause is the date, which may pass: a machine can boot before its clock is set
      */
-    public Instant rehearse(String host) {
+    public ChainEnd rehearse(String host) {
         EmbeddedChannel caller = new EmbeddedChannel();
         EmbeddedChannel server = new EmbeddedChannel();
         try {
@@ -68,9 +66,7 @@ public final class Identity {
                 pass(server, caller);
             }
             SslHandler served = server.pipeline().get(SslHandler.class);
-            return ((X509Certificate) served.engine().getSession().getPeerCertificates()[0])
-                    .getNotAfter()
-                    .toInstant();
+            return ChainEnd.of(served.engine().getSession().getPeerCertificates(), trust.authorities());
         } catch (Exception e) {
             String trouble = TlsTrouble.of(e).orElseGet(e::toString);
             String message = "%s can't serve %s: %s"

@@ -187,6 +187,7 @@ final class PooledConnection {
         SslHandler tls = channel.pipeline().get(SslHandler.class);
         tls.handshakeFuture().addListener(done -> {
             if (done.isSuccess()) {
+                client.presented.note(client, tls.engine().getSession());
                 channel.pipeline().remove(handshake);
                 speakNegotiated(channel, tls.applicationProtocol());
             } else {

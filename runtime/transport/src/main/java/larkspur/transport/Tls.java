@@ -94,13 +94,16 @@ final class Tls {
     static void dial(SslContext context, Channel channel, InetSocketAddress server) {
         String host = server.getHostString();
         SslHandler handler = context.newHandler(channel.alloc(), host, server.getPort());
-        // The JDK names the host only if it has a dot, and a server with several certificates needs the name.
-        if (SHORT_NAME.matcher(host).matches()) {
-            SSLParameters parameters = handler.engine().getSSLParameters();
-            parameters.setServerNames(List.of(new SNIHostName(host)));
-            handler.engine().setSSLParameters(parameters);
-        }
+        handler.engine().setSSLParameters(naming(host, handler.engine().getSSLParameters()));
         channel.pipeline().addFirst(untimed(handler));
+    }
+
+    /** The JDK names the host only if it has a dot, and a server with several certificates needs the name. */
+    static SSLParameters naming(String host, SSLParameters parameters) {
+        if (SHORT_NAME.matcher(host).matches()) {
+            parameters.setServerNames(List.of(new SNIHostName(host)));
+        }
+        return parameters;
     }
 
     static void accept(SslContext context, Channel channel) {

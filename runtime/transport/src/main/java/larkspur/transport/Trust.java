@@ -1,12 +1,25 @@
 package larkspur.transport;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
 import java.io.ByteArrayInputStream;
 import java.net.http.HttpClient;
 import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.KeyStore;
+import java.security.cert.CertificateFactory;
+import java.security.cert.X509Certificate;
 import java.time.Duration;
+import java.util.List;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import javax.net.ssl.SSLContext;
+import javax.net.ssl.TrustManagerFactory;
+import javax.net.ssl.X509TrustManager;
 import org.jspecify.annotations.Nullable;
 
 /** Whose certificates a caller accepts at an {@code https} URL. The certificate must also name the URL's host. Any thread may use it. */
@@ -16,11 +29,20 @@ public final class Trust {
 
     private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(3);
 
+    private static final Pattern CERTIFICATE =
+            Pattern.compile("-----BEGIN CERTIFICATE-----[^-]+-----END CERTIFICATE-----");
+
+    private final PresentedChains presented = new PresentedChains(this);
+
+    /** Null for the JDK's authorities. */
+    private final byte @Nullable [] pem;
+
     private @Nullable SslContext context;
+    private @Nullable List<X509Certificate> authorities;
     private @Nullable HttpClient blockingClient;
 
-    private Trust(@Nullable SslContext context) {
-        this.context = context;
+    private Trust(byte @Nullable [] pem) {
+        this.pem = pem;
     }
 
     /**
@@ -32,9 +54,10 @@ public final class Trust {
         if (ca == null) {
             return SYSTEM;
         }
-        var pem = new ByteArrayInputStream(Tls.read(ca));
+        Trust trust = new Trust(Tls.read(ca));
         try {
-            return new Trust(Tls.build(Tls.offering(Tls.client().trustManager(pem), "h2", "http/1.1")));
+            var _ = trust.context();
+            return trust;
         } catch (IllegalArgumentException e) {
             throw new IllegalArgumentException(ca + " holds no valid certificates", e);
         }
@@ -57,10 +80,57 @@ public final class Trust {
         return blockingClient;
     }
 
+    /** What servers have presented to the clients that have this trust. */
+    public PresentedChains presented() {
+        return presented;
+    }
+
     synchronized SslContext context() {
         if (context == null) {
-            context = Tls.build(Tls.offering(Tls.client(), "h2", "http/1.1"));
+            context = newContext();
         }
         return context;
+    }
+
+    /** One that has no session to resume. */
+    SSLContext withoutSessions() {
+        return ((JdkSslContext) newContext()).context();
+    }
+
+    synchronized List<X509Certificate> authorities() {
+        if (authorities == null) {
+            try {
+                authorities = pem == null ? systemAuthorities() : certificatesIn(pem);
+            } catch (GeneralSecurityException e) {
+                throw new IllegalStateException("the authorities were read once before", e);
+            }
+        }
+        return authorities;
+    }
+
+    private SslContext newContext() {
+        SslContextBuilder client =
+                pem == null ? Tls.client() : Tls.client().trustManager(new ByteArrayInputStream(pem));
+        return Tls.build(Tls.offering(client, "h2", "http/1.1"));
+    }
+
+    private static List<X509Certificate> systemAuthorities() throws GeneralSecurityException {
+        TrustManagerFactory factory = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
+        factory.init((KeyStore) null);
+        return List.of(((X509TrustManager) factory.getTrustManagers()[0]).getAcceptedIssuers());
+    }
+
+    /** The file may also hold a key or comments, at which the JDK's reader would stop. */
+    private static List<X509Certificate> certificatesIn(byte[] pem) throws GeneralSecurityException {
+        String blocks = CERTIFICATE
+                .matcher(new String(pem, ISO_8859_1))
+                .results()
+                .map(MatchResult::group)
+                .collect(Collectors.joining("\n"));
+        return CertificateFactory.getInstance("X.509")
+                .generateCertificates(new ByteArrayInputStream(blocks.getBytes(ISO_8859_1)))
+                .stream()
+                .map(X509Certificate.class::cast)
+                .toList();
     }
 }

@@ -158,7 +158,7 @@ class TlsTest {
 
     @Test
     void filesAreCheckedAtTheStart() throws IOException {
-        assertThat(identity("good").rehearse(HOST)).isAfter(Instant.now());
+        assertThat(identity("good").rehearse(HOST).at()).isAfter(Instant.now());
         assertThatThrownBy(() -> identity("mismatched").rehearse(HOST))
                 .hasMessageContaining("key.pem is not the key of cert.pem");
         assertThatThrownBy(() -> identity("absent")).hasMessageContaining("cert.pem does not exist");
@@ -174,7 +174,7 @@ class TlsTest {
                     pasted.resolve(name),
                     Files.readString(dir.resolve("good").resolve(name)).replace("\n", " \n"));
         }
-        assertThat(identity("pasted").rehearse(HOST)).isAfter(Instant.now());
+        assertThat(identity("pasted").rehearse(HOST).at()).isAfter(Instant.now());
         Files.writeString(pasted.resolve("key.pem"), "");
         assertThatThrownBy(() -> identity("pasted")).hasMessageContainingAll(pasted.toString(), "valid private key");
     }

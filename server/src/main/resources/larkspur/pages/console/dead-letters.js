@@ -97,7 +97,15 @@ function propose(verb, filter) {
   });
 }
 
-function causeTable() {
+/** @param {number} replaying the orders that have left this list, and may yet come back to it */
+function causeTable(replaying) {
+  if (causes.total === 0 && replaying > 0) {
+    return notice(
+      "warn",
+      `${counted(replaying, "replayed order")} ${replaying === 1 ? "has" : "have"} not settled yet.`,
+      "Any whose provider still fails will be parked here again when its retry budget runs out.",
+    );
+  }
   if (causes.total === 0) {
     return empty(
       "No dead letters.",
@@ -157,11 +165,12 @@ export const deadLetters = {
     }
   },
 
-  draw() {
+  draw({ cluster: { backlog } }) {
+    const { replaying } = backlog.at_least ?? backlog;
     // The jobs stay when the letters can't be counted, since an operator may need to stop one just then.
     return html`${trouble && notice("bad", "The dead letters could not be listed.", trouble)}
       ${causes?.unanswered_shards?.length > 0 ? notice("bad", "The counts are incomplete.", `These shards did not answer: ${causes.unanswered_shards.join(", ")}.`) : ""}
-      ${causes && section("By cause", causeTable(), `${number(causes.total)} in all`)}${listed?.visit === visit ? preview(listed) : ""}
+      ${causes && section("By cause", causeTable(replaying), `${number(causes.total)} parked${replaying > 0 ? `, ${number(replaying)} replaying` : ""}`)}${listed?.visit === visit ? preview(listed) : ""}
       ${jobSection()}`;
   },
 };

@@ -94,9 +94,13 @@ function progress(job) {
     <div class="quiet small">${remarks.filter(Boolean).join(" · ")}</div>`;
 }
 
+/** A replay job only sets its orders going. Whether they then settle is up to the providers, so its end is no success. */
 function state(job) {
   if (!isKnown(job)) {
     return badge("plain", "Unknown");
+  }
+  if (job.verb === "replay" && job.state === "finished") {
+    return badge(job.refused === 0 ? "plain" : "warn", "Sent again");
   }
   const tone = job.state === "running" ? "busy" : job.state === "finished" && job.refused === 0 ? "good" : "warn";
   return badge(tone, label(job.state));

@@ -2,14 +2,15 @@
 import { counted, label, millis, number } from "../format.js";
 import { url } from "../http.js";
 import { html } from "../lit-html.js";
+import { toneOf } from "./health.js";
 import { badge, empty, section, table } from "./parts.js";
-import { isCatchingUp, isFailing, isInService } from "./readings.js";
+import { isCatchingUp, isInService } from "./readings.js";
 import { api } from "./session.js";
 
 /** A page after the first. */
 let later = null;
 
-function state(node) {
+function state(node, health) {
   if (node.state !== "active") {
     const silent = node.state === "draining" && !node.up;
     return badge(
@@ -23,7 +24,11 @@ function state(node) {
   if (node.replicas.some((replica) => replica.damaged)) {
     return badge("bad", "Damaged");
   }
-  return node.ready ? badge("good", "Ready") : badge("warn", isCatchingUp(node) ? "Catching up" : "Not ready");
+  if (!node.ready) {
+    return badge("warn", isCatchingUp(node) ? "Catching up" : "Not ready");
+  }
+  const status = health?.status ?? "unknown";
+  return badge(toneOf(status), { ok: "Ready", unknown: "Health unknown" }[status] ?? "Needs attention");
 }
 
 function gate(node, provider) {
@@ -35,23 +40,24 @@ function gate(node, provider) {
   if (found.down_operations.length > 0) {
     return html`${badge("bad", "Closed")}${flying}`;
   }
-  if (isFailing({ calls: found.recent_calls, failures: found.recent_failures })) {
-    return html`${badge("warn", `${number(found.recent_failures)} of ${number(found.recent_calls)} failed`)}${flying}`;
-  }
-  if (found.last_calls_failed) {
-    return html`${badge("warn", "Last calls failed")}${flying}`;
-  }
-  return html`${found.calls_per_second === null ? badge("good", "Open") : badge("warn", `${number(found.calls_per_second)} calls/s`)}${flying}`;
+  return html`${badge("plain", found.calls_per_second === null ? "Open" : `${number(found.calls_per_second)} calls/s`)}${flying}`;
 }
 
-function nodeTable(nodes) {
+function nodeTable(nodes, report) {
+  const health = new Map(report?.nodes.map((node) => [node.id, node]));
+  const share = (name) => (node) => {
+    const ratio = health.get(node.id)?.measures[name];
+    return ratio === undefined ? "–" : `${number(100 * ratio)}%`;
+  };
   return table(nodes, (node) => node.id, {
     Node: (node) => html`<strong>Node ${node.id}</strong><div class="quiet small">${node.url}</div>`,
-    State: state,
+    State: (node) => state(node, health.get(node.id)),
     Zone: (node) => node.zone ?? "–",
     Replicas: (node) => (node.holds === node.target ? node.holds : `${node.holds} → ${node.target}`),
     Leads: (node) => (node.up ? node.replicas.filter((replica) => replica.leader === node.id).length : "–"),
     "Accept p99": (node) => millis(node.latency.accept.p99_ms),
+    "Heap used": share("heap_used_ratio"),
+    "Disk free": share("disk_free_ratio"),
     "Payment gate": (node) => gate(node, "payment"),
     "Warehouse gate": (node) => gate(node, "warehouse"),
   });
@@ -102,7 +108,7 @@ export const nodes = {
     later = cursor ? { cursor, ...(await api(url`/v1/cluster?cursor=${cursor}`)) } : null;
   },
 
-  draw({ cluster }, [cursor]) {
+  draw({ cluster, health }, [cursor]) {
     const page = cursor ? later?.cursor === cursor && later : cluster.firstPage;
     if (!page) {
       return "";
@@ -111,7 +117,7 @@ export const nodes = {
       ${cursor ? html`<a href="#/nodes">First nodes</a>` : ""}
       ${page.next_cursor ? html`<a href=${url`#/nodes/${page.next_cursor}`}>Next nodes</a>` : ""}
     </p>`;
-    return html`${section("States and gates", html`${nodeTable(page.nodes)}${cursor || page.next_cursor ? paging : ""}`, zones(page.nodes))}
+    return html`${section("States and gates", html`${nodeTable(page.nodes, health.report)}${cursor || page.next_cursor ? paging : ""}`, zones(page.nodes))}
       ${moves(cluster.moves)}`;
   },
 };

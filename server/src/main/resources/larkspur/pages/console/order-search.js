@@ -8,6 +8,7 @@ import { confirm, isInDoubt, VERBS } from "./confirm.js";
 import { isRefusal, letterNotices, naming, readLetters, requireNoNewLetter } from "./order-letters.js";
 import { badge, empty, notice, orderLink, section, table } from "./parts.js";
 import { refundKey } from "./refund-key.js";
+import { outcomeOf } from "./refund-outcome.js";
 import { acted, api, changed } from "./session.js";
 
 const SEE_THE_ORDER = "No second one was made. Go back to see how it stands, and to make any further one.";
@@ -88,7 +89,7 @@ function proposeRefund(order) {
       remark = !mayBeOwn && notice("warn", "A refund of this amount had already been accepted.", SEE_THE_ORDER);
     };
     const options = { method: "POST", key, body: { amount }, onRepeat };
-    await api(`${pathOf([order.customer, order.id])}/refunds`, options).catch((failure) => {
+    const accepted = await api(`${pathOf([order.customer, order.id])}/refunds`, options).catch((failure) => {
       mayBeOwn ||= isInDoubt(failure);
       throw failure.code === "key_reused"
         ? new Failure(
@@ -97,7 +98,7 @@ function proposeRefund(order) {
           )
         : failure;
     });
-    return remark;
+    return remark || outcomeOf(order, accepted);
   };
   return confirm("refund", "Refund this order?", () => ({
     content: html`${receipt(order)}<label class="field">
@@ -189,6 +190,7 @@ function detail(order) {
       html`<dl class="facts">${Object.entries(facts).map(([name, value]) => html`<dt>${name}</dt><dd>${value ?? "–"}</dd>`)}</dl>
       ${dismissed ? html`<p>An operator has dismissed this order's capture, so it stays unpaid.</p>` : ""}
       ${letterNotices(found.letters)}
+      ${refundSum(order, "failed") > 0 ? notice("bad", "A refund has failed.", `${money(refundSum(order, "failed"), order.currency)} did not go back to the card.`) : ""}
       ${awaits(order, "dismissal") ? html`<p>A dismissal takes effect once the provider has a note of it.</p>` : ""}
       ${actions.length > 0 ? html`<div class="row">${actions}</div>` : ""}`,
       `version ${order.version}`,

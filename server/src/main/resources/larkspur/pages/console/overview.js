@@ -1,9 +1,9 @@
-// The first view: what needs attention, the charts, and the providers.
-import { counted, label, millis, number } from "../format.js";
+// The first view: the charts, the providers and the oldest work.
+import { label, millis, number } from "../format.js";
 import { html } from "../lit-html.js";
 import { Chart } from "./chart.js";
-import { badge, notice, section, table } from "./parts.js";
-import { alarms, isInService, PROVIDERS, provider, providerTrouble } from "./readings.js";
+import { doubtOf, toneOf } from "./health.js";
+import { badge, empty, section, table } from "./parts.js";
 
 const orders = new Chart(
   [
@@ -29,40 +29,42 @@ const backlog = new Chart(
   4,
 );
 
-function attention({ cluster, readings, silence, late }) {
-  const found = alarms(cluster, readings.stalledSeconds, readings.latest.settled);
-  if (found.length === 0) {
-    const nodes = counted(cluster.nodes.filter(isInService).length, "node");
-    if (silence || late) {
-      const why = silence ? "This console has lost touch with its node." : "This console is waiting for its node.";
-      return notice("plain", "The state of the cluster is unknown.", why);
-    }
-    return notice(
-      "good",
-      "Nothing needs attention.",
-      `Every shard and ${nodes} answered, and no provider is known to be failing.`,
-    );
-  }
-  return found.map(({ tone, headline, detail, view }) =>
-    notice(tone, headline, html`${detail} ${view ? html`<a href="#/${view}">See ${view.replace("-", " ")}</a>` : ""}`),
-  );
-}
-
 function figure(title, value, detail) {
   return html`<div class="card"><dt>${title}</dt><dd class="figure">${value}</dd><dd class="quiet small">${detail}</dd></div>`;
 }
 
-function providers(cluster) {
-  const rows = Object.keys(PROVIDERS).map((name) => ({ name, ...provider(cluster, name) }));
-  return table(rows, (row) => row.name, {
-    Provider: (row) => html`<strong>${label(row.name)}</strong>`,
-    Gates: (row) => {
-      const trouble = providerTrouble(cluster, row.name);
-      return row.gates === 0 ? "–" : badge(trouble?.tone ?? "good", trouble?.badge ?? "Open");
-    },
-    "Held back": (row) => row.operations.join(", ") || "–",
-    "Calls in flight": (row) => number(row.inFlight),
-  });
+/** @type {Record<string, string>} */
+const STATES = { ok: "OK", warning: "Warning", critical: "Failing", unknown: "Unknown" };
+
+/** A provider may have hundreds of regions, so those in trouble come first. */
+const MOST_OPERATIONS = 40;
+
+function providers(state) {
+  const all = state.health.report?.operations ?? [];
+  const regional = all.some((row) => row.region > 0);
+  const rows = all.toSorted((a, b) => (a.status === "ok") - (b.status === "ok")).slice(0, MOST_OPERATIONS);
+  const tone = (row) => (row.status === "ok" && doubtOf(state) ? "plain" : toneOf(row.status));
+  return html`${table(rows, (row) => `${row.provider} ${row.region} ${row.operation}`, {
+    Operation: (row) =>
+      html`<strong>${label(row.operation)}</strong> <span class="quiet small">${row.provider}${regional ? `, region ${row.region}` : ""}</span>`,
+    State: (row) => badge(tone(row), STATES[row.status] ?? label(row.status)),
+    Calls: (row) => number(row.calls),
+    Failed: (row) => number(row.failures),
+    "Latency p50 / p99": (row) =>
+      row.latency.count > 0 ? `${number(row.latency.p50_ms)} / ${millis(row.latency.p99_ms)}` : "–",
+    "Health check": (row) => (row.health_check === "none_lately" ? "–" : label(row.health_check)),
+  })}${all.length > rows.length ? html`<p class="quiet small">${number(all.length - rows.length)} more are not shown.</p>` : ""}`;
+}
+
+function oldestWork({ health: { report } }) {
+  const rows = report?.oldest_work.toSorted((a, b) => b.age_ms - a.age_ms) ?? [];
+  return rows.length === 0
+    ? empty("No shard has reported any outstanding work.", "")
+    : table(rows, (row) => row.kind, {
+        Kind: (row) => html`<strong>${label(row.kind)}</strong>`,
+        Waited: (row) => `${number(row.age_ms / 1000)} s`,
+        Shard: (row) => row.shard,
+      });
 }
 
 export const overview = {
@@ -77,8 +79,7 @@ export const overview = {
     const whole = totals.unanswered_shards.length === 0;
     const ifWhole = (detail) => (whole ? detail : "Unknown until every shard answers");
     const perSecond = (rate) => html`${number(rate)}<small> /s</small>`;
-    return html`<div class="stack alarms">${attention(state)}</div>
-      <dl class="figures">
+    return html`<dl class="figures">
         ${figure("Accepted", perSecond(latest.accepted), ifWhole(`${number(totals.accepted)} in all`))}
         ${figure("Settled", perSecond(latest.settled), ifWhole(`${number(totals.settled)} in all`))}
         ${figure("Accept p99", millis(latest.acceptP99), latest.acceptP50 == null ? "None accepted just now" : `Half within ${millis(latest.acceptP50)}`)}
@@ -89,6 +90,7 @@ export const overview = {
         ${section("Latency", latency.showing(points), cluster.firstPage.next_cursor ? `ms, on the first ${cluster.firstPage.nodes.length} nodes` : "ms")}
         ${section("Backlog", backlog.showing(points), "orders")}
       </div>
-      ${section("Providers", providers(cluster), html`<a href="#/nodes">Each node's gates</a>`)}`;
+      ${section("Providers", providers(state), html`The last 10 s · <a href="#/nodes">Each node's gates</a>`)}
+      ${section("Oldest work", oldestWork(state), "of each kind")}`;
   },
 };

@@ -126,6 +126,7 @@ final class Fleet {
     private final Map<Integer, Host> formerHosts = new HashMap<>();
 
     private Release releaseOfNewNodes;
+    private boolean judgesHealth;
     private ClusterSettings settings;
     private ClusterSettings lastOptions;
 
@@ -377,6 +378,12 @@ final class Fleet {
         return settings.backup();
     }
 
+    /** From now on the nodes compute their health, as real ones always do. Until then they give no report, as release 0.5.0 gives none. */
+    void judgeHealth() {
+        judgesHealth = true;
+        inService().forEach(node -> node(node).health().start());
+    }
+
     void stepClock(int node, int steps) {
         host(node).clockSteps += steps;
     }
@@ -523,6 +530,9 @@ final class Fleet {
                 random,
                 new PrometheusMeterRegistry(PrometheusConfig.DEFAULT));
         host.node.settings().govern(api);
+        if (judgesHealth) {
+            host.node.health().start();
+        }
         host.server = new Wire.Server(loop, api, process::isAlive);
         sendSettings(host.node.directory());
     }

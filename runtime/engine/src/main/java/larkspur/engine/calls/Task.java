@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Task extends Slot.Pin implements Traits {
     private static final int OWN_BYTES = 256;
+    private static final long UNDATED = Long.MAX_VALUE;
     private static final int FIRST_FORMAT_WITH_TROUBLE_FLAG = 4;
 
     /** A task's place in a queue. */
@@ -48,6 +49,9 @@ final class Task extends Slot.Pin implements Traits {
     /** The outage clock when the task was made. */
     long outageMillis;
 
+    /** When the call was asked for, on the store's elapsed time. A slot doesn't log it, so a new leader may set a later time. */
+    long sinceMillis = UNDATED;
+
     CallTrouble trouble = CallTrouble.NONE;
 
     /** While it waits. */
@@ -64,6 +68,15 @@ final class Task extends Slot.Pin implements Traits {
         this.subject = subject;
         this.call = call;
         this.number = number;
+    }
+
+    /** Gives a task that came without a time the earliest at which it is known to have existed. */
+    Task datedBy(long knownMillis) {
+        if (sinceMillis == UNDATED) {
+            sinceMillis =
+                    Math.max(0, trouble.isFailing() ? Math.min(trouble.failingSince(), knownMillis) : knownMillis);
+        }
+        return this;
     }
 
     Place place() {
@@ -121,6 +134,7 @@ final class Task extends Slot.Pin implements Traits {
         }
         Task task = new Task(service, binding, subject, call, place.number);
         task.outageMillis = row.getOutageMillis();
+        task.sinceMillis = row.hasSinceMillis() ? row.getSinceMillis() : UNDATED;
         task.trouble = new CallTrouble(
                         lane.isFirstAttempt() ? null : lane,
                         place.dueMillis,
@@ -148,6 +162,7 @@ final class Task extends Slot.Pin implements Traits {
         StoredTask.Builder row = StoredTask.newBuilder()
                 .setCall(binding.format().store(subject, call))
                 .setOutageMillis(outageMillis)
+                .setSinceMillis(sinceMillis)
                 .setUnusableSince(trouble.unusableSince())
                 .setThrottles(trouble.throttles())
                 .setError(trouble.error());

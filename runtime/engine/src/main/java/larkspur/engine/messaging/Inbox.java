@@ -38,7 +38,7 @@ public final class Inbox {
     private static final Table<FailedEvent> FAILED = new Table<>('F', FailedEvent.getDefaultInstance());
 
     public static final WorkTable<?> WORK =
-            WorkTable.of(FAILED, (_, row) -> row.getEvent().getSubject());
+            WorkTable.of("deferred event", FAILED, (_, row) -> row.getEvent().getSubject());
 
     private static final int TRIES = 3;
     private static final int FIRST_WAIT_MILLIS = 1000;

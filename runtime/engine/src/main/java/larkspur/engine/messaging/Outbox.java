@@ -28,6 +28,7 @@ public final class Outbox {
 
     /** A batch that a split leaves empty stays, since its number is still to be taken. */
     public static final WorkTable<?> WORK = new WorkTable<Batch>(
+            "event",
             BATCHES,
             (_, batch) ->
                     batch.getEventsList().stream().map(Envelope::getSubject).toList(),

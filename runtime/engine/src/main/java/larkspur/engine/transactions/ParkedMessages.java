@@ -12,7 +12,7 @@ import larkspur.spi.v1.Envelope;
 public final class ParkedMessages {
     private static final Table<ParkedEvents> PARKED = new Table<>('P', ParkedEvents.getDefaultInstance());
 
-    public static final WorkTable<?> WORK = WorkTable.of(PARKED, (subject, _) -> subject);
+    public static final WorkTable<?> WORK = WorkTable.of("parked event", PARKED, (subject, _) -> subject);
 
     private ParkedMessages() {}
 

@@ -1,0 +1,113 @@
+package larkspur.health;
+
+import java.time.Duration;
+import java.util.List;
+import larkspur.api.v1.NodeReport;
+import larkspur.directory.Directory;
+
+/** What a node judges of its own {@link NodeReport}: its replicas, its gates, and its part in the backup and the archive. */
+public final class NodeChecks {
+    private static final Duration BACKUP_LATE = Duration.ofSeconds(30);
+
+    private NodeChecks() {}
+
+    static void judge(NodeReport report, Findings findings) {
+        judgeReadiness(report, findings);
+        report.getReplicasList().forEach(replica -> judgeReplica(replica, findings));
+        report.getGatesList().forEach(gate -> judgeGate(gate, findings));
+        judgeBackup(report.getBackup(), findings);
+        if (!report.getArchiveTrouble().isEmpty()) {
+            findings.raise(Alarm.ARCHIVE_FAILING, "The archive has failed in the last minute.")
+                    .setDetail(report.getArchiveTrouble());
+        }
+    }
+
+    /** @param ageRatio how long erased data may have stayed in this node's files, as a share of {@code erase-within} */
+    public static void judgePurge(double ageRatio, Findings findings) {
+        findings.measure("purge_age_ratio", ageRatio);
+        if (ageRatio > 1) {
+            findings.raise(Alarm.ERASURE_LATE, "A node's files may hold erased data for longer than erase-within.")
+                    .setSubject("node");
+        }
+    }
+
+    private static void judgeReadiness(NodeReport report, Findings findings) {
+        if (!report.getDoubt().isEmpty()) {
+            findings.raise(Alarm.NODE_NOT_READY, "A node is not ready.")
+                    .setSubject(distinguishing(report.getDoubt()))
+                    .setDetail(report.getDoubt());
+        }
+        if (!report.getVersionMismatch().isEmpty()) {
+            findings.raise(Alarm.RELEASE_MISMATCH, "A node's release does not fit the cluster.")
+                    .setDetail(report.getVersionMismatch());
+        }
+    }
+
+    /** One node's reason may be only the result of another's, so different ones are not merged. A metric's label must not give the words away. */
+    private static String distinguishing(String reason) {
+        return "reason " + Integer.toHexString(reason.replaceAll("[\\d, ]", "").hashCode());
+    }
+
+    private static void judgeReplica(NodeReport.Replica replica, Findings findings) {
+        boolean ofDirectory = replica.getService().equals(Directory.GROUP.name());
+        List<Integer> shards = ofDirectory ? List.of() : List.of(replica.getShard());
+        if (replica.getDamaged()) {
+            findings.raise(Alarm.REPLICA_DAMAGED, "Damaged rows were found in {count replica}.")
+                    .setCount(1)
+                    .addAllShards(shards)
+                    .setDetail(
+                            "It needs a peer's copy and room for it, and the node's log says which is missing. Stop no other node.");
+        } else if (!replica.getReady() && !replica.hasLeader() && replica.getWaitingForCount() > 0) {
+            findings.raise(Alarm.REPLICA_NOT_READY, "Peers must answer before {count replica} can take part.")
+                    .setSubject("waiting")
+                    .setCount(1)
+                    .addAllShards(shards)
+                    .setDetail("It waits for nodes " + replica.getWaitingForList()
+                            + ". Start them, and stop no other node.");
+        } else if (!replica.getReady()) {
+            findings.raise(Alarm.REPLICA_NOT_READY, "{count replica} must still catch up.")
+                    .setSubject("catching up")
+                    .setCount(1)
+                    .addAllShards(shards)
+                    .setDetail("Stop no other node.");
+        } else if (!replica.hasLeader() && !replica.getLedLately()) {
+            findings.raise(Alarm.NO_LEADER, "No leader is known to {count replica}.")
+                    .setCount(1)
+                    .addAllShards(shards);
+        }
+    }
+
+    private static void judgeGate(NodeReport.Gate gate, Findings findings) {
+        if (gate.hasCallsPerSecond()) {
+            findings.raise(
+                            Alarm.PROVIDER_THROTTLES,
+                            OperationRules.titleOf(gate.getProvider()) + " gets only so many calls.")
+                    .setSubject(gate.getProvider())
+                    .setProvider(gate.getProvider())
+                    .setDetail("Calls are slowed after 429s or an outage.");
+        }
+    }
+
+    private static void judgeBackup(NodeReport.Backup backup, Findings findings) {
+        if (backup.getStore().isEmpty()) {
+            findings.raise(
+                    Alarm.NO_BACKUP,
+                    "The cluster has no backup, so the nodes' disks have the only copies of its orders.");
+            return;
+        }
+        findings.measure("backup_lag_ms", (double) backup.getLagMillis());
+        if (backup.getLagMillis() > BACKUP_LATE.toMillis()) {
+            findings.raise(Alarm.BACKUP_BEHIND, "The backup is {age} behind.")
+                    .setAgeMillis(backup.getLagMillis())
+                    .setDetail("A restore would lack the orders since then.");
+        }
+        if (backup.getGroupsWithoutBase() > 0) {
+            findings.raise(Alarm.BACKUP_LACKS_BASE, "The backup has no current base of {count group} yet.")
+                    .setCount(backup.getGroupsWithoutBase());
+        }
+        if (!backup.getTrouble().isEmpty()) {
+            findings.raise(Alarm.BACKUP_FAILING, "The backup has failed in the last minute.")
+                    .setDetail(backup.getTrouble());
+        }
+    }
+}

@@ -1,0 +1,99 @@
+package larkspur.health;
+
+import java.time.Duration;
+import larkspur.api.RecentLatency;
+import larkspur.api.v1.OperationHealth;
+import larkspur.api.v1.OperationHealth.Probe;
+
+/** How one operation's calls and probes have lately ended, at one region and on one node. */
+final class OperationRecord {
+    static final int WINDOW_SECONDS = 10;
+
+    /** Longer than the time between two probes that hang. */
+    private static final Duration PROBE_COUNTS_FOR = Duration.ofSeconds(15);
+
+    /** One probe may meet a connection that has just been closed. */
+    private static final int FAILED_PROBES_OF_AN_OUTAGE = 2;
+
+    /** A call that has been open for this long is reported without waiting for its time-out. */
+    static final int HANGING_SECONDS = 5;
+
+    private final RecentLatency answered = new RecentLatency(WINDOW_SECONDS);
+    private final RecentCount failed = new RecentCount(WINDOW_SECONDS);
+    private final RecentCount throttled = new RecentCount(WINDOW_SECONDS);
+    private final RecentCount openAndYoung = new RecentCount(HANGING_SECONDS + 1);
+    private long open;
+    private String error = "";
+    private Probe probe = Probe.NONE_LATELY;
+    private int failedProbes;
+    private long probedNanos;
+    private long answeredNanos;
+    private boolean hasBeenAnswered;
+
+    void sent(long nowNanos) {
+        open++;
+        openAndYoung.add(nowNanos);
+    }
+
+    /** Comes once for each call that was sent, however it has ended. */
+    void ended(long sentNanos) {
+        open--;
+        openAndYoung.takeBack(sentNanos);
+    }
+
+    void answered(long sentNanos, long nowNanos) {
+        answered.record(sentNanos, nowNanos);
+        answeredNanos = nowNanos;
+        hasBeenAnswered = true;
+        failedProbes = 0;
+    }
+
+    void failed(String cause, long nowNanos) {
+        failed.add(nowNanos);
+        error = cause;
+    }
+
+    void throttled(long nowNanos) {
+        throttled.add(nowNanos);
+    }
+
+    void probed(Probe result, String cause, long nowNanos) {
+        failedProbes = result != Probe.FAILED ? 0 : isProbeFresh(nowNanos) ? failedProbes + 1 : 1;
+        error = result == Probe.FAILED ? cause : error;
+        probe = result;
+        probedNanos = nowNanos;
+    }
+
+    boolean wasAnsweredWithin(Duration time, long nowNanos) {
+        return hasBeenAnswered && nowNanos - answeredNanos < time.toNanos();
+    }
+
+    boolean isThrottled(long nowNanos) {
+        return throttled.sum(nowNanos) > 0;
+    }
+
+    /** Whether a probe has failed, but not yet enough of them to call that an outage. */
+    boolean isSuspect() {
+        return failedProbes > 0 && failedProbes < FAILED_PROBES_OF_AN_OUTAGE;
+    }
+
+    OperationHealth.Builder report(long nowNanos) {
+        long failures = failed.sum(nowNanos);
+        long throttles = throttled.sum(nowNanos);
+        boolean unproven =
+                !isProbeFresh(nowNanos) || (probe == Probe.FAILED && failedProbes < FAILED_PROBES_OF_AN_OUTAGE);
+        Probe lately = unproven ? Probe.NONE_LATELY : probe;
+        return OperationHealth.newBuilder()
+                .setCalls(answered.count(nowNanos) + failures + throttles)
+                .setFailures(failures)
+                .setHanging(open - openAndYoung.sum(nowNanos))
+                .setThrottled(throttles)
+                .setLatency(answered.encode(nowNanos))
+                .setProbe(lately)
+                .setError(failures > 0 || lately == Probe.FAILED ? error : "");
+    }
+
+    private boolean isProbeFresh(long nowNanos) {
+        return nowNanos - probedNanos < PROBE_COUNTS_FOR.toNanos();
+    }
+}
