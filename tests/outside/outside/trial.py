@@ -54,7 +54,7 @@ class Scenario:
         options += [f"--key-window={self.key_window_s}s", f"--repair-after={self.repair_after_s}s"]
         options.append(f"--shards={self.shards}")
         if self.archive_after_s:
-            options += [f"--archive={archive}", f"--archive-after={self.archive_after_s}s"]
+            options += [f"--archive={archive}", "--archive-keeps-copies", f"--archive-after={self.archive_after_s}s"]
         return options + ([f"--drill-poison-customer={self.poison_customer}"] if self.poison_customer else [])
 
 

@@ -132,6 +132,12 @@ final class UpCommand implements Callable<Integer> {
     private @Nullable String archiveAfter;
 
     @Option(
+            names = "--archive-keeps-copies",
+            description =
+                    "Your word that the archive's folder has copies of its own. Without this or --backup, no order goes there.")
+    private @Nullable Boolean archiveKeepsCopies;
+
+    @Option(
             names = "--backup",
             paramLabel = "STORE",
             description = "A folder or s3://BUCKET/PREFIX, to which the log goes every second; or off. Default: off.")
@@ -313,6 +319,8 @@ final class UpCommand implements Callable<Integer> {
         options.compute("--allowed-origins", (_, old) -> allowedOrigins == null ? old : allowedOrigins);
         options.compute("--warm-up", (_, old) -> warmUp == null ? old : warmUp);
         options.compute("--archive-after", (_, old) -> archiveAfter == null ? old : archiveAfter);
+        options.compute(
+                "--archive-keeps-copies", (_, old) -> archiveKeepsCopies == null ? old : archiveKeepsCopies.toString());
         options.compute("--feed", (_, old) -> feed == null ? old : feed);
         options.compute("--feed-topic", (_, old) -> feedTopic == null ? old : feedTopic);
         options.compute(

@@ -54,6 +54,7 @@ class ArchiveIT {
                 "--nodes=1",
                 "--shards=1",
                 "--archive=" + archive(),
+                "--archive-keeps-copies",
                 "--archive-after=1s");
     }
 

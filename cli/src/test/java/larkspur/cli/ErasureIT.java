@@ -44,7 +44,8 @@ class ErasureIT {
                 "--warm-up=0s",
                 "--erase-within=1m",
                 "--archive-after=1s",
-                "--archive=" + dir.resolve("archive"))) {
+                "--archive=" + dir.resolve("archive"),
+                "--archive-keeps-copies")) {
             Storefront storefront = cluster.storefront(0);
             List<JsonNode> adas = new ArrayList<>(List.of(place(storefront, "ada", "old", ADAS)));
             JsonNode bobs = place(storefront, "bob", "old", BOBS);
@@ -105,6 +106,7 @@ class ErasureIT {
             cluster.run(
                             "settings",
                             "archive=" + address.place(),
+                            "archive-keeps-copies=true",
                             "archive-endpoint=" + address.endpoint(),
                             "archive-access-key=" + address.accessKey(),
                             "archive-secret-key=" + address.secretKey())

@@ -41,7 +41,10 @@ class RealOrdersIT {
     @Test
     void ordersKeepAllThatWasSentAndWhatTheProviderSaid(@TempDir Path dir) throws Exception {
         try (var cluster = TestCluster.up(
-                        dir.resolve("shop"), "--archive=" + dir.resolve("archive"), "--archive-after=1s");
+                        dir.resolve("shop"),
+                        "--archive=" + dir.resolve("archive"),
+                        "--archive-keeps-copies",
+                        "--archive-after=1s");
                 var client = OrderClient.connect(
                         List.of(cluster.url(0)),
                         cluster.file().path("storefront_key").asString())) {

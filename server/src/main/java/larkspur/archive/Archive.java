@@ -23,12 +23,18 @@ import larkspur.platform.MemoryBudget;
 import larkspur.platform.Network;
 import larkspur.platform.ReadRate;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** One node's part in the archive. Use it on the loop. */
 public final class Archive {
     private static final Reply UNAVAILABLE =
             Reply.newBuilder().setRefusal(Refusal.ARCHIVE_UNAVAILABLE).build();
 
+    private static final Logger LOG = LoggerFactory.getLogger(Archive.class);
+    private static final String ONLY_COPY =
+            "orders stay on the nodes, since one lost file of the archive would lose them. Turn the backup on, which then keeps a second"
+                    + " copy. Or, if the archive's store keeps copies of its own, run `larkspur settings archive-keeps-copies=true`";
     private static final int READERS = 32;
     private static final String ARCHIVING_FAILS = "Orders stay on the nodes, since archiving fails";
 
@@ -84,6 +90,7 @@ public final class Archive {
             MemoryBudget budget,
             Intakes intakes,
             Setup setup,
+            Function<StoreAddress, SecondCopies> openSecond,
             Supplier<Duration> eraseWithin) {
         this.loop = loop;
         this.network = network;
@@ -91,7 +98,7 @@ public final class Archive {
         this.intakes = intakes;
         this.setup = setup;
         this.eraseWithin = eraseWithin;
-        this.objectStore = new MovableStore(setup.open());
+        this.objectStore = new MovableStore(setup.open(), openSecond);
         this.budget = budget;
         this.rate = new ReadRate(loop);
         this.reads = newWorker(setup.readers(), "Archived orders can't be read");
@@ -101,20 +108,39 @@ public final class Archive {
         network.listen(Network.Topic.ARCHIVE, (_, _) -> {});
     }
 
-    /** Takes the cluster's settings, which may be unchanged. */
-    public void follow(ArchiveSettings next) {
+    /**
+     * Takes the cluster's settings, which may be unchanged.
+     *
+     * @param backup the store for second copies, or {@link StoreAddress#NONE}
+     */
+    public void follow(ArchiveSettings next, StoreAddress backup) {
         boolean moved = !next.store().equals(settings.store());
+        boolean wasHeld = isHeld();
         settings = next;
-        objectStore.moveTo(next.store());
+        objectStore.moveTo(new MovableStore.Places(next.store(), backup));
         if (moved && next.isOn()) {
-            if (reader != null) {
-                workers.forEach(StoreWorker::leaveStore);
-            }
+            leaveStores();
             makePrivate(next.store());
             if (reader == null) {
                 start();
             }
         }
+        if (isHeld() && !wasHeld) {
+            LOG.warn("Nothing is archived: {}", ONLY_COPY);
+        }
+    }
+
+    /** Stops waiting for the work that is under way, since a store has been left or mounted anew, and its calls may never return. */
+    public void leaveStores() {
+        if (reader != null) {
+            workers.forEach(StoreWorker::leaveStore);
+        }
+    }
+
+    private boolean isHeld() {
+        return settings.isOn()
+                && !settings.keepsCopies()
+                && !objectStore.places().hasSecondCopies();
     }
 
     /** Calls back with why the cluster can't go over to this store, or to none, if it can't. */
@@ -162,22 +188,24 @@ public final class Archive {
         // On threads of its own, since it must not seem to hang behind a long piece of work.
         StoreWorker looks = newWorker(setup.readers().fresh(), ARCHIVING_FAILS);
         looks.expectPromptAnswers(
-                () -> Optional.of(objectStore.address()),
-                new RemountWatch(loop, setup.readers(), setup.open(), () -> workers.forEach(StoreWorker::leaveStore)));
+                () -> Optional.of(objectStore.places().archive()),
+                new RemountWatch(loop, setup.readers(), setup.open(), this::leaveStores));
         Labels labels = new Labels(loop, random, intakes, objectStore, looks, departures);
         StoreWorker sightings = newWorker(setup.readers(), "This node can't find what another has just archived");
         PeerReadCheck witnesses = new PeerReadCheck(loop, network, intakes, labels, sightings);
         Archivist archivist =
-                new Archivist(loop, random, intakes, () -> settings.age(), setup.sizes(), labels, witnesses, writes);
-        reader = new Reader(loop, intakes::folderOf, new Finder(objectStore::current), reads);
-        ArchiveRecall restorer = new ArchiveRecall(loop, intakes, reader);
-        loop.execute(() -> restorer.visitFrom(0));
+                new Archivist(loop, random, intakes, () -> settings, setup.sizes(), labels, witnesses, writes);
         StoreWorker checks =
                 newWorker(setup.readers(), "A file of the archive fails its check, so its orders may not be read");
         Scrubber scrubber = new Scrubber(
                 loop, random, intakes, labels, checks, setup.sizes().betweenChecks());
         loop.execute(scrubber::rest);
-        loop.execute(new RollCall(loop, intakes, labels, checks, scrubber::suspect)::start);
+        RollCall rollCall = new RollCall(loop, intakes, labels, checks, scrubber::suspect);
+        loop.execute(rollCall::rest);
+        Finder finder = new Finder(objectStore::current, file -> loop.execute(() -> scrubber.suspect(file)));
+        reader = new Reader(loop, intakes::folderOf, finder, reads);
+        ArchiveRecall restorer = new ArchiveRecall(loop, intakes, reader);
+        loop.execute(() -> restorer.visitFrom(0));
         StoreWorker erasures = newWorker(setup.writers(), "Erased data stays in the archive");
         loop.execute(new ErasureSweeper(loop, random, intakes, labels, erasures, eraseWithin)::rest);
         trouble = () -> Stream.of(looks, writes, reads, checks, erasures)
@@ -186,7 +214,9 @@ public final class Archive {
                 .map(cause -> labels.usable()
                         .map(home -> home.withAdvice(cause, archivist.lackingFiles()))
                         .orElse(cause))
-                .or(archivist::lackingFiles);
+                .or(archivist::lackingFiles)
+                .or(rollCall::trouble)
+                .or(() -> Optional.of(ONLY_COPY).filter(_ -> isHeld()));
         status = () -> new Status(
                 labels.usable().isPresent(),
                 archivist.archived(),
@@ -264,7 +294,7 @@ public final class Archive {
         }
         writes.attempt(
                 () -> {
-                    if (objectStore.current() instanceof FolderObjectStore folder) {
+                    if (objectStore.current().copies().getFirst() instanceof FolderObjectStore folder) {
                         folder.makePrivate();
                     }
                 },

@@ -36,13 +36,15 @@ final class ArchiveSearch {
     private int keptBytes;
 
     ArchiveSearch(
-            OrderSearch search, Lookup lookup, ShardFiles orders, OrderFiles files, ShardFiles.Source indexBlocks) {
+            OrderSearch search,
+            Lookup lookup,
+            ShardFiles orders,
+            ShardFiles.Source orderBlocks,
+            ShardFiles.Source indexBlocks) {
         this.search = search;
         this.lookup = lookup;
         this.orders = orders;
-        Map<ShardFiles, ShardFiles.Source> windows = new HashMap<>();
-        this.orderBlocks =
-                block -> files.read(orders, block, folder -> windows.computeIfAbsent(folder, ReadAhead::new));
+        this.orderBlocks = orderBlocks;
         this.indexBlocks = indexBlocks;
     }
 

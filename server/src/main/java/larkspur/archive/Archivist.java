@@ -26,7 +26,7 @@ import larkspur.spi.Bytes;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Sweeps the shards that this node leads, one batch at a time: gather, begin the upload, have it cleared, write and read back, have a peer find it, shelve, release. It is an ordinary
+ * Sweeps the shards that this node leads, one batch at a time: gather, begin the upload, have it cleared, write and read back both copies, have a peer find it, shelve, release. It is an ordinary
  * client of intake and stores nothing itself, so it may stop or lose the lead between any two steps. Before the shelving that
  * leaves files which nothing names, and after it orders that are in both places, and are archived again.
  */
@@ -49,7 +49,7 @@ final class Archivist {
     private final Loop loop;
     private final RandomGenerator random;
     private final Intakes intakes;
-    private final Supplier<Duration> usualAge;
+    private final Supplier<ArchiveSettings> settings;
     private final Sizes sizes;
     private final Labels labels;
     private final Shelver shelver;
@@ -63,7 +63,7 @@ final class Archivist {
             Loop loop,
             RandomGenerator random,
             Intakes intakes,
-            Supplier<Duration> usualAge,
+            Supplier<ArchiveSettings> settings,
             Sizes sizes,
             Labels labels,
             PeerReadCheck witnesses,
@@ -71,7 +71,7 @@ final class Archivist {
         this.loop = loop;
         this.random = random;
         this.intakes = intakes;
-        this.usualAge = usualAge;
+        this.settings = settings;
         this.sizes = sizes;
         this.labels = labels;
         this.shelver = new Shelver(intakes, labels, witnesses, archiveWorker);
@@ -143,7 +143,8 @@ final class Archivist {
             if (search.advance(() -> loop.schedule(BREATH, Archivist.this::takeTurn))) {
                 return true;
             }
-            boolean due = isDue();
+            boolean due = isDue()
+                    && (home.places().hasSecondCopies() || settings.get().keepsCopies());
             if (due) {
                 new Batch(home, this).gather();
             }
@@ -157,9 +158,10 @@ final class Archivist {
         }
 
         Duration age() {
-            return intakes.isPressed(shard) && AGE_WHEN_PRESSED.compareTo(usualAge.get()) < 0
+            return intakes.isPressed(shard)
+                            && AGE_WHEN_PRESSED.compareTo(settings.get().age()) < 0
                     ? AGE_WHEN_PRESSED
-                    : usualAge.get();
+                    : settings.get().age();
         }
     }
 
@@ -277,7 +279,7 @@ final class Archivist {
             int to = Math.min(from + RELEASED_AT_ONCE, copies.size());
             Copies.Builder shelved = Copies.newBuilder()
                     .setEdition(first.getEdition() + 1)
-                    .setUsualAgeMillis(usualAge.get().toMillis());
+                    .setUsualAgeMillis(settings.get().age().toMillis());
             copies.subList(from, to)
                     .forEach(copy -> shelved.addCopies(copy.toBuilder().clearRow()));
             ask(ArchiveRequest.newBuilder().setRelease(shelved), _ -> {

@@ -99,7 +99,9 @@ final class FileEraser {
     void deleteOld(Replaced replaced) throws IOException {
         ShardFiles replacements = replaced.replacements;
         try {
-            var _ = replacements.readIntact(replaced.name);
+            for (ShardFiles copy : replacements.copies()) {
+                var _ = copy.readIntact(replaced.name);
+            }
         } catch (NoSuchFileException _) {
             // Another sweeper has replaced it in turn.
             undeleted.remove(replacements);

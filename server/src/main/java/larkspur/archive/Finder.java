@@ -9,6 +9,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import larkspur.archive.v1.Entry;
 import larkspur.archive.v1.Index;
@@ -28,13 +30,20 @@ final class Finder {
     private static final int REMEMBERED_BLOCKS = 512;
 
     private final StoreWorker.Work<ObjectStore> currentStore;
+    private final Consumer<SweepBatch.File> onFallback;
     private final OrderFiles orderFiles = new OrderFiles();
 
     /** Blocks above the leaves, the least recently used first. */
     private final LinkedHashMap<Place, List<Entry>> branches = new LinkedHashMap<>(REMEMBERED_BLOCKS, 0.75f, true);
 
     Finder(StoreWorker.Work<ObjectStore> currentStore) {
+        this(currentStore, _ -> {});
+    }
+
+    /** @param onFallback told, on the reading thread, of each file that had to be read from its second copy */
+    Finder(StoreWorker.Work<ObjectStore> currentStore, Consumer<SweepBatch.File> onFallback) {
         this.currentStore = currentStore;
+        this.onFallback = onFallback;
     }
 
     /**
@@ -71,14 +80,16 @@ final class Finder {
     private Found findDirectly(int shard, Lookup lookup, BooleanSupplier hurried) throws IOException {
         ObjectStore objectStore = currentStore.run();
         ShardFiles orders = ShardFiles.orders(objectStore, lookup.getArchive(), shard);
-        ShardFiles indexes = ShardFiles.indexes(objectStore, lookup.getArchive(), shard);
+        ShardFiles.Source orderBlocks = anyCopy(orders, copy -> block -> orderFiles.read(copy, block));
+        ShardFiles.Source indexBlocks = anyCopy(
+                ShardFiles.indexes(objectStore, lookup.getArchive(), shard),
+                copy -> block -> copy.read(block.getFile(), block));
         Map<Place, List<Entry>> blocks = new HashMap<>();
         List<Copy> found = new ArrayList<>();
         // The lookup's limit counts the order beyond the page.
         PageRoom room = new PageRoom(lookup.getLimit() - 1);
         for (Slice slice : lookup.getSlicesList()) {
-            List<Walk> walks =
-                    walks(place -> read(block -> indexes.read(block.getFile(), block), place), slice, lookup);
+            List<Walk> walks = walks(place -> read(indexBlocks, place), slice, lookup);
             Entry entry;
             while ((entry = Walk.next(walks)) != null) {
                 Place place = entry.getPlace();
@@ -87,7 +98,7 @@ final class Finder {
                     if (!found.isEmpty() && hurried.getAsBoolean()) {
                         return new Found(found, false);
                     }
-                    block = orderFiles.read(orders, place);
+                    block = orderBlocks.read(place);
                     blocks.put(place, block);
                 }
                 ByteString key = entry.getKey();
@@ -108,14 +119,24 @@ final class Finder {
     ArchiveSearch.Step search(int shard, OrderSearch search, Lookup lookup, BooleanSupplier hurried)
             throws IOException {
         ObjectStore objectStore = currentStore.run();
-        ShardFiles.Source indexes = new ReadAhead(ShardFiles.indexes(objectStore, lookup.getArchive(), shard));
+        Map<ShardFiles, ShardFiles.Source> windows = new HashMap<>();
+        Function<ShardFiles, ShardFiles.Source> ahead = folder -> windows.computeIfAbsent(folder, ReadAhead::new);
+        ShardFiles orders = ShardFiles.orders(objectStore, lookup.getArchive(), shard);
+        ShardFiles.Source indexes = anyCopy(ShardFiles.indexes(objectStore, lookup.getArchive(), shard), ahead);
         return new ArchiveSearch(
                         search,
                         lookup,
-                        ShardFiles.orders(objectStore, lookup.getArchive(), shard),
-                        orderFiles,
+                        orders,
+                        anyCopy(orders, copy -> block -> orderFiles.read(copy, block, ahead)),
                         place -> read(indexes, place))
                 .run(hurried);
+    }
+
+    /** The backup's store is asked only for a block that the archive can't give, so its outages cost no read. */
+    private ShardFiles.Source anyCopy(ShardFiles files, Function<ShardFiles, ShardFiles.Source> sources) {
+        return block -> files.fromAnyCopy(
+                copy -> sources.apply(copy).read(block),
+                () -> onFallback.accept(new SweepBatch.File(files, block.getFile())));
     }
 
     /** Whether the remembered blocks alone show that there are no such orders, as for most lists. It never blocks. */

@@ -10,6 +10,7 @@ import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryNotEmptyException;
 import java.nio.file.DirectoryStream;
+import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.NotDirectoryException;
@@ -32,15 +33,33 @@ public record FolderObjectStore(Path root) implements ObjectStore {
         @Override
         public void complete(byte[] bytes) throws IOException {
             try {
-                try (FileChannel file = FileChannel.open(partial, WRITE)) {
-                    Channels.newOutputStream(file).write(bytes);
-                    file.force(true);
-                }
+                fill(bytes);
                 Files.move(partial, target, ATOMIC_MOVE);
             } finally {
                 cancel();
             }
             force(folderOf(target));
+        }
+
+        /** A link, unlike a move, fails if the target exists, also on NFS. */
+        boolean completeIfAbsent(byte[] bytes) throws IOException {
+            try {
+                fill(bytes);
+                Files.createLink(target, partial);
+            } catch (FileAlreadyExistsException _) {
+                return false;
+            } finally {
+                Files.deleteIfExists(partial);
+            }
+            force(folderOf(target));
+            return true;
+        }
+
+        private void fill(byte[] bytes) throws IOException {
+            try (FileChannel file = FileChannel.open(partial, WRITE)) {
+                Channels.newOutputStream(file).write(bytes);
+                file.force(true);
+            }
         }
 
         @Override
@@ -57,7 +76,16 @@ public record FolderObjectStore(Path root) implements ObjectStore {
     }
 
     @Override
+    public boolean putIfAbsent(String name, byte[] bytes) throws IOException {
+        return begin(name).completeIfAbsent(bytes);
+    }
+
+    @Override
     public Upload beginUpload(String name) throws IOException {
+        return begin(name);
+    }
+
+    private PartialFile begin(String name) throws IOException {
         Path folder = root;
         for (Path part : folderOf(Path.of(name))) {
             if (!Files.isDirectory(folder)) {

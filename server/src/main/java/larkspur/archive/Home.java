@@ -2,6 +2,7 @@ package larkspur.archive;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.util.Optional;
@@ -12,7 +13,7 @@ import larkspur.intake.v1.Label;
  * The place that a node has found to be the cluster's archive, and not a copy of it. A piece of work keeps to one home from its first read to
  * its last deletion, whatever the settings name meanwhile.
  */
-record Home(StoreAddress address, ObjectStore store, Label label) {
+record Home(MovableStore.Places places, ObjectStore store, Label label) {
     private static final int LONGEST_NOTE = 4096;
     private static final Pattern LOST_INDEX = Pattern.compile("/index/\\S+ is (missing|damaged)");
 
@@ -51,6 +52,10 @@ record Home(StoreAddress address, ObjectStore store, Label label) {
                 : known.toBuilder().setEndpoint(endpoint).build();
     }
 
+    StoreAddress address() {
+        return places.archive();
+    }
+
     String id() {
         return label.getId();
     }
@@ -60,6 +65,21 @@ record Home(StoreAddress address, ObjectStore store, Label label) {
         String identity = Labels.identityIn(store, id());
         if (!identity.equals(label.getHome())) {
             throw notHome(store, label, identity, "Mount the archive there");
+        }
+        if (store instanceof MirroredStore mirrored) {
+            mirrored.second().requireMounted().run();
+        }
+    }
+
+    /** See {@link FileRepair#mend}. */
+    FileRepair.Version mend(ShardFiles files, ByteString file) throws IOException {
+        return new FileRepair(this::require).mend(files, file);
+    }
+
+    /** The same for a caller that reads the file itself, so nothing is read where there is no second copy to compare with. */
+    void mendIfMirrored(ShardFiles files, ByteString file) throws IOException {
+        if (places.hasSecondCopies()) {
+            var _ = mend(files, file);
         }
     }
 
@@ -100,8 +120,8 @@ record Home(StoreAddress address, ObjectStore store, Label label) {
     /** Whether this place can still be reached, and is no longer the archive. */
     boolean isLeftFor(Home next) {
         return next.label.getHomes() > label.getHomes()
-                && !(address.place().equals(next.address.place())
-                        && address.plainEndpoint().equals(next.address.plainEndpoint()));
+                && !(address().place().equals(next.address().place())
+                        && address().plainEndpoint().equals(next.address().plainEndpoint()));
     }
 
     /** Blocks. A restore brings back the settings and the label of before the move, so only the old place itself can tell of it. */
@@ -109,7 +129,7 @@ record Home(StoreAddress address, ObjectStore store, Label label) {
         if (note(store, departureOf(label)).isEmpty()) {
             require();
             String at = next.label.getEndpoint().isEmpty() ? "" : " at " + next.label.getEndpoint();
-            store.put(departureOf(label), (next.address.place() + at).getBytes(UTF_8));
+            store.put(departureOf(label), (next.address().place() + at).getBytes(UTF_8));
         }
     }
 

@@ -86,7 +86,7 @@ final class Labels {
     }
 
     private boolean isNamed(Home used) {
-        return used.address().equals(objectStore.address());
+        return used.places().equals(objectStore.places());
     }
 
     /** Blocks, and throws unless the object store has the label. */
@@ -111,7 +111,7 @@ final class Labels {
     }
 
     private void look() {
-        if (objectStore.address().equals(StoreAddress.NONE)) {
+        if (objectStore.places().archive().equals(StoreAddress.NONE)) {
             found = false;
             loop.schedule(PERIOD, this::look);
             return;
@@ -139,18 +139,21 @@ final class Labels {
         // Until it is settled, the label may be one that a node with a mistaken --archive wrote.
         boolean mayWrite = intakes.leads(KEEPER);
         Label.Builder sighting = Label.newBuilder().setSeenBy(intakes.self()).setSettled(intakes.isAlone());
-        StoreAddress address = objectStore.address();
+        MovableStore.Places places = objectStore.places();
 
         archiveWorker.run(
                 () -> {
-                    ObjectStore store = objectStore.at(address);
+                    ObjectStore store = objectStore.at(places);
                     if (known.getSettled()) {
-                        return new Home(address, store, Home.labelAt(store, address.plainEndpoint(), known));
+                        return new Home(
+                                places,
+                                store,
+                                Home.labelAt(store, places.archive().plainEndpoint(), known));
                     }
                     String id = mayWrite && !has(store, known.getId())
                             ? write(store, fresh)
                             : require(store, known.getId());
-                    return new Home(address, store, sighting.setId(id).build());
+                    return new Home(places, store, sighting.setId(id).build());
                 },
                 seen -> {
                     found = known.getSettled()

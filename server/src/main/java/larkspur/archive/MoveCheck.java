@@ -114,6 +114,7 @@ final class MoveCheck {
                 run(
                         lookup,
                         new SliceCheck(
+                                home,
                                 home.orders(lookup.getArchive(), folder),
                                 home.indexes(lookup.getArchive(), folder),
                                 lookup.getSlices(0),

@@ -4,7 +4,7 @@ import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.util.List;
 
-/** Where the archive's or a backup's files are. Only a backup's notes are ever given a second content. Calls block, and any thread may make them. */
+/** Where the archive's or a backup's files are. Only a backup's notes and damaged files are ever given a second content. Calls block, and any thread may make them. */
 public interface ObjectStore {
     /** A file that the store expects, and has no byte of yet. */
     interface Upload {
@@ -22,7 +22,17 @@ public interface ObjectStore {
     /** Once it returns, the file is durable. Nobody ever sees a part of one. Names use slashes. */
     void put(String name, byte[] bytes) throws IOException;
 
+    /** As {@link #put}, but returns false and writes nothing if there is such a file. Of two writers, the store lets only one succeed. */
+    default boolean putIfAbsent(String name, byte[] bytes) throws IOException {
+        throw new IOException(this + " can't write a file only if it is absent");
+    }
+
     Upload beginUpload(String name) throws IOException;
+
+    /** The stores that each hold all its files, the first choice first. */
+    default List<ObjectStore> copies() {
+        return List.of(this);
+    }
 
     /**
      * Returns fewer bytes only if the file ends sooner.

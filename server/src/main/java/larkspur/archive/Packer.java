@@ -124,7 +124,7 @@ record Packer(ShardFiles orders, ShardFiles indexes, Sizes sizes, ByteString non
             name = begun.file.store();
         } catch (DamagedFileException e) {
             // Its orders are still on the nodes, and no erasure could read it.
-            orders.objectStore().delete(List.of(begun.file.path()));
+            orders.deleteDamagedCopies(begun.file.name());
             throw e;
         }
         List<Entry> entries = new ArrayList<>();

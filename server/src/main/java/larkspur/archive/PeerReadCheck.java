@@ -156,7 +156,7 @@ final class PeerReadCheck {
     private boolean has(Home archive, int folder, Sighting question) throws IOException {
         String path = archive.indexes(question.getArchive(), folder).pathOf(question.getIndex());
         try {
-            return archive.store().read(path, 0, 1).length > 0;
+            return archive.store().copies().getFirst().read(path, 0, 1).length > 0;
         } catch (NoSuchFileException _) {
             archive.require();
             return false;

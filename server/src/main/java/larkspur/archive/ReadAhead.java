@@ -42,7 +42,7 @@ final class ReadAhead implements ShardFiles.Source {
         if (windows.size() > MOST_WINDOWS) {
             windows.pollFirstEntry();
         }
-        int from = block.getOffset() - window.offset;
+        int from = Math.min(block.getOffset() - window.offset, window.bytes.length);
         // In a rebuilt index, a file's last block reaches past the file's end.
         int to = Math.min(from + block.getLength(), window.bytes.length);
         return Blocks.decode(path, Arrays.copyOfRange(window.bytes, from, to));

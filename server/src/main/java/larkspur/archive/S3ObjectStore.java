@@ -28,6 +28,7 @@ import software.amazon.awssdk.services.s3.model.CompletedPart;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
 import software.amazon.awssdk.services.s3.model.NoSuchUploadException;
 import software.amazon.awssdk.services.s3.model.ObjectIdentifier;
+import software.amazon.awssdk.services.s3.model.PutObjectRequest;
 import software.amazon.awssdk.services.s3.model.S3Exception;
 import software.amazon.awssdk.services.s3.model.S3Object;
 import software.amazon.awssdk.utils.Md5Utils;
@@ -39,6 +40,7 @@ public final class S3ObjectStore implements ObjectStore {
     /** A socket's timeout doesn't cover writing, so a store that stopped reading would hold up archiving for ever. */
     private static final Duration LONGEST_CALL = Duration.ofMinutes(2);
 
+    private static final int PRECONDITION_FAILED = 412;
     private static final int RANGE_NOT_SATISFIABLE = 416;
     private static final int MOST_DELETED_AT_ONCE = 1000;
 
@@ -84,13 +86,28 @@ public final class S3ObjectStore implements ObjectStore {
     @Override
     public void put(String name, byte[] bytes) throws IOException {
         try {
-            // A bucket with Object Lock refuses a file that comes without a digest.
-            client.putObject(
-                    put -> put.bucket(bucket).key(prefix + name).contentMD5(Md5Utils.md5AsBase64(bytes)),
-                    RequestBody.fromBytes(bytes));
+            client.putObject(putting(name, bytes).build(), RequestBody.fromBytes(bytes));
         } catch (SdkException e) {
             throw failure("writing " + this + name, e);
         }
+    }
+
+    @Override
+    public boolean putIfAbsent(String name, byte[] bytes) throws IOException {
+        try {
+            client.putObject(putting(name, bytes).ifNoneMatch("*").build(), RequestBody.fromBytes(bytes));
+            return true;
+        } catch (SdkException e) {
+            if (e instanceof S3Exception answer && answer.statusCode() == PRECONDITION_FAILED) {
+                return false;
+            }
+            throw failure("writing " + this + name, e);
+        }
+    }
+
+    /** A bucket with Object Lock refuses a file that comes without a digest. */
+    private PutObjectRequest.Builder putting(String name, byte[] bytes) {
+        return PutObjectRequest.builder().bucket(bucket).key(prefix + name).contentMD5(Md5Utils.md5AsBase64(bytes));
     }
 
     /** A multipart upload of one part, since a store can be told to refuse no other kind of write. */

@@ -28,8 +28,8 @@ import larkspur.spi.Bytes;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads the files of the shards that this node leads, one at a time and in rounds, so that a loss shows while a backup still has the
- * file. It stores nothing, and begins each shard at a random place, so a node that restarts often still reaches all of it.
+ * Reads the files of the shards that this node leads, one at a time and in rounds, and writes each that is lost or damaged again
+ * from its other copy. It stores nothing, and begins each shard at a random place, so a node that restarts often still reaches all of it.
  */
 final class Scrubber {
     private static final Duration REST = Duration.ofSeconds(1);
@@ -37,17 +37,18 @@ final class Scrubber {
     /** A file that failed is read again this often, which keeps the alarm on until it is mended. */
     private static final Duration RECHECK = Duration.ofSeconds(30);
 
-    static final int MOST_SUSPECTS = 64;
+    private static final int MOST_SUSPECTS = 64;
 
     /** Reads one file, and returns the checks of the files that it names. */
     private sealed interface Check {
         List<Check> run(Home home) throws IOException;
     }
 
-    private record OrdersCheck(String archive, int folder, ByteString file) implements Check {
+    private record FileCheck(String folder, ByteString file) implements Check {
         @Override
         public List<Check> run(Home home) throws IOException {
-            var _ = OrderFiles.readAll(home.orders(archive, folder), file);
+            FileRepair.Version version = home.mend(new ShardFiles(home.store(), folder), file);
+            var _ = OrderFiles.blocksIn(version.path(), version.bytes());
             return List.of();
         }
     }
@@ -55,8 +56,10 @@ final class Scrubber {
     private record IndexCheck(String archive, int folder, Slice slice, Run index) implements Check {
         @Override
         public List<Check> run(Home home) throws IOException {
+            home.mendIfMirrored(home.indexes(archive, folder), index.getRoot().getFile());
             return Walk.filesNamedBy(home.indexes(archive, folder), slice, index).stream()
-                    .<Check>map(file -> new OrdersCheck(archive, folder, file))
+                    .<Check>map(
+                            file -> new FileCheck(home.orders(archive, folder).folder(), file))
                     .toList();
         }
     }
@@ -120,10 +123,10 @@ final class Scrubber {
         loop.schedule(REST, this::step);
     }
 
-    /** Has a file of orders checked out of turn. */
-    void suspect(String archive, int folder, ByteString file) {
+    /** Has a file checked out of turn. */
+    void suspect(SweepBatch.File file) {
         if (suspects.size() < MOST_SUSPECTS) {
-            suspects.add(new OrdersCheck(archive, folder, file));
+            suspects.add(new FileCheck(file.folder().folder(), file.name()));
         }
     }
 
@@ -166,10 +169,18 @@ final class Scrubber {
             suspects.remove(check);
             if (named.isPresent()) {
                 due.addAll(named.get());
-            } else if (suspects.size() < MOST_SUSPECTS) {
-                suspects.add(check);
+                then.accept(true);
+                return;
             }
-            then.accept(named.isPresent());
+            archiveWorker.attempt(home.get()::require, storesAnswer -> {
+                if (!storesAnswer) {
+                    // Otherwise an outage would make the round skip its files.
+                    due.addFirst(check);
+                } else if (suspects.size() < MOST_SUSPECTS) {
+                    suspects.add(check);
+                }
+                then.accept(false);
+            });
         });
     }
 

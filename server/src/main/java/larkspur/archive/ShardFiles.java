@@ -7,6 +7,8 @@ import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.regex.Matcher;
@@ -17,6 +19,8 @@ import larkspur.archive.v1.Place;
 
 /** One shard's files of one kind. Each is named by its own checksum, so no write can replace another. */
 record ShardFiles(ObjectStore objectStore, String folder) {
+    static final String SUFFIX = ".zst";
+
     private static final int NAME_BYTES = 16;
     private static final Pattern NAME = Pattern.compile("([0-9a-f]{32})(\\.zst)?");
     /** A batch ends with the gathering that passes its size, and one gathering is far smaller. */
@@ -28,6 +32,39 @@ record ShardFiles(ObjectStore objectStore, String folder) {
 
     static ShardFiles indexes(ObjectStore objectStore, String archive, int shard) {
         return new ShardFiles(objectStore, archive + "/index/" + shard);
+    }
+
+    /** The same files as each store by itself has them, the archive first. */
+    List<ShardFiles> copies() {
+        return objectStore.copies().stream()
+                .map(copy -> new ShardFiles(copy, folder))
+                .toList();
+    }
+
+    /** Tries the stores in turn.  */
+    <T> T fromAnyCopy(Read<T> read, Runnable onFallback) throws IOException {
+        List<IOException> failures = new ArrayList<>();
+        for (ShardFiles copy : copies()) {
+            try {
+                T result = read.from(copy);
+                if (!failures.isEmpty()) {
+                    onFallback.run();
+                }
+                return result;
+            } catch (IOException e) {
+                failures.add(e);
+            }
+        }
+        throw verdictOf(failures);
+    }
+
+    /** What the stores' failures say of a file together. It is missing only if each store says so, and damaged only if each has answered. */
+    static IOException verdictOf(List<IOException> failures) {
+        return Collections.min(failures, Comparator.comparingInt(failure -> switch (failure) {
+            case NoSuchFileException _ -> 2;
+            case DamagedFileException _ -> 1;
+            default -> 0;
+        }));
     }
 
     /** Returns the file's name once the object store has said that it is durable, and has given back the same bytes. */
@@ -70,8 +107,10 @@ record ShardFiles(ObjectStore objectStore, String folder) {
     }
 
     private ByteString readBack(ByteString file, byte[] bytes) throws IOException {
-        if (!Arrays.equals(bytes, objectStore.read(pathOf(file), 0, bytes.length))) {
-            throw new DamagedFileException(pathOf(file));
+        for (ObjectStore copy : objectStore.copies()) {
+            if (!Arrays.equals(bytes, copy.read(pathOf(file), 0, bytes.length))) {
+                throw new DamagedFileException(pathOf(file));
+            }
         }
         return file;
     }
@@ -98,7 +137,7 @@ record ShardFiles(ObjectStore objectStore, String folder) {
 
     /** Where the files that replace this one are kept. */
     ShardFiles replacementsOf(ByteString file) {
-        return new ShardFiles(objectStore, pathOf(file).replace(".zst", ""));
+        return new ShardFiles(objectStore, pathOf(file).replace(SUFFIX, ""));
     }
 
     /**
@@ -117,7 +156,7 @@ record ShardFiles(ObjectStore objectStore, String folder) {
     /** The files in a folder of replacements. While one replaces another, it may miss both. */
     List<ByteString> listReplacements() throws IOException {
         return namesAmong(objectStore.list(folder).stream()
-                .filter(path -> path.endsWith(".zst"))
+                .filter(path -> path.endsWith(SUFFIX))
                 .map(path -> path.substring(path.lastIndexOf('/') + 1)));
     }
 
@@ -137,17 +176,32 @@ record ShardFiles(ObjectStore objectStore, String folder) {
         return readIntact(file, MOST_ORDERS_BYTES);
     }
 
-    private byte[] readIntact(ByteString file, int length) throws IOException {
-        byte[] bytes = objectStore.read(pathOf(file), 0, length);
-        if (!checksum(bytes).equals(file)) {
-            throw new DamagedFileException(pathOf(file));
+    byte[] readIntact(ByteString file, int length) throws IOException {
+        return fromAnyCopy(
+                copy -> {
+                    byte[] bytes = copy.objectStore.read(pathOf(file), 0, length);
+                    if (!checksum(bytes).equals(file)) {
+                        throw new DamagedFileException(pathOf(file));
+                    }
+                    return bytes;
+                },
+                () -> {});
+    }
+
+    /** For a file of orders that no shard has been told of. */
+    void deleteDamagedCopies(ByteString file) throws IOException {
+        for (ShardFiles copy : copies()) {
+            try {
+                var _ = copy.readIntact(file);
+            } catch (NoSuchFileException | DamagedFileException _) {
+                copy.objectStore.delete(List.of(pathOf(file)));
+            }
         }
-        return bytes;
     }
 
     String pathOf(ByteString file) {
         String name = HexFormat.of().formatHex(file.toByteArray());
-        return folder + "/" + name.substring(0, 2) + "/" + name + ".zst";
+        return folder + "/" + name.substring(0, 2) + "/" + name + SUFFIX;
     }
 
     private static ByteString checksum(byte[] bytes) {
@@ -177,6 +231,10 @@ record ShardFiles(ObjectStore objectStore, String folder) {
         ByteString store() throws IOException;
 
         void cancel() throws IOException;
+    }
+
+    interface Read<T> {
+        T from(ShardFiles copy) throws IOException;
     }
 
     /** The blocks of one file. */

@@ -19,7 +19,7 @@ import larkspur.platform.ShardRange;
 import larkspur.spi.Bytes;
 
 /**
- * Checks that the archive's home has each of one slice's files, intact. It syncs them too, since whoever copied them may not have, and is about to
+ * Checks that the archive's home has each of one slice's files, intact, and fetches those that it lacks from their second copies. It syncs them too, since whoever copied them may not have, and is about to
  * delete the old place. Each step blocks, and reads at most one file.
  */
 final class SliceCheck {
@@ -37,6 +37,7 @@ final class SliceCheck {
     /** Slices that were one share their indexes, and each needs only the files of its own keys. */
     private record Part(Run index, Slice keys) {}
 
+    private final Home home;
     private final ShardFiles orders;
     private final ShardFiles indexes;
     /** The part of the slice that is this shard's. After a split the rest is a sibling's. */
@@ -47,7 +48,8 @@ final class SliceCheck {
     private final List<Run> lostIndexes = new ArrayList<>();
     private Optional<String> lacking = Optional.empty();
 
-    SliceCheck(ShardFiles orders, ShardFiles indexes, Slice slice, ShardRange range, Findings findings) {
+    SliceCheck(Home home, ShardFiles orders, ShardFiles indexes, Slice slice, ShardRange range, Findings findings) {
+        this.home = home;
         this.orders = orders;
         this.indexes = indexes;
         this.own = Slice.newBuilder()
@@ -80,6 +82,7 @@ final class SliceCheck {
     private void checkIndex(Run index) throws IOException {
         ByteString name = index.getRoot().getFile();
         try {
+            home.mendIfMirrored(indexes, name);
             Set<ByteString> files = Walk.filesNamedBy(indexes, own, index);
             indexes.sync(name);
             findings.lostIndexes.remove(name);
@@ -100,6 +103,7 @@ final class SliceCheck {
 
     private void checkOrders(ByteString file) throws IOException {
         try {
+            home.mendIfMirrored(orders, file);
             var _ = OrderFiles.withAnyVersion(orders, file, (folder, version) -> {
                 folder.sync(version);
                 return folder.readIntact(version);

@@ -7,23 +7,41 @@ import java.util.List;
 
 /** Tries a store out. One that can't list or delete would take files, and never lose erased data. */
 public final class StoreProbe {
-    public static final String FOLDER = "probe";
+    /** Each probe has a folder of its own, since a folder that one empties would vanish under the others. */
+    public static final String FOLDER = "probe-";
 
     private StoreProbe() {}
 
     /** Blocks, and throws unless a file can be written, read, listed and deleted. */
     public static void check(ObjectStore store, long nonce) throws IOException {
-        String name = FOLDER + "/" + HexFormat.of().toHexDigits(nonce);
+        String folder = folderOf(nonce);
+        String name = folder + "/file";
         byte[] bytes = {1};
         store.put(name, bytes);
         boolean found = Arrays.equals(bytes, store.read(name, 0, bytes.length))
-                && store.list(FOLDER).contains(name);
+                && store.list(folder).contains(name);
         store.delete(List.of(name));
         if (!found) {
             throw new IOException(store + " does not show a file that it has just taken");
         }
-        if (store.list(FOLDER).contains(name)) {
+        if (store.list(folder).contains(name)) {
             throw new IOException(store + " keeps a file that it was told to delete");
         }
+    }
+
+    /** The same, and the store must also refuse to write a file that exists, when it is asked to. It clears what a probe of that nonce has left. */
+    public static void checkForBackup(ObjectStore store, long nonce) throws IOException {
+        String name = folderOf(nonce) + "/file";
+        store.cancelUploads(folderOf(nonce));
+        check(store, nonce);
+        boolean once = store.putIfAbsent(name, new byte[] {1}) && !store.putIfAbsent(name, new byte[] {2});
+        store.delete(List.of(name));
+        if (!once) {
+            throw new IOException(store + " ignores If-None-Match, so it would let one segment replace another");
+        }
+    }
+
+    private static String folderOf(long nonce) {
+        return FOLDER + HexFormat.of().toHexDigits(nonce);
     }
 }

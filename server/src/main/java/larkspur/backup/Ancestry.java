@@ -41,6 +41,20 @@ record Ancestry(Store store) {
         }
     }
 
+    /** For a fence under which another history has written too. No chain goes on from those, even after a recovery. */
+    void disown(Fence fence) {
+        ShippedFences row = read();
+        store.put(
+                KEY,
+                row.toBuilder()
+                        .clearRuns()
+                        .addAllRuns(row.getRunsList().stream()
+                                .filter(run -> !run.getFence().equals(fence.text()))
+                                .toList())
+                        .build()
+                        .toByteString());
+    }
+
     /** Whether the group has written under this fence, and still knows all that it wrote up to that entry. */
     boolean knows(Fence fence, EntryId write) {
         return runUnder(fence)

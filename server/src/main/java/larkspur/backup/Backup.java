@@ -3,8 +3,9 @@ package larkspur.backup;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
-import java.nio.file.FileSystemException;
 import java.time.Duration;
+import java.util.Collection;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -17,11 +18,12 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import larkspur.api.v1.NodeReport;
 import larkspur.archive.ObjectStore;
 import larkspur.archive.RemountWatch;
+import larkspur.archive.SecondCopies;
 import larkspur.archive.StoreAddress;
-import larkspur.archive.StoreProbe;
 import larkspur.archive.StoreThreads;
 import larkspur.archive.StoreWorker;
 import larkspur.backup.v1.ClusterShape;
@@ -29,7 +31,9 @@ import larkspur.directory.v1.Settings;
 import larkspur.engine.routing.Placement;
 import larkspur.engine.transactions.BackupWait;
 import larkspur.engine.transactions.NodeContext;
+import larkspur.engine.transactions.StoreId;
 import larkspur.platform.ClusterSecret;
+import larkspur.platform.Feature;
 import larkspur.platform.Loop;
 import larkspur.replication.GroupId;
 import larkspur.replication.Store;
@@ -44,6 +48,9 @@ public final class Backup {
 
     /** How long a node that is stopping waits for its segments before it hands its groups over. */
     private static final Duration LONGEST_FLUSH = Duration.ofMillis(500);
+
+    /** A failure shows in the status for a minute, so the alarm stays on. */
+    private static final Duration LONGEST_BETWEEN_TRIALS = Duration.ofSeconds(30);
 
     private static final int SEGMENT_THREADS = 32;
 
@@ -70,18 +77,25 @@ public final class Backup {
     private final NodeContext world;
     private final Stores stores;
     private final Setup setup;
+    private final BackupClock clock;
     private final ClusterSecret secret;
     private final Supplier<ClusterShape> shape;
     private final Supplier<Settings> clusterSettings;
     private final RemountWatch remounts;
+    private final PlaceTrials trials;
     private StoreWorker segments;
     private StoreWorker bulk;
     private final AtomicInteger chains = new AtomicInteger();
     private final Map<GroupId, LedGroup> led = new LinkedHashMap<>();
     private final Map<GroupId, Shipper> shippers = new LinkedHashMap<>();
+
+    /** Those whose terms have ended before the store had all their entries. A node that stops makes sure that an heir has shipped the rest. */
+    private final Map<GroupId, Shipper> behind = new LinkedHashMap<>();
+
     private BackupSettings settings = BackupSettings.OFF;
     private int revision;
     private long changedNanos;
+    private Runnable onStartOver = () -> {};
 
     /** Null while there is no backup, or its store is being opened. */
     private @Nullable Destination destination;
@@ -90,15 +104,18 @@ public final class Backup {
             NodeContext world,
             Stores stores,
             Setup setup,
+            BackupClock clock,
             ClusterSecret secret,
             Supplier<ClusterShape> shape,
             Supplier<Settings> clusterSettings) {
         this.world = world;
         this.stores = stores;
         this.setup = setup;
+        this.clock = clock;
         this.secret = secret;
         this.shape = shape;
         this.clusterSettings = clusterSettings;
+        this.trials = new PlaceTrials(world, setup, secret);
         this.remounts = new RemountWatch(world.loop(), setup.segments(), setup.open(), this::startOver);
         renewWorkers();
     }
@@ -126,12 +143,31 @@ public final class Backup {
     private void startOver() {
         shippers.values().forEach(Shipper::stop);
         shippers.clear();
+        behind.clear();
         destination = null;
         renewWorkers();
         changedNanos = world.loop().nanoTime();
         if (settings.isOn()) {
             open(settings.store());
+            tryUntilUsable(segments, Duration.ofSeconds(1));
         }
+        onStartOver.run();
+    }
+
+    /** The task runs whenever the store has been left, or mounted anew after a hang. */
+    public void whenStartingOver(Runnable task) {
+        onStartOver = task;
+    }
+
+    /** Opens the part of a backup's store that has the archive's second copies. It blocks, and any thread may call it. */
+    public SecondCopies secondCopiesAt(StoreAddress address) {
+        ObjectStore store = setup.open().apply(address);
+        return new SecondCopies(store, secret, () -> {
+            if (Restore.lineagesIn(store).isEmpty()) {
+                throw new IOException("%s, which keeps the archive's second copies, holds no backup. Is it mounted?"
+                        .formatted(store));
+            }
+        });
     }
 
     /** Call it as a term begins, with or without a backup. */
@@ -143,6 +179,7 @@ public final class Backup {
     public void lead(LedGroup group) {
         forgetEndedTerms();
         led.put(group.id(), group);
+        behind.remove(group.id());
         group.fence().awaitBackup(() -> {
             Shipper shipper = shippers.get(group.id());
             return !settings.isOn() || (shipper != null && shipper.hasFoundNoLaterHistory());
@@ -152,44 +189,57 @@ public final class Backup {
 
     /** Holds nothing back unless the cluster has {@code --backup-wait}. */
     public BackupWait waitOn(Placement placement) {
-        return (store, task) -> {
-            if (settings.isOn() && settings.waits()) {
-                whenStored(placement.groupOf(store), task);
-            } else {
-                task.run();
+        return new BackupWait() {
+            @Override
+            public void then(StoreId store, Runnable task) {
+                hold(placement.groupOf(store), task, true);
+            }
+
+            @Override
+            public void thenAnswer(StoreId store, Runnable task) {
+                hold(placement.groupOf(store), task, false);
             }
         };
     }
 
-    private void whenStored(GroupId group, Runnable task) {
+    private void hold(GroupId group, Runnable task, boolean passesIfClosed) {
+        if (!settings.isOn() || !settings.waits()) {
+            task.run();
+            return;
+        }
         Shipper shipper = shippers.get(group);
         LedGroup leading = led.get(group);
-        if (leading != null && !leading.fence().isOpen()) {
+        if (passesIfClosed && leading != null && !leading.fence().isOpen()) {
             // A recovery must end before anything is shipped.
             task.run();
         } else if (shipper != null) {
-            shipper.whenStored(task);
+            shipper.whenPromised(task);
         }
     }
 
-    /** Tries out a store that is about to be used, and calls back with why that failed, if it did. */
-    public void probe(StoreAddress address, Consumer<Optional<String>> then) {
-        long nonce = world.random().nextLong();
-        StoreWorker trial =
-                new StoreWorker(world.loop(), setup.segments().fresh(), "The backup's new place can't be used");
-        trial.<Optional<String>>run(
-                () -> {
-                    try {
-                        StoreProbe.check(setup.open().apply(address), nonce);
-                        return Optional.empty();
-                    } catch (FileSystemException e) {
-                        // Its message may be a bare path.
-                        return Optional.of("the node can't write there: " + e);
-                    } catch (IOException e) {
-                        return Optional.of(String.valueOf(e.getMessage()));
-                    }
-                },
-                outcome -> then.accept(outcome.orElse(Optional.of("it can't be opened"))));
+    /** Has these nodes try out a store that is about to be used, and calls back with why one of them can't use it, if one can't. */
+    public void probe(StoreAddress address, Collection<Integer> nodes, Consumer<Optional<String>> then) {
+        boolean asksPeers = Feature.BACKUP_PLACE_TRIALS.isOnAt(shape.get().getClusterVersion());
+        trials.tryEverywhere(
+                address,
+                nodes.stream().filter(node -> asksPeers && node != world.node()).toList(),
+                then);
+    }
+
+    /** A node that was down or cut off has not been asked, and nobody is at a cluster's first start. It may lead nothing for a long time. */
+    private void tryUntilUsable(StoreWorker current, Duration pause) {
+        if (!current.equals(segments)) {
+            return;
+        }
+        trials.tryHere(settings.store(), world.node(), objection -> {
+            if (current.equals(segments)) {
+                objection.ifPresent(cause -> {
+                    current.complain("this node can't use %s: %s".formatted(settings.store(), cause));
+                    Duration longer = Collections.min(List.of(pause.multipliedBy(2), LONGEST_BETWEEN_TRIALS));
+                    world.loop().schedule(pause, () -> tryUntilUsable(current, longer));
+                });
+            }
+        });
     }
 
     /** Ships what has committed, and runs the task soon whether or not that succeeds. */
@@ -216,10 +266,14 @@ public final class Backup {
 
     /** Call it before the node hands its groups over. */
     public LastFlush beginStop() {
-        return new LastFlush(world.loop(), () -> {
-            forgetEndedTerms();
-            return shippers.values();
-        });
+        return new LastFlush(
+                world.loop(),
+                () -> {
+                    forgetEndedTerms();
+                    return Stream.concat(shippers.values().stream(), behind.values().stream())
+                            .toList();
+                },
+                () -> settings.isOn() && destination == null);
     }
 
     /** What splits must wait for, or "". A new shard's backup rests on its parent's at first. */
@@ -262,7 +316,7 @@ public final class Backup {
             if (store.isPresent() && destination == null && address.equals(settings.store())) {
                 destination = new Destination(
                         world.loop(),
-                        world.wallClock(),
+                        clock,
                         world.random(),
                         new BackupFiles(store.get(), secret),
                         address.place() + " " + address.endpoint(),
@@ -289,6 +343,11 @@ public final class Backup {
 
     private void forgetEndedTerms() {
         led.values().removeIf(group -> !group.isCurrent().getAsBoolean());
+        shippers.forEach((group, shipper) -> {
+            if (!led.containsKey(group) && shipper.leaveToHeir()) {
+                behind.put(group, shipper);
+            }
+        });
         shippers.keySet().retainAll(led.keySet());
     }
 }

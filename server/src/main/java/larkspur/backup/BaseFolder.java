@@ -29,19 +29,19 @@ record BaseFolder(BackupFiles files, String path) {
     }
 
     /**
-     * Reads parts in a circle until it has read all, or that many bytes, and throws if one is damaged.
+     * Reads parts in a circle until it has read all, or that many bytes, and mends those with one bad copy. It throws if both are bad.
      *
      * @return the part to go on from
      */
     int check(int from, long enoughBytes) throws IOException {
-        int parts = readManifest().getFilesList().stream()
+        int parts = mendManifest().getFilesList().stream()
                 .mapToInt(BaseManifest.File::getParts)
                 .sum();
         int next = from;
         long bytes = 0;
         for (int read = 0; read < parts && bytes < enoughBytes; read++) {
             next %= parts;
-            bytes += readPart(next++).length;
+            bytes += files.mend(partPath(next++)).length;
         }
         return next;
     }
@@ -62,9 +62,9 @@ record BaseFolder(BackupFiles files, String path) {
         }
     }
 
-    /** For a base that another node has finished, and may not have lived to make durable. */
-    void syncManifest() throws IOException {
-        files.store().sync(path + "/manifest");
+    /** The node that finished the base may have died before it had written the manifest's second copy, or made either durable. */
+    BaseManifest mendManifest() throws IOException {
+        return BaseManifest.parseFrom(files.mend(path + "/manifest"));
     }
 
     void writeEnd(ChainEnd end) throws IOException {

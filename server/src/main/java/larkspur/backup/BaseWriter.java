@@ -106,7 +106,7 @@ final class BaseWriter {
         for (BaseFolder folder : begun.reversed()) {
             Optional<BaseRef> base = folder.finished();
             if (base.isPresent()) {
-                folder.syncManifest();
+                var _ = folder.mendManifest();
                 return base;
             }
         }
@@ -121,6 +121,7 @@ final class BaseWriter {
         BaseRef base = stored.getBase();
         long interval = Math.min(LONGEST_INTERVAL.toMillis(), to.keep().get().toMillis());
         return !stored.hasBase()
+                || stored.getDoubledSinceBase() != base.getId()
                 || Math.abs(to.clock().millis() - base.getAtMillis()) >= interval
                 || stored.getLogBytes() - base.getLogBytes()
                         > Math.max(SMALL_LOG_BYTES, MOST_LOG_TO_A_BASE * base.getBytes());

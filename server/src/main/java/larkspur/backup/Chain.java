@@ -45,13 +45,45 @@ record Chain(GroupFolder folder, String name) {
         return name.compareTo(other) < 0;
     }
 
-    /** Returns false if the store lacks the segment before it, as a bare mount point does. No restore could then reach this one. */
-    boolean append(long number, LogSegment segment, Optional<StoreMark> mark) throws IOException {
+    enum Appended {
+        STORED,
+        /** The store lacks the segment before it, as a bare mount point does. No restore could then reach this one. */
+        AFTER_A_GAP,
+        /** The store has another segment of this number, so this leader has forgotten what it wrote. */
+        TAKEN
+    }
+
+    Appended append(long number, LogSegment segment, Optional<StoreMark> mark) throws IOException {
         if (!hasSegmentBefore(number, segment.getState(), mark)) {
-            return false;
+            return Appended.AFTER_A_GAP;
         }
-        folder.files().write(segmentPath(number), segment.toByteArray());
-        return hasSegmentBefore(number, segment.getState(), mark);
+        if (!folder.files().writeOnce(segmentPath(number), segment.toByteArray())) {
+            return Appended.TAKEN;
+        }
+        return hasSegmentBefore(number, segment.getState(), mark) ? Appended.STORED : Appended.AFTER_A_GAP;
+    }
+
+    /**
+     * Takes the place of the next segment, with one that has no entries. A copy of the group that still writes this chain then finds its
+     * next segment {@link Appended#TAKEN}. Returns false if it was first.
+     */
+    boolean endAfter(long last) throws IOException {
+        ChainState.Builder state = read(last).getState().toBuilder();
+        if (folder.files().needsOldSecret(segmentPath(last))) {
+            // This segment would hide that the base needs that secret too.
+            state.clearDoubledChain();
+        }
+        return append(last + 1, LogSegment.newBuilder().setState(state).build(), Optional.empty()) == Appended.STORED;
+    }
+
+    /** The chain that a restore would look at first, if that is a later one than this. */
+    Optional<Chain> successor() throws IOException {
+        for (Chain other : folder.chains().reversed()) {
+            if (isBefore(other.name) && other.lastSegment() >= 0) {
+                return Optional.of(other);
+            }
+        }
+        return Optional.empty();
     }
 
     private boolean hasSegmentBefore(long number, ChainState state, Optional<StoreMark> mark) throws IOException {
@@ -72,9 +104,9 @@ record Chain(GroupFolder folder, String name) {
         return LogSegment.parseFrom(folder.files().read(segmentPath(number)));
     }
 
-    /** For a segment that another leader has written, and may not have lived to make durable. */
-    void sync(long number) throws IOException {
-        folder.files().store().sync(segmentPath(number));
+    /** See {@link BackupFiles#mend}. A segment's leader may have died before it had written the second copy, or made either durable. */
+    void mend(long number) throws IOException {
+        var _ = folder.files().mend(segmentPath(number));
     }
 
     /** Deletes what failed writes of this segment have left, which no listing shows. */
@@ -129,7 +161,9 @@ record Chain(GroupFolder folder, String name) {
 
     private List<String> numberedIn(String path) throws IOException {
         return folder.files().store().children(path).stream()
+                .map(BackupFiles::originalOf)
                 .filter(DIGITS.asMatchPredicate())
+                .distinct()
                 .toList();
     }
 

@@ -13,7 +13,7 @@ import larkspur.platform.ShardRange;
 import larkspur.replication.GroupId;
 import org.jspecify.annotations.Nullable;
 
-/** Samples the files that a restore of one group would need, and deletes those that no restore needs any more. */
+/** Samples and mends the files that a restore of one group would need, and deletes those that no restore needs any more. */
 final class ChainUpkeep {
     private static final Duration PERIOD = Duration.ofMinutes(1);
 
@@ -76,7 +76,7 @@ final class ChainUpkeep {
                     (where * spans.stream().mapToLong(RestorePoint.Span::count).sum());
             for (RestorePoint.Span span : spans) {
                 if (skipped >= 0 && skipped < span.count()) {
-                    var _ = span.chain().read(span.first() + skipped);
+                    span.chain().mend(span.first() + skipped);
                 }
                 skipped -= span.count();
             }

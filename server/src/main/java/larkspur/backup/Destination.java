@@ -1,7 +1,6 @@
 package larkspur.backup;
 
 import java.time.Duration;
-import java.time.InstantSource;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
@@ -25,7 +24,7 @@ import larkspur.replication.GroupId;
  */
 record Destination(
         Loop loop,
-        InstantSource clock,
+        BackupClock clock,
         RandomGenerator random,
         BackupFiles files,
         String name,

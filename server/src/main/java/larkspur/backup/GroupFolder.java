@@ -43,7 +43,7 @@ record GroupFolder(BackupFiles files, String lineage, GroupId group) {
     Optional<RestorePoint> syncedLatest() throws IOException {
         Optional<RestorePoint> latest = RestorePoint.latest(chains(), Restore.Choice.LATEST);
         if (latest.isPresent()) {
-            latest.get().chain().sync(latest.get().segment());
+            latest.get().chain().mend(latest.get().segment());
         }
         return latest;
     }

@@ -143,6 +143,11 @@ final class GroupReplay implements AutoCloseable {
             throw new DamagedBackup(
                     source.path() + " can't be read as far as its split. Give --before with a time before that split");
         }
+        if (isAt(point) && point.state().hasPromise()) {
+            // The last segment's own promise follows its entries. Without it the group would not go on from that
+            // segment.
+            store.replace(Promises.KEY, point.state().getPromise().toByteString());
+        }
         RestoredFence.close(store::get, store::finish);
         others.forEach(other -> store.copyTo(other.disk(), other.engine()));
         return store.end();

@@ -4,17 +4,24 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import larkspur.platform.Loop;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Keeps a stopping node running until the store has what its groups have committed. That includes the groups that it has handed over, since an
  * heir needs a majority to begin its chain, and this node may be part of the last one.
  */
 public final class LastFlush {
-    private static final Logger LOG = LoggerFactory.getLogger(LastFlush.class);
+
+    /** Of a node whose last flush has failed. It is EX_TEMPFAIL of sysexits.h. */
+    public static final int EXIT_CODE = 75;
+
+    /** What such a node logs last. */
+    public static final String FAILED =
+            "The backup may lack the latest orders, since its store did not take them in time. Keep the nodes' folders, and start"
+                    + " the nodes again once the store works";
 
     /** An heir ships once a second, and repeats a failed write after another. */
     private static final Duration LONGEST = Duration.ofSeconds(3);
@@ -23,26 +30,33 @@ public final class LastFlush {
 
     private final Loop loop;
     private final Supplier<Collection<Shipper>> leading;
+    private final BooleanSupplier isOpening;
     private final Set<Shipper> awaited;
 
-    LastFlush(Loop loop, Supplier<Collection<Shipper>> leading) {
+    /** @param isOpening whether there is a backup, whose store this node has yet to open */
+    LastFlush(Loop loop, Supplier<Collection<Shipper>> leading, BooleanSupplier isOpening) {
+        this.isOpening = isOpening;
         this.loop = loop;
         this.leading = leading;
         this.awaited = new LinkedHashSet<>(leading.get());
     }
 
-    /** Runs the task once nothing is unshipped, or after a few seconds. */
-    public void run(Runnable then) {
+    /** Calls back with true once nothing is unshipped, or with false after a few seconds. */
+    public void run(Consumer<Boolean> then) {
         poll(loop.nanoTime(), then);
     }
 
-    private void poll(long sinceNanos, Runnable then) {
+    /** Whether the store is known to have all that this node's groups have committed so far. */
+    private boolean isDone() {
         awaited.addAll(leading.get());
-        if (awaited.stream().allMatch(Shipper::isFlushed)) {
-            then.run();
+        return !isOpening.getAsBoolean() && awaited.stream().allMatch(Shipper::isFlushed);
+    }
+
+    private void poll(long sinceNanos, Consumer<Boolean> then) {
+        if (isDone()) {
+            then.accept(true);
         } else if (loop.nanoTime() - sinceNanos >= LONGEST.toNanos()) {
-            LOG.warn("Stopping though the backup may lack the latest changes. Keep the nodes' folders");
-            then.run();
+            then.accept(false);
         } else {
             awaited.forEach(Shipper::flush);
             loop.schedule(POLL, () -> poll(sinceNanos, then));

@@ -2,11 +2,9 @@ package larkspur.backup;
 
 import com.google.protobuf.ByteString;
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.Queue;
 import larkspur.archive.StoreWorker;
 import larkspur.backup.v1.ChainState;
 import larkspur.backup.v1.ChainStateOrBuilder;
@@ -27,13 +25,11 @@ final class Shipper {
     private static final Logger LOG = LoggerFactory.getLogger(Shipper.class);
     private static final Duration PERIOD = Duration.ofSeconds(1);
 
-    /** Whoever waits for a task has given up by then. */
-    private static final Duration LONGEST_HOLD = Duration.ofSeconds(5);
-
     /** A leader that has lost its majority may have no heir, so it goes on this long with what it had committed. */
     private static final Duration AFTER_THE_TERM = Duration.ofSeconds(30);
 
-    private record Held(long index, long sinceNanos, Runnable task) {}
+    /** @param successor looked for only after a segment that has a promise */
+    private record Written(Chain.Appended appended, Optional<Chain> successor) {}
 
     private final Destination to;
     private final LedGroup group;
@@ -48,7 +44,19 @@ final class Shipper {
     /** The shard that the group's latest split made, or 0. A fork ends the term. */
     private final int lastSplit;
 
-    private final Queue<Held> held = new ArrayDeque<>();
+    private final Promises promises;
+
+    /** The flushes of a node that stops, which wait only for the store. */
+    private final Waiters flushes;
+
+    /** What {@code --backup-wait} holds back. */
+    private final Waiters replies;
+
+    /** The last entry of the chain's latest segment that has a promise. */
+    private long promisedIndex;
+
+    /** The same once that segment is stored, and the group has committed its number. */
+    private long keptIndex;
 
     /** Null until one is begun, and after it is given up. */
     private @Nullable Chain chain;
@@ -80,7 +88,7 @@ final class Shipper {
     private boolean stopped;
     private long liveNanos;
 
-    /** What had committed at the first flush after the term, which later leaders must ship. */
+    /** What had committed when the term was found to be over, which later leaders must ship. */
     private OptionalLong leftToHeir = OptionalLong.empty();
 
     private boolean seekingHeir;
@@ -93,6 +101,9 @@ final class Shipper {
         this.lastSplit = lastSplitOf(group);
         this.folder = new GroupFolder(to.files(), group.fence().lineage(), group.id());
         this.ancestry = new Ancestry(group.store());
+        this.promises = new Promises(group.store());
+        this.flushes = new Waiters(to.loop());
+        this.replies = new Waiters(to.loop());
         this.bases = new BaseWriter(to, group.id(), tail, this::isLive);
         this.age = new BackupAge(to);
         this.ends = new EndNotes(to, group, this::isLive);
@@ -132,10 +143,23 @@ final class Shipper {
 
     /** Runs the task once a restore would bring back all that has committed so far. It drops the task if that takes long. */
     void whenStored(Runnable task) {
-        held.add(new Held(tail.end().index(), to.loop().nanoTime(), task));
+        await(flushes, task);
+    }
+
+    /**
+     * The same once it is also certain that no other history has taken the segment's place, and that no later leader will take a copy of
+     * the store which lacks it for the store. That takes a commit before the segment is written, and one after.
+     */
+    void whenPromised(Runnable task) {
+        await(replies, task);
+    }
+
+    private void await(Waiters waiters, Runnable task) {
+        boolean first = !waiters.anyNeedsMoreThan(waiters.equals(replies) ? promisedIndex : 0);
+        waiters.add(tail.end().index(), task);
         release();
         // The tick's other replies join the same segment.
-        if (held.size() == 1 && chain != null) {
+        if (first && chain != null) {
             to.loop().execute(this::advance);
         }
     }
@@ -143,20 +167,28 @@ final class Shipper {
     /** Whether a node that stops has nothing of this group to wait for. A closed group ships nothing. */
     boolean isFlushed() {
         if (!isLive()) {
-            return heirHasShipped;
+            return heirHasShipped || !leaveToHeir();
         }
-        return !group.fence().isOpen()
-                || (isRestorable() && stored.getLast().getIndex() >= tail.end().index());
+        return !group.fence().isOpen() || hasStored(tail.end().index());
+    }
+
+    /** Call it once the term is over. Returns whether the store may lack what had committed at the first call. */
+    boolean leaveToHeir() {
+        leftToHeir = OptionalLong.of(leftToHeir.orElseGet(() -> tail.end().index()));
+        return group.fence().isOpen() && !hasStored(leftToHeir.orElseThrow());
+    }
+
+    private boolean hasStored(long index) {
+        return isRestorable() && stored.getLast().getIndex() >= index;
     }
 
     /** Ships at once, or if the term is over, looks at how far later leaders have shipped. */
     void flush() {
         if (isLive()) {
             advance();
-        } else if (!seekingHeir && !heirHasShipped) {
+        } else if (!seekingHeir && !isFlushed()) {
             seekingHeir = true;
-            long index = leftToHeir.orElse(tail.end().index());
-            leftToHeir = OptionalLong.of(index);
+            long index = leftToHeir.orElseThrow();
             to.segments().run(folder::syncedLatest, outcome -> {
                 seekingHeir = false;
                 heirHasShipped = outcome.flatMap(latest -> latest)
@@ -184,9 +216,8 @@ final class Shipper {
             return;
         }
         liveNanos = to.loop().nanoTime();
-        while (!held.isEmpty() && to.loop().nanoTime() - held.element().sinceNanos > LONGEST_HOLD.toNanos()) {
-            held.remove();
-        }
+        flushes.dropOverdue();
+        replies.dropOverdue();
         if (overtaken) {
             to.segments()
                     .complain("another copy of the cluster has written a later history of " + group.id()
@@ -204,7 +235,8 @@ final class Shipper {
     }
 
     private void shipTheRest() {
-        held.clear();
+        flushes.clear();
+        replies.clear();
         if (!busy && chain != null) {
             List<LogTail.Entry> rest = tail.takeCollected();
             if (!rest.isEmpty()) {
@@ -222,10 +254,10 @@ final class Shipper {
             giveUpChain();
             // A closed group may be an old copy, which must not become the latest backup.
             if (group.fence().isOpen()) {
-                survey(fence);
+                survey(fence, true);
             }
         } else if (upkeep.hasFoundDamageIn(chain) || tail.hasLostPlace()) {
-            begin(fence, afresh());
+            survey(fence, false);
         } else {
             ship(chain, tail.take());
         }
@@ -251,7 +283,7 @@ final class Shipper {
                 storedSplit = lastSplit;
                 release();
                 advance();
-            } else if (!held.isEmpty()) {
+            } else if (!flushes.isEmpty() || !replies.isEmpty()) {
                 to.loop().schedule(PERIOD.dividedBy(10), this::seekSplit);
             }
         });
@@ -283,28 +315,31 @@ final class Shipper {
     private void giveUpChain() {
         chain = null;
         stored = ChainState.getDefaultInstance();
+        promisedIndex = 0;
+        keptIndex = 0;
         bases.abandon();
     }
 
-    private void survey(Fence fence) {
+    private void survey(Fence fence, boolean mayContinue) {
         busy = true;
         Optional<StoreMark> mark = StoreMark.read(group.store(), to);
         to.segments().run(() -> Survey.of(folder, fence, mark), outcome -> {
             busy = false;
             if (outcome.isPresent() && isLive() && fence.equals(group.fence().fence())) {
-                judge(fence, outcome.get());
+                judge(fence, outcome.get(), mayContinue);
             }
         });
     }
 
     /** The store is a witness as the providers are. Only a recovery, which raises the timeline, lets a group go on without a later history. */
-    private void judge(Fence fence, Optional<Survey> latest) {
+    private void judge(Fence fence, Optional<Survey> latest, boolean mayContinue) {
         Optional<Survey> own = latest.filter(
-                found -> ancestry.knows(found.chain().fence(), found.state().getLastWrite()));
+                found -> ancestry.knows(found.chain().fence(), found.state().getLastWrite())
+                        && promises.hasMade(found.state().getPromise()));
         if (own.isEmpty()
                 && latest.filter(found -> found.chain().fence().timeline() >= fence.timeline())
                         .isPresent()) {
-            group.fence().close("the backup in " + to.files() + " has a later history of it than its nodes do");
+            closeForLaterHistory();
             return;
         }
         foundNoLaterHistory = true;
@@ -314,9 +349,33 @@ final class Shipper {
         own.map(Survey::state).ifPresent(ends::see);
         busy = true;
         ancestry.add(fence);
+        Optional<Survey> continued = own.filter(_ -> mayContinue);
+        Runnable beginning = () -> begin(
+                fence,
+                continued
+                        .flatMap(this::continuing)
+                        .or(() -> mayContinue ? fromFork() : Optional.empty())
+                        .orElseGet(this::afresh));
         group.store()
-                .whenConfirmed(() -> begin(
-                        fence, own.flatMap(this::continuing).or(this::fromFork).orElseGet(this::afresh)));
+                .whenConfirmed(() -> latest.filter(found -> found.damage().isEmpty()
+                                && !found.chain().fence().equals(fence))
+                        .ifPresentOrElse(found -> end(found, beginning), beginning));
+    }
+
+    /** A chain under an earlier fence may be that of a copy which still runs, and whose next segments no restore would take. */
+    private void end(Survey earlier, Runnable then) {
+        to.segments().run(() -> earlier.chain().endAfter(earlier.lastSegment()), ended -> {
+            if (ended.orElse(false) && isLive()) {
+                then.run();
+            } else {
+                busy = false;
+            }
+        });
+    }
+
+    private void closeForLaterHistory() {
+        ancestry.disown(group.fence().fence());
+        group.fence().close("the backup in " + to.files() + " has a later history of it than its nodes do");
     }
 
     private Optional<ChainState.Builder> continuing(Survey parent) {
@@ -325,6 +384,10 @@ final class Shipper {
         if (!parent.chain().fence().equals(group.fence().fence())) {
             // They may have rows that a rollback has taken back.
             state.clearBegunBases();
+        }
+        if (!state.getDoubledChain().equals(parent.chain().name())) {
+            // Release 0.5.0 has stored each of its files once.
+            state.clearBegunBases().clearDoubledSinceBase();
         }
         return (RestorePoint.isRestorable(state) || state.getBegunBasesCount() > 0)
                         && tail.seek(new Position(last.getTerm(), last.getIndex()))
@@ -362,7 +425,8 @@ final class Shipper {
         storedSplit = first.getStoredSplit();
         whole = first.hasWholeInTimeline() && first.getWholeInTimeline() == fence.timeline();
         completeMillis = RestorePoint.completeMillis(first);
-        write(chain, stamped(LogSegment.newBuilder(), first.setSettings(settings())), coveredNanos);
+        first.setSettings(settings()).setDoubledChain(chain.name()).setPromise(promises.latest());
+        write(chain, stamped(LogSegment.newBuilder(), first), coveredNanos);
     }
 
     private void ship(Chain into, List<LogTail.Entry> entries) {
@@ -384,14 +448,22 @@ final class Shipper {
                 .findFirst()
                 .ifPresent(write -> state.setLastWrite(idOf(write.position())));
         bases.announceIn(state);
-        bases.wholeAt(state).ifPresent(base -> state.setBase(age.stamp(base)).clearBegunBases());
+        bases.wholeAt(state)
+                .ifPresent(base -> state.setBase(age.stamp(base))
+                        .setDoubledSinceBase(base.getId())
+                        .clearBegunBases());
         boolean complete = state.getLast().getIndex() == tail.end().index();
         if (complete) {
             completeMillis = to.clock().millis();
         }
         boolean covers = isRestorable(state) && complete;
         long coveredThen = covers ? to.loop().nanoTime() : coveredNanos;
-        if (state.build().equals(stored) && !age.isWorthStoring(stored)) {
+        if (replies.anyNeedsMoreThan(promisedIndex) && isLive()) {
+            LogSegment promised = promises.make(stamped(segment, state));
+            promisedIndex = state.getLast().getIndex();
+            busy = true;
+            group.store().whenConfirmed(() -> write(into, promised, coveredThen));
+        } else if (state.build().equals(stored) && !age.isWorthStoring(stored)) {
             coveredNanos = coveredThen;
         } else {
             write(into, stamped(segment, state), coveredThen);
@@ -414,9 +486,7 @@ final class Shipper {
             completeMillis = to.clock().millis();
         }
         age.stamp(state);
-        return segment.setState(state.setAtMillis(to.clock().millis())
-                        .setShape(to.shape().get()))
-                .build();
+        return segment.setState(state.setShape(to.shape().get())).build();
     }
 
     /** A write that has failed may still land, so its number is never given other entries. */
@@ -430,35 +500,69 @@ final class Shipper {
                 segment.getState().getLast().getIndex() < tail.end().index();
         Optional<StoreMark> mark = number == 0 ? StoreMark.read(group.store(), to) : Optional.empty();
         boolean tidies = lastWriteFailed;
-        StoreWorker.Work<Boolean> appending = () -> {
+        boolean promised = number > 0 && !segment.getState().getPromise().equals(stored.getPromise());
+        StoreWorker.Work<Written> appending = () -> {
             if (tidies) {
                 into.cancelWritesOf(number);
             }
-            return into.append(number, segment, mark);
+            return new Written(into.append(number, segment, mark), promised ? into.successor() : Optional.empty());
         };
-        to.segments().run(appending, appended -> {
-            lastWriteFailed = appended.isEmpty();
-            if (appended.isEmpty()) {
+        to.segments().run(appending, outcome -> {
+            lastWriteFailed = outcome.isEmpty();
+            if (outcome.isEmpty()) {
                 to.loop().schedule(PERIOD, () -> write(into, segment, coveredThen));
                 return;
             }
-            if (!appended.get()) {
-                busy = false;
-                to.segments()
-                        .complain("the last segment of %s is missing from %s. Is it mounted?"
-                                .formatted(group.id(), to.files()));
-                if (number > 0) {
-                    ends.mark(into, number - 1, stored);
+            switch (outcome.get().appended) {
+                case AFTER_A_GAP -> {
+                    busy = false;
+                    to.segments()
+                            .complain("the last segment of %s is missing from %s. Is it mounted?"
+                                    .formatted(group.id(), to.files()));
+                    if (number > 0) {
+                        ends.mark(into, number - 1, stored);
+                    }
+                    giveUpChain();
                 }
-                giveUpChain();
-            } else if (number > 0) {
-                count(segment, coveredThen, leavesEntries);
-            } else if (isLive()) {
-                // Nothing may rest on a chain that the next leader would not miss.
-                StoreMark.write(group.store(), to, into, 0);
-                group.store().whenConfirmed(() -> count(segment, coveredThen, leavesEntries));
+                case TAKEN -> {
+                    busy = false;
+                    giveUpChain();
+                    if (isLive()) {
+                        closeForLaterHistory();
+                    }
+                }
+                case STORED -> {
+                    if (number > 0) {
+                        if (promised && isLive()) {
+                            keep(into, number, segment.getState(), outcome.get().successor);
+                        }
+                        count(segment, coveredThen, leavesEntries);
+                    } else if (isLive()) {
+                        // Nothing may rest on a chain that the next leader would not miss.
+                        StoreMark.write(group.store(), to, into, 0);
+                        group.store().whenConfirmed(() -> count(segment, coveredThen, leavesEntries));
+                    }
+                }
             }
         });
+    }
+
+    /** Releases the replies that a stored segment was promised for, unless a restore would pass it over for a later chain. */
+    private void keep(Chain into, long number, ChainState state, Optional<Chain> successor) {
+        overtaken =
+                successor.filter(later -> !later.fence().equals(into.fence())).isPresent();
+        if (successor.isEmpty()) {
+            StoreMark.write(group.store(), to, into, number);
+            group.store().whenConfirmed(() -> {
+                if (into.equals(chain)) {
+                    keptIndex = state.getLast().getIndex();
+                    release();
+                }
+            });
+        } else if (!overtaken) {
+            // A leader that has only been deposed finds its heir's chain too, but can't commit this.
+            closeForLaterHistory();
+        }
     }
 
     private void count(LogSegment segment, long coveredThen, boolean leavesEntries) {
@@ -470,16 +574,15 @@ final class Shipper {
         release();
         seekSplit();
         seekOthers();
-        if (leavesEntries || !held.isEmpty()) {
+        if (leavesEntries || !flushes.isEmpty() || replies.anyNeedsMoreThan(promisedIndex)) {
             advance();
         }
     }
 
     private void release() {
-        while (!held.isEmpty()
-                && isRestorable()
-                && held.element().index <= stored.getLast().getIndex()) {
-            held.remove().task.run();
+        if (isRestorable()) {
+            flushes.releaseThrough(stored.getLast().getIndex());
+            replies.releaseThrough(keptIndex);
         }
     }
 

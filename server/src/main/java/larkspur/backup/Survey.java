@@ -43,10 +43,11 @@ record Survey(Chain chain, long lastSegment, ChainState state, Optional<String> 
                 .toList()) {
             long last = chain.lastSegment();
             if (last >= 0) {
-                chain.sync(last);
+
                 boolean overtaken =
                         chain.fence().equals(own) && !all.getLast().fence().equals(own);
                 try {
+                    chain.mend(last);
                     return Optional.of(new Survey(chain, last, stateAt(chain, last), Optional.empty(), overtaken));
                 } catch (DamagedBackup e) {
                     return Optional.of(new Survey(

@@ -36,6 +36,13 @@ final class ArchiveOptions {
                     "The age at which a finished order goes, unless a disk is filling (default: ${DEFAULT-VALUE}).")
     Duration age;
 
+    @Option(
+            names = "--archive-keeps-copies",
+            description =
+                    "Your word that the archive's store can give a lost or damaged file back. Without this or --backup,"
+                            + " which keeps a second copy of each file, no order is archived.")
+    boolean keepsCopies;
+
     @Option(names = "--archive-endpoint", paramLabel = "URL", description = "With s3://: the store's address.")
     @Nullable
     URI endpoint;
@@ -63,12 +70,13 @@ final class ArchiveOptions {
     ArchiveSettings settings(Path dataDir) {
         return checked(
                 new StoreFlags("--archive", endpoint, region, accessKey, secretKey).addressOutside(dataDir, place),
-                age);
+                age,
+                keepsCopies);
     }
 
-    static ArchiveSettings checked(StoreAddress store, Duration age) {
+    static ArchiveSettings checked(StoreAddress store, Duration age, boolean keepsCopies) {
         require(age.isPositive(), "--archive-after must be more than zero");
-        return new ArchiveSettings(store, age);
+        return new ArchiveSettings(store, age, keepsCopies);
     }
 
     OptionalLong diskLimitBytes() {

@@ -40,6 +40,8 @@ public enum ClusterOption {
     ARCHIVE_SECRET_KEY(
             "--archive-secret-key", true, settings -> settings.archive().store().secretKey()),
     ARCHIVE_AFTER("--archive-after", false, settings -> settings.archive().age()),
+    ARCHIVE_KEEPS_COPIES(
+            "--archive-keeps-copies", false, settings -> settings.archive().keepsCopies()),
     FEED("--feed", false, settings -> settings.feed().brokers()),
     FEED_TOPIC("--feed-topic", false, settings -> settings.feed().topic()),
     FEED_PROPERTIES("--feed-properties", true, settings -> settings.feed().properties());

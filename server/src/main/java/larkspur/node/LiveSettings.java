@@ -149,7 +149,9 @@ public final class LiveSettings {
 
     ArchiveSettings archive() {
         return new ArchiveSettings(
-                store(ClusterOption.ARCHIVE_STORE), Duration.parse(text(ClusterOption.ARCHIVE_AFTER)));
+                store(ClusterOption.ARCHIVE_STORE),
+                Duration.parse(text(ClusterOption.ARCHIVE_AFTER)),
+                Boolean.parseBoolean(text(ClusterOption.ARCHIVE_KEEPS_COPIES)));
     }
 
     /** Since {@code off} discards events, it counts only once it can't be that of an old disk. Without its properties a feed might go out in plain text. */

@@ -19,6 +19,7 @@ import java.util.random.RandomGenerator;
 import larkspur.api.HttpApi;
 import larkspur.archive.Archive;
 import larkspur.backup.Backup;
+import larkspur.backup.LastFlush;
 import larkspur.directory.ClusterVersion;
 import larkspur.directory.MapFile;
 import larkspur.engine.transactions.FaultHook;
@@ -300,22 +301,30 @@ final class NodeProcess {
 
     private static void stop(NettyLoop loop, Running running) {
         CountDownLatch drained = new CountDownLatch(1);
+        AtomicBoolean backedUp = new AtomicBoolean();
         loop.execute(() -> {
+            backedUp.set(!running.node.settings().backup().isOn());
             long closeAt = loop.nanoTime() + running.api.announceStop().toNanos();
             running.node.stop(
                     closed -> loop.schedule(
                             Duration.ofNanos(closeAt - loop.nanoTime()),
                             () -> Optional.ofNullable(running.server.get())
                                     .ifPresentOrElse(server -> server.drain(closed), closed)),
-                    drained::countDown);
+                    flushed -> {
+                        backedUp.set(flushed);
+                        drained.countDown();
+                    });
         });
         try {
             boolean orderly = drained.await(LONGEST_STOP.toMillis(), TimeUnit.MILLISECONDS);
-            LOG.info(orderly ? "Stopped" : "Stopped with requests still open, or the backup behind");
+            LOG.info(orderly ? "Stopped" : "Stopped with requests still open");
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
         }
+        if (!backedUp.get()) {
+            LOG.error(LastFlush.FAILED);
+        }
         // An ordinary exit would run native libraries' destructors under the threads that still use them.
-        Halt.with(0);
+        Halt.with(backedUp.get() ? 0 : LastFlush.EXIT_CODE);
     }
 }

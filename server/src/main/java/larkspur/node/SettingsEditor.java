@@ -35,6 +35,7 @@ import larkspur.directory.ClusterVersion;
 import larkspur.directory.Directory;
 import larkspur.directory.v1.ChangeSettings;
 import larkspur.directory.v1.Command;
+import larkspur.directory.v1.NodeRecord;
 import larkspur.feed.Feed;
 import larkspur.intake.feed.FeedMode;
 import larkspur.platform.Durations;
@@ -67,7 +68,8 @@ record SettingsEditor(
                     named(option.flag),
                     switch (option) {
                         case BACKLOG_LIMIT -> new SettingsAccess.Count(Long.parseLong(text));
-                        case REQUIRE_FENCING_TOKEN, BACKUP_WAIT -> new SettingsAccess.Flag(Boolean.parseBoolean(text));
+                        case REQUIRE_FENCING_TOKEN, BACKUP_WAIT, ARCHIVE_KEEPS_COPIES ->
+                            new SettingsAccess.Flag(Boolean.parseBoolean(text));
                         case RETRY_BUDGET,
                                 ARCHIVE_AFTER,
                                 KEY_WINDOW,
@@ -188,7 +190,11 @@ record SettingsEditor(
         });
         List<Probe> probes = new ArrayList<>();
         if (next.backup().isOn() && !next.backup().store().equals(live.backup().store())) {
-            probes.add(new Probe(BACKUP, answer -> backup.probe(next.backup().store(), answer)));
+            List<Integer> nodes = directory.clusterMap().seats().stream()
+                    .filter(seat -> seat.getState() != NodeRecord.State.GONE)
+                    .map(NodeRecord::getNode)
+                    .toList();
+            probes.add(new Probe(BACKUP, answer -> backup.probe(next.backup().store(), nodes, answer)));
         }
         if (!next.archive().store().equals(live.archive().store())) {
             probes.add(new Probe(

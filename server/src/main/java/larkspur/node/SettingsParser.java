@@ -77,7 +77,10 @@ record SettingsParser(NodeSettings own, LiveSettings live, boolean asFounder, Fu
                         store(ClusterOption.BACKUP_STORE),
                         time.apply(BACKUP_KEEP),
                         Boolean.parseBoolean(text.apply(BACKUP_WAIT))),
-                ArchiveOptions.checked(store(ClusterOption.ARCHIVE_STORE), time.apply(ClusterOption.ARCHIVE_AFTER)),
+                ArchiveOptions.checked(
+                        store(ClusterOption.ARCHIVE_STORE),
+                        time.apply(ClusterOption.ARCHIVE_AFTER),
+                        Boolean.parseBoolean(text.apply(ClusterOption.ARCHIVE_KEEPS_COPIES))),
                 feed(),
                 new PrivacySettings(
                         time.apply(ClusterOption.ERASE_WITHIN),

@@ -211,7 +211,10 @@ class FileEraserTest {
 
     private ObjectStore withFaults(ObjectStore store) {
         return (ObjectStore) Proxy.newProxyInstance(
-                getClass().getClassLoader(), new Class<?>[] {ObjectStore.class}, (_, method, arguments) -> {
+                getClass().getClassLoader(), new Class<?>[] {ObjectStore.class}, (proxy, method, arguments) -> {
+                    if (method.getName().equals("copies")) {
+                        return List.of(proxy);
+                    }
                     try {
                         Object result = method.invoke(store, arguments);
                         if (arguments == null || !(method.getName() + " " + arguments[0]).matches(faultyCall)) {

@@ -127,5 +127,11 @@ class ObjectStoreTest {
         elsewhere.cancel();
         assertThat(objectStore.list("a")).containsExactlyInAnyOrder("a/c", "a/d/file");
         assertThat(objectStore.read("a/d/file", 0, bytes.length)).isEqualTo(bytes);
+
+        assertThat(objectStore.putIfAbsent("e/once", new byte[] {1})).isTrue();
+        assertThat(objectStore.putIfAbsent("e/once", new byte[] {2})).isFalse();
+        assertThat(objectStore.read("e/once", 0, 2)).containsExactly(1);
+        assertThat(objectStore.list("e")).containsExactly("e/once");
+        StoreProbe.checkForBackup(objectStore, 1);
     }
 }

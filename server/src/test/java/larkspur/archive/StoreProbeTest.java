@@ -15,9 +15,21 @@ import org.junit.jupiter.params.provider.CsvSource;
 class StoreProbeTest {
     @Test
     void aSoundStoreIsLeftAsItWas(@TempDir Path dir) throws IOException {
-        StoreProbe.check(new FolderObjectStore(dir), 1);
+        StoreProbe.checkForBackup(new FolderObjectStore(dir), 1);
 
         assertThat(dir).isEmptyDirectory();
+    }
+
+    @Test
+    void aStoreThatReplacesAFileWhichItWasToldToWriteOnlyIfAbsentTakesNoBackup(@TempDir Path dir) {
+        ObjectStore store = (ObjectStore) Proxy.newProxyInstance(
+                getClass().getClassLoader(),
+                new Class<?>[] {ObjectStore.class},
+                (_, method, arguments) -> method.getName().equals("putIfAbsent")
+                        ? true
+                        : method.invoke(new FolderObjectStore(dir), arguments));
+
+        assertThatThrownBy(() -> StoreProbe.checkForBackup(store, 1)).hasMessageContaining("ignores If-None-Match");
     }
 
     @ParameterizedTest

@@ -42,8 +42,13 @@ class ArchiveStartTest {
                 new MemoryBudget(MemoryBudget.DEFAULT_HEAP_BYTES),
                 new Silent(),
                 setup,
+                _ -> {
+                    throw new AssertionError("there is no backup");
+                },
                 PrivacySettings.DEFAULT::eraseWithin);
-        archive.follow(new ArchiveSettings(StoreAddress.ofFolder(root.toString()), Duration.ofDays(1)));
+        archive.follow(
+                new ArchiveSettings(StoreAddress.ofFolder(root.toString()), Duration.ofDays(1), true),
+                StoreAddress.NONE);
         simulation.runFor(Duration.ofSeconds(1));
         assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(old)))
                 .isEqualTo("rwxr-xr-x");

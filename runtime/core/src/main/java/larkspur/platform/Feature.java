@@ -7,6 +7,8 @@ package larkspur.platform;
 public enum Feature {
     /** A booking waits at the warehouse for a dispatch, which follows the capture. */
     DISPATCH(6),
+    /** Every node tries a new place for the backup before the setting changes. */
+    BACKUP_PLACE_TRIALS(6),
     /** A call may carry a memo, which its adapter stores and gives back. */
     MEMO(6),
     /** A step confirms that an undo is still refused, before the dead letter can be dismissed. */

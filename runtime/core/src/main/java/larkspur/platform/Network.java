@@ -27,6 +27,7 @@ public interface Network {
         SERVICES(10),
         PROVIDER_LIST(12),
         ARCHIVE(15),
+        BACKUP(16),
         LOAD(20);
 
         public final int number;

@@ -18,6 +18,9 @@ public record Seal(String secret, String purpose) {
     private static final int NONCE_BYTES = 12;
     private static final int TAG_BYTES = 16;
 
+    /** What sealing adds to a text. */
+    public static final int ADDED_BYTES = NONCE_BYTES + TAG_BYTES;
+
     /** The JVM uses the processor's instructions for GCM only after thousands of calls, and is 15 times slower until then. */
     private static final int PIECE_BYTES = 1024;
 

@@ -105,6 +105,11 @@ public final class RestoredStore implements AutoCloseable {
         rows.apply(next.bytes(), next.position());
     }
 
+    /** Replaces a row that no entry of the restored log has written. */
+    public void replace(ByteString key, ByteString value) {
+        rows.apply(Effects.encode(List.of(new Effect(Effect.Kind.PUT, Key.of(key), value))), end());
+    }
+
     /** Makes it durable, with one row replaced. It forgets its members, since it will have those of a new cluster. */
     public void finish(ByteString key, ByteString value) {
         rows.apply(

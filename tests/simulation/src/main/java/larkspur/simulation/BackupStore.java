@@ -5,7 +5,9 @@ import java.nio.file.NoSuchFileException;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.Set;
@@ -39,6 +41,7 @@ final class BackupStore implements ObjectStore {
     private final Set<String> unsynced = new HashSet<>();
     private final Set<String> damaged = new HashSet<>();
     private final Set<Integer> barred = new HashSet<>();
+    private final Map<Object, String> uploads = new LinkedHashMap<>();
     private int mounts;
     private Trouble trouble = Trouble.NONE;
     private List<String> refused = List.of();
@@ -146,14 +149,46 @@ final class BackupStore implements ObjectStore {
     }
 
     @Override
-    public Upload beginUpload(String name) {
-        throw new UnsupportedOperationException("only the archive uploads in two steps");
+    public boolean putIfAbsent(String name, byte[] bytes) throws IOException {
+        requireUp();
+        if (files.containsKey(name)) {
+            return false;
+        }
+        put(name, bytes);
+        return true;
+    }
+
+    @Override
+    public Upload beginUpload(String name) throws IOException {
+        requireUp();
+        Object upload = new Object();
+        uploads.put(upload, name);
+        return new Upload() {
+            @Override
+            public void complete(byte[] bytes) throws IOException {
+                if (uploads.remove(upload) == null) {
+                    throw new NoSuchFileException(name);
+                }
+                try {
+                    put(name, bytes);
+                } finally {
+                    // As a folder does when such an upload fails.
+                    partials.remove(name);
+                }
+            }
+
+            @Override
+            public void cancel() {
+                uploads.remove(upload);
+            }
+        };
     }
 
     @Override
     public void cancelUploads(String folder) throws IOException {
         requireUp();
         partials.subSet(folder + "/", folder + "0").clear();
+        uploads.values().removeIf(name -> name.startsWith(folder + "/"));
     }
 
     @Override
@@ -163,7 +198,7 @@ final class BackupStore implements ObjectStore {
         if (file == null) {
             throw new NoSuchFileException(name);
         }
-        return Arrays.copyOfRange(file, offset, Math.min(file.length, offset + length));
+        return Arrays.copyOfRange(file, Math.min(file.length, offset), Math.min(file.length, offset + length));
     }
 
     @Override

@@ -20,6 +20,7 @@ import java.util.function.Consumer;
 import larkspur.archive.Archive;
 import larkspur.archive.ArchiveSettings;
 import larkspur.archive.ObjectStore;
+import larkspur.archive.SecondCopies;
 import larkspur.archive.Sizes;
 import larkspur.archive.StoreAddress;
 import larkspur.archive.StoreProbe;
@@ -54,6 +55,7 @@ final class ObjectStores {
     private final Story story;
     private final Plant plant;
     private final Dice dice;
+    private final BackupStore backup;
     private final SortedMap<String, byte[]> shared = new TreeMap<>();
     private final SortedMap<String, byte[]> elsewhere = new TreeMap<>();
     private final Map<Integer, Map<String, byte[]>> mountPoints = new HashMap<>();
@@ -62,6 +64,7 @@ final class ObjectStores {
     private Map<String, byte[]> copiedFiles = Map.of();
     private Optional<Duration> age;
     private boolean stalls = true;
+    private boolean keepsCopies = true;
     private Duration writersDelay = Duration.ZERO;
     private Duration betweenChecks = BETWEEN_CHECKS;
     private long reads;
@@ -71,7 +74,8 @@ final class ObjectStores {
     private Consumer<String> duringRead = _ -> {};
 
     /** A plan without faults of the archive has none. */
-    ObjectStores(Plan plan, Plant plant, Story story, Dice dice) {
+    ObjectStores(Plan plan, Plant plant, Story story, Dice dice, BackupStore backup) {
+        this.backup = backup;
         this.story = story;
         this.plant = plant;
         this.dice = dice;
@@ -83,6 +87,11 @@ final class ObjectStores {
     /** For nodes that start from now on. */
     void archiveAfter(Optional<Duration> newAge) {
         age = newAge;
+    }
+
+    /** The same, so that only a backup lets them archive. */
+    void withholdWordOnCopies() {
+        keepsCopies = false;
     }
 
     /** The same for the rest between two readings of all files. */
@@ -186,7 +195,7 @@ final class ObjectStores {
     }
 
     ArchiveSettings settings() {
-        return age.map(after -> new ArchiveSettings(StoreAddress.ofFolder("/archive"), after))
+        return age.map(after -> new ArchiveSettings(StoreAddress.ofFolder("/archive"), after, keepsCopies))
                 .orElse(ArchiveSettings.NONE);
     }
 
@@ -229,7 +238,8 @@ final class ObjectStores {
                 }
                 stored[dice.below(stored.length)] ^= 1;
             }
-            if (folder().put(name, stored) != null) {
+            // Only a repair from the second copy may write a file again.
+            if (folder().put(name, stored) != null && !backup.files().containsKey(SecondCopies.FOLDER + name)) {
                 throw new AssertionError(name + " was written twice");
             }
             story.count("archive files written", 1);
@@ -315,7 +325,7 @@ final class ObjectStores {
             if (file == null) {
                 throw new NoSuchFileException(name);
             }
-            return Arrays.copyOfRange(file, offset, Math.min(file.length, offset + length));
+            return Arrays.copyOfRange(file, Math.min(file.length, offset), Math.min(file.length, offset + length));
         }
 
         private void failByChance() throws IOException {

@@ -39,8 +39,8 @@ final class World {
         cues = new Cues(simulation.loop());
         wire = new Wire(simulation.loop(), dice());
         providers = new Providers(simulation, story, plan.regions());
-        objectStores = new ObjectStores(plan, plant, story, dice());
         backupStore = new BackupStore(new Dice(new SplittableRandom(seed)));
+        objectStores = new ObjectStores(plan, plant, story, dice(), backupStore);
         fleet = new Fleet(
                 plan, plant, simulation, simulation.network(), story, wire, cues, providers, objectStores, backupStore);
         fleet.found();

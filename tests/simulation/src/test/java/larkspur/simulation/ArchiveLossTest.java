@@ -7,9 +7,7 @@ import java.time.Duration;
 import java.util.List;
 import larkspur.load.v1.Exchange;
 import larkspur.load.v1.SeenOrder;
-import larkspur.testkit.KnownFailure;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What an order loses by leaving the nodes for the archive. */
 class ArchiveLossTest {
@@ -32,9 +30,9 @@ class ArchiveLossTest {
     }
 
     @Test
-    @ExpectedToFail(value = "A clone has the archive's identity", withExceptions = KnownFailure.class)
-    void aCloneOfTheArchiveThatAllNodesShareIsNotWrittenTo() {
+    void anOrderOutlastsACloneOfTheArchiveThatAllNodesShared() {
         int status = BeyondARestoreTest.outcome(PLAN, Plant.NONE, shop -> {
+            BackupTest.turnOn(shop, Duration.ofDays(7), false);
             archiveAnOrder(shop);
             shop.world.objectStores.showOneCopy(PLAN.founders());
             SeenOrder order = ArchiveTest.placeOrders(shop, 1).getFirst().getOrders(0);
@@ -44,14 +42,13 @@ class ArchiveLossTest {
             return shop.readOnce(order).getHttpStatus();
         });
 
-        assertThat(status).isIn(200, 503);
-        KnownFailure.of(() -> assertThat(status).isEqualTo(200));
+        assertThat(status).isEqualTo(200);
     }
 
     @Test
-    @ExpectedToFail(value = "The file has the only copy", withExceptions = KnownFailure.class)
     void anOrderOutlastsTheLossOfItsFile() {
         int status = BeyondARestoreTest.outcome(PLAN, Plant.NONE, shop -> {
+            BackupTest.turnOn(shop, Duration.ofDays(7), false);
             SeenOrder order = archiveAnOrder(shop).getOrders(0);
 
             shop.cutPower(() -> shop.world.objectStores.files().keySet().removeIf(name -> name.contains("/orders/")));
@@ -59,7 +56,6 @@ class ArchiveLossTest {
             return shop.readOnce(order).getHttpStatus();
         });
 
-        assertThat(status).isIn(200, 503);
-        KnownFailure.of(() -> assertThat(status).isEqualTo(200));
+        assertThat(status).isEqualTo(200);
     }
 }

@@ -21,7 +21,9 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import larkspur.api.Cluster;
+import larkspur.api.Topology;
 import larkspur.archive.ArchiveSettings;
+import larkspur.archive.SecondCopies;
 import larkspur.archive.StoreAddress;
 import larkspur.intake.v1.ErasureStep;
 import larkspur.intake.v1.Request;
@@ -402,12 +404,12 @@ class ErasureTest {
             Map<String, byte[]> copy = Map.copyOf(stores.files());
             stores.filesElsewhere().putAll(copy);
             Consumer<ArchiveSettings> follow = settings -> PLAN.founders()
-                    .forEach(node -> shop.world.fleet.node(node).archive().follow(settings));
+                    .forEach(node -> shop.world.fleet.node(node).archive().follow(settings, StoreAddress.NONE));
             AtomicInteger readsOfReplacements = new AtomicInteger();
             stores.duringEachRead(name -> {
                 if (name.matches(".*/\\w{32}/../.*") && readsOfReplacements.incrementAndGet() == 2) {
-                    follow.accept(
-                            new ArchiveSettings(StoreAddress.ofFolder(ObjectStores.ELSEWHERE), Duration.ofHours(1)));
+                    follow.accept(new ArchiveSettings(
+                            StoreAddress.ofFolder(ObjectStores.ELSEWHERE), Duration.ofHours(1), true));
                 }
             });
 
@@ -514,6 +516,28 @@ class ErasureTest {
             shop.idle(WITHIN_SECONDS);
             assertThat(archiveText(shop).contains(secretOf(ERASED))).isFalse();
             assertThat(archiveText(shop).contains(secretOf(KEPT))).isTrue();
+        });
+    }
+
+    @Test
+    void anErasureReachesTheSecondCopiesAlsoIfTheBackupWasOffMeanwhile() {
+        run(shop -> {
+            BackupTest.turnOn(shop, Duration.ofDays(7), false);
+            archiveOrdersOfBoth(shop, 3);
+            assertThat(FeedTest.change(shop, Map.of("backup", "off"))).isEqualTo(new Topology.Done());
+            erase(shop, ERASED);
+            shop.idle(WITHIN_SECONDS);
+            assertThat(secondCopiesText(shop)).contains(secretOf(ERASED));
+
+            assertThat(FeedTest.change(shop, Map.of("backup", "/backup"))).isEqualTo(new Topology.Done());
+            assertNeverInArchive(shop);
+
+            assertThat(secondCopiesText(shop)).contains(secretOf(KEPT)).doesNotContain(secretOf(ERASED));
+            erase(shop, KEPT);
+            shop.idle(WITHIN_SECONDS);
+            assertThat(secondCopiesText(shop) + archiveText(shop))
+                    .contains(KEPT)
+                    .doesNotContain(secretOf(KEPT));
         });
     }
 
@@ -768,11 +792,24 @@ class ErasureTest {
                 .collect(Collectors.joining());
     }
 
+    private static String secondCopiesText(Shop shop) {
+        var copies = new SecondCopies(shop.world.backupStore, ClusterSecret.of(Fleet.CLUSTER_SECRET), () -> {});
+        StringBuilder text = new StringBuilder();
+        for (String name : BackupTest.named(shop, SecondCopies.FOLDER)) {
+            try {
+                text.append(textOf(copies.read(name.substring(SecondCopies.FOLDER.length()), 0, 1 << 20)));
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        }
+        return text.toString();
+    }
+
     /** The sealed bytes follow a format and a checksum. */
     private static String backedUpText(String name, byte[] file) {
         return textOf(ClusterSecret.of(Fleet.CLUSTER_SECRET)
                 .open(
-                        secret -> Seal.ofBackupFile(secret, name),
+                        secret -> Seal.ofBackupFile(secret, name.replace(".copy", "")),
                         Arrays.copyOfRange(file, 1 + Integer.BYTES, file.length))
                 .orElseThrow());
     }

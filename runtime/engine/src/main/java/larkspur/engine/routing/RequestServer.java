@@ -239,7 +239,7 @@ public final class RequestServer<Q extends MessageLite, R extends MessageLite> {
                 requester.whenConfirmed(store, () -> {
                     release();
                     if (awaitsBackup) {
-                        store.world().backupWait().then(store.id(), () -> requester.reply(term, reply));
+                        store.world().backupWait().thenAnswer(store.id(), () -> requester.reply(term, reply));
                     } else {
                         requester.reply(term, reply);
                     }

@@ -9,4 +9,9 @@ public interface BackupWait {
 
     /** Runs the task at once, or when the backup has all that the store has committed so far. It may drop the task, as a network may drop a message. */
     void then(StoreId store, Runnable task);
+
+    /** The same for an answer to a caller. A closed shard lets its groups' messages pass for its recovery's sake, but never this. */
+    default void thenAnswer(StoreId store, Runnable task) {
+        then(store, task);
+    }
 }
