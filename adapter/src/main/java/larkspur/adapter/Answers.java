@@ -17,6 +17,18 @@ final class Answers {
         return json(status, Map.of("detail", String.valueOf(detail)));
     }
 
+    static HttpResponse refused(ProviderFailure cause, String key) {
+        return json(
+                400,
+                Map.of(
+                        "detail",
+                        String.valueOf(cause.getMessage()),
+                        "refusal_code",
+                        cause.reasonCode(),
+                        "not_executed",
+                        key));
+    }
+
     static HttpResponse notExecuted(int status, @Nullable String detail, String key) {
         return json(status, Map.of("detail", String.valueOf(detail), "not_executed", key));
     }

@@ -112,8 +112,9 @@ final class Routes {
             case KeyProtocol.Decided(Verdict verdict) -> Answers.json(200, verdict.fields());
             case KeyProtocol.NotExecuted(ProviderFailure cause) -> {
                 LOG.warn("{} was not executed: {}", call.key(), cause.getMessage());
-                int status = cause.kind() == ProviderFailure.Kind.REFUSED ? 400 : statusOf(cause);
-                yield Answers.notExecuted(status, cause.getMessage(), call.key());
+                yield cause.kind() == ProviderFailure.Kind.REFUSED
+                        ? Answers.refused(cause, call.key())
+                        : Answers.notExecuted(statusOf(cause), cause.getMessage(), call.key());
             }
             case KeyProtocol.Duplicate(Standing other) -> {
                 LOG.warn("{} was blocked, since it would duplicate a call of {}", call.key(), other.order());

@@ -103,7 +103,7 @@ public final class FakeAccount {
                 .forEach(intent -> intent.put("status", "canceled").put("amount_capturable", 0));
     }
 
-    synchronized void finishProcessing() {
+    public synchronized void finishProcessing() {
         withStatus("processing").forEach(FakeAccount::hold);
     }
 
@@ -212,6 +212,8 @@ public final class FakeAccount {
         return switch (text(intent, "payment_method")) {
             case "pm_empty" -> decline(intent, "code", "card_declined", "decline_code", "insufficient_funds");
             case "pm_link" -> error(400, "code", "payment_intent_incompatible_payment_method");
+            case "pm_refused" -> error(400, "code", "a_future_code");
+            case "pm_exhausted" -> error(400, "code", "card_decline_rate_limit_exceeded");
             case "pm_processing" -> show(intent.put("status", "processing"), given);
             case "pm_authenticate" ->
                 "true".equals(given.get("error_on_requires_action"))

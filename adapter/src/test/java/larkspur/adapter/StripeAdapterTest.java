@@ -224,7 +224,7 @@ class StripeAdapterTest extends StripeFixture {
     @CsvSource({
         "refund, 403, refunded", "refund, 502, refunded", "refund, 503, refunded",
         "capture, 400, captured", "capture, 403, captured", "capture, 503, captured",
-        "void, 403, voided", "void, 502, voided"
+        "void, 401, voided", "void, 502, voided"
     })
     void aCallThatStripeKeepsRefusingIsUndecidedUnlessStripeIsDown(String operation, int status, String result) {
         authorize();

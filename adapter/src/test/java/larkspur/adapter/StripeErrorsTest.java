@@ -188,6 +188,19 @@ class StripeErrorsTest extends StripeFixture {
     }
 
     @ParameterizedTest
+    @ValueSource(ints = {400, 402, 403, 404, 409})
+    void aVoidThatStripeTurnsDownIsParkedAtOnceAndCanBeReplayed(int status) {
+        authorize();
+        stripe.refuse("cancel", status);
+
+        Reply refused = voidHold();
+        assertThat(List.of(refused.summary(), refused.field("refusal_code")))
+                .containsExactly("400 not_executed", "intent_not_cancelable");
+        stripe.heal();
+        assertThat(voidHold().summary()).isEqualTo("voided");
+    }
+
+    @ParameterizedTest
     @CsvSource({
         "400, charge_disputed, not_refunded",
         "400, refund_disputed_payment, not_refunded",

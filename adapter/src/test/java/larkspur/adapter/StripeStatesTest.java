@@ -49,8 +49,8 @@ class StripeStatesTest extends StripeFixture {
         "processing, 202, 202",
         "requires_action, 409, voided",
         "requires_confirmation, 409, voided",
-        "a_future_status, 409, 409",
-        ", 409, 409"
+        "a_future_status, 409, 400 not_executed",
+        ", 409, 400 not_executed"
     })
     void aHoldIsInAnyStatusAtItsCaptureAndVoid(String status, String captured, String voided) {
         authorize();
@@ -58,8 +58,7 @@ class StripeStatesTest extends StripeFixture {
 
         capture();
         assertThat(adapter.closeKey("capture")).isEqualTo(captured);
-        voidHold();
-        assertThat(adapter.closeKey("void")).isEqualTo(voided);
+        assertThat(voidHold().summary()).isEqualTo(voided);
     }
 
     @ParameterizedTest

@@ -166,6 +166,69 @@ class StripeAdapterIT {
     }
 
     @Test
+    void oneOrdersFaultIsItsOwnAndAPartialCaptureIsNotPaidInFull() throws Exception {
+        try (var postgres = new Postgres();
+                var started = TestCluster.up(dir.resolve("cluster"), "--shards=1", "--warm-up=0s")) {
+            cluster = started;
+            shop = cluster.storefront(0);
+            foundAgainOnTheAdapter(postgres.createDatabase());
+            JsonNode partly = holdWhileTheWarehouseIsDown("partly", new Money(0, 500 + TOTAL, 500));
+            stripe.account.captureByHand(500);
+            setWarehouseFaults("[]");
+            shop.awaitField(partly, "charge", "failed");
+            stripe.account.refundByHand(500);
+
+            JsonNode processing = place("processing", "cus_1/pm_processing", CHARGED);
+            JsonNode refused = place("refused", "cus_1/pm_refused", NONE);
+            shop.awaitField(place("exhausted", "cus_1/pm_exhausted", NONE), "status", "rejected");
+            shop.awaitField(refused, "reason", "processing_error");
+            shop.awaitField(processing, "reason", "delayed");
+            charge("healthy");
+            assertThat(cluster.run("dead-letters", "list").succeeded().out())
+                    .contains("captured_for_another_amount", "a_future_code");
+
+            stripe.account.finishProcessing();
+            shop.awaitField(processing, "charge", "charged");
+            cluster.run("dead-letters", "replay", partly.path("id").asString(), "--yes")
+                    .succeeded();
+            shop.awaitField(partly, "charge", "charged");
+            requireExpectedMoney();
+        } finally {
+            Optional.ofNullable(adapter).ifPresent(Process::destroyForcibly);
+        }
+    }
+
+    @Test
+    void aHoldThatARestoredAdapterHasLostIsVoidedWithItsOrder() throws Exception {
+        try (var postgres = new Postgres();
+                var started = TestCluster.up(dir.resolve("cluster"), "--shards=1", "--warm-up=0s")) {
+            cluster = started;
+            shop = cluster.storefront(0);
+            String database = postgres.createDatabase();
+            foundAgainOnTheAdapter(database);
+            JsonNode early = charge("early");
+            postgres.dump(database);
+            JsonNode charged = shop.awaitField(place("charged", GOOD_CARD, PARTLY_REFUNDED), "charge", "charged");
+            JsonNode held = holdWhileTheWarehouseIsDown("held", NONE);
+            postgres.restore(database);
+
+            shop.tryChange(early, "refunds", "{\"amount\": 500}");
+            await().atMost(Run.PATIENCE)
+                    .untilAsserted(() ->
+                            assertThat(dir.resolve("adapter.log")).content().contains("drops its fences"));
+            cluster.run("recover").succeeded();
+            shop.change(held, "cancel", "{}");
+            setWarehouseFaults("[]");
+            shop.awaitField(held, "hold", "none");
+            refund(early);
+            refund(charged);
+            requireExpectedMoney();
+        } finally {
+            Optional.ofNullable(adapter).ifPresent(Process::destroyForcibly);
+        }
+    }
+
+    @Test
     void aBadSettingIsRefusedInOneLineThatShowsNoPassword() throws Exception {
         Run mistyped = Run.of(adapterCommand(0, "postgres://shop:hunter2@127.0.0.1/adapter"), "");
         mistyped.failedWith("jdbc:postgresql://");
@@ -200,9 +263,13 @@ class StripeAdapterIT {
         return shop.awaitField(place(key, GOOD_CARD, CHARGED), "charge", "charged");
     }
 
-    private JsonNode cancel(String key) {
+    private JsonNode holdWhileTheWarehouseIsDown(String key, Money outcome) {
         setWarehouseFaults("[{\"fault\": \"refuse\", \"operation\": \"book\"}]");
-        JsonNode order = shop.awaitField(place(key, GOOD_CARD, NONE), "hold", "held");
+        return shop.awaitField(place(key, GOOD_CARD, outcome), "hold", "held");
+    }
+
+    private JsonNode cancel(String key) {
+        JsonNode order = holdWhileTheWarehouseIsDown(key, NONE);
         shop.change(order, "cancel", "{}");
         setWarehouseFaults("[]");
         shop.awaitField(order, "status", "cancelled");

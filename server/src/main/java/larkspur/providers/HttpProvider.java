@@ -251,7 +251,7 @@ public final class HttpProvider implements Provider {
         String error = describe(path, response);
         return switch (response.status()) {
             case 202 -> new Pending(inDoubt);
-            case 400 -> new Invalid(error, inDoubt);
+            case 400 -> new Invalid(error + (inDoubt ? "" : codeIn(response, call)), inDoubt);
             case 409 -> inDoubt ? new InDoubt(error) : new Unusable(error);
             case 412 -> fenced(path, response, inDoubt);
             case 429 -> new Throttled(inDoubt);
@@ -259,6 +259,14 @@ public final class HttpProvider implements Provider {
             // A 422 shows that the key has been used, and a 500 may hide an effect.
             default -> new InDoubt(error);
         };
+    }
+
+    private String codeIn(HttpResponse refusal, Call call) {
+        String token = CallRequest.in(call).paymentToken();
+        return verdicts.codeOfRefusal(refusal.body())
+                .filter(code -> token.isEmpty() || !code.contains(token))
+                .map(code -> " with the code " + code)
+                .orElse("");
     }
 
     private static boolean isDatedFrom(long millis, HttpResponse response) {

@@ -176,6 +176,21 @@ class HttpProviderTest {
     }
 
     @Test
+    void aRefusalsCodeIsShownUnlessItIsFreeTextOrTheToken() {
+        for (String code : List.of(
+                "card_gone", "No such card", "bad_" + CallRequest.in(AUTHORIZE).paymentToken())) {
+            answering(response(400, "{'not_executed':'k1','refusal_code':'" + code + "'}"))
+                    .send(ORDER, AUTHORIZE, ORIGIN, answers::add);
+        }
+        String error = "/v1/authorize was answered 400";
+        assertThat(answers)
+                .containsExactly(
+                        new Provider.Invalid(error + " with the code card_gone", false),
+                        new Provider.Invalid(error, false),
+                        new Provider.Invalid(error, false));
+    }
+
+    @Test
     void a409CountsTowardParkingOnlyIfItNamesItsKey() {
         answering(response(409, "{'not_executed':'k1'}")).send(ORDER, AUTHORIZE, ORIGIN, answers::add);
         answering(response(409, "{'not_executed':'k2'}")).send(ORDER, AUTHORIZE, ORIGIN, answers::add);

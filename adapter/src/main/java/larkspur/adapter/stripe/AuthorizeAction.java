@@ -117,7 +117,7 @@ record AuthorizeAction(Intents intents, IntentCopy copy, Refusals refusals, Lost
         }
         if (verdict.isEmpty()) {
             throw Status.of(intent) == Status.CANCELED
-                    ? new ProviderFailure(Kind.REFUSED, id + " was cancelled by its confirmation")
+                    ? ProviderFailure.refusal("intent_cancelled", id + " was cancelled by its confirmation")
                     : Failures.unfinished(intent);
         }
         return verdict.get();

@@ -112,8 +112,8 @@ record CaptureAction(Intents intents, LostHolds lost) implements Action {
         if (Holds.wasTakenBack(intent)) {
             return NO_HOLD;
         }
-        throw new ProviderFailure(
-                Kind.REFUSED,
+        throw ProviderFailure.refusal(
+                "captured_for_another_amount",
                 ("%s was captured for %d outside Larkspur, and its order's total is %d. Refund that capture in Stripe's"
                                 + " Dashboard and replay the order, or settle the difference and dismiss it")
                         .formatted(intent.getId(), captured, amount));

@@ -54,11 +54,20 @@ record Intents(PaymentIntentService service, Account account) {
             intent = service.cancel(plan.get(INTENT));
         } catch (StripeException e) {
             intent = readAfter(e, plan);
+            if (!isPastCancelling(intent) && Status.of(intent) != Status.PROCESSING) {
+                throw new ProviderFailure(
+                        ProviderFailure.Kind.UNDECIDED,
+                        intent.getId() + " can't be cancelled: " + Failures.describe(e));
+            }
         }
-        if (Status.of(intent) != Status.CANCELED && Status.of(intent) != Status.SUCCEEDED) {
+        if (!isPastCancelling(intent)) {
             throw Failures.unfinished(intent);
         }
         return intent;
+    }
+
+    private static boolean isPastCancelling(PaymentIntent intent) {
+        return Status.of(intent) == Status.CANCELED || Status.of(intent) == Status.SUCCEEDED;
     }
 
     /** Repeats a change that can't happen twice. If it fails although the intent can be read, an operator may have to look. */

@@ -71,7 +71,9 @@ record Refusals(PaymentMethodService cards, Account account) {
                 throw Failures.of(e);
             }
         }
-        throw new ProviderFailure(ProviderFailure.Kind.REFUSED, Failures.describe(refusal));
+        throw ProviderFailure.refusal(
+                requireNonNullElse(error.getCode(), "stripe_answered_" + Failures.statusOf(refusal)),
+                Failures.describe(refusal));
     }
 
     private static boolean isCardOf(String customer, PaymentMethod method) {
@@ -86,8 +88,8 @@ record Refusals(PaymentMethodService cards, Account account) {
     /** Until the key has known one of the storefront's customers, it may be the key that is wrong. */
     private String missing(StripeException e) throws ProviderFailure {
         if (!account.verifyKey()) {
-            throw new ProviderFailure(
-                    ProviderFailure.Kind.REFUSED,
+            throw ProviderFailure.refusal(
+                    "unknown_customer_or_wrong_stripe_key",
                     Failures.describe(e) + ". Check that the Stripe key is of the storefront's account and mode");
         }
         return e.getCode();

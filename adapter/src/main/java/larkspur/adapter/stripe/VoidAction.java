@@ -25,7 +25,15 @@ record VoidAction(Intents intents, LostHolds lost) implements Action {
 
     @Override
     public Verdict execute(Plan plan) throws ProviderFailure {
-        PaymentIntent intent = intents.cancel(plan);
+        PaymentIntent intent;
+        try {
+            intent = intents.cancel(plan);
+        } catch (ProviderFailure failure) {
+            // While a void is tried again, a replay that waits for it blames an outage.
+            throw failure.kind() == ProviderFailure.Kind.UNDECIDED
+                    ? ProviderFailure.refusal("intent_not_cancelable", String.valueOf(failure.getMessage()))
+                    : failure;
+        }
         return Verdict.of(Holds.wasCaptured(intent) && !Holds.wasTakenBack(intent) ? "already_captured" : "voided");
     }
 
