@@ -15,7 +15,6 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import larkspur.node.BackupBucketOptions;
 import larkspur.node.ClusterSettings;
-import larkspur.node.DataFolder;
 import larkspur.node.NodeCommand;
 import larkspur.pages.Pages;
 import larkspur.platform.Folders;
@@ -189,13 +188,6 @@ final class UpCommand implements Callable<Integer> {
             }
             if (backupFolder().isPresent()) {
                 Folders.makeDurable(backupFolder().get());
-            }
-            if (stored.isPresent()
-                    && stored.get().settings().port() != cluster.plan().port()) {
-                // The simulators move with their ledgers, which a folder of 0.2.0 has no call to prove.
-                for (Member node : cluster.nodes()) {
-                    DataFolder.forgetProviders(node.dataDir());
-                }
             }
             PrintWriter out = spec.commandLine().getOut();
             List<Member> started = new ArrayList<>(

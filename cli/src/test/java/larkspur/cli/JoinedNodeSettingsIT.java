@@ -118,8 +118,8 @@ class JoinedNodeSettingsIT {
                         Map.of(),
                         word -> word.replace("payment-url=http://127.0.0.1", "payment-url=http://localhost"));
             }
-            await().atMost(Run.PATIENCE).until(() -> Files.readString(log).matches("(?s).*(Took up|Restart it).*"));
-            assertThat(log).content().containsPattern("Took up .*payment at .http://localhost");
+            await().atMost(Run.PATIENCE).until(() -> Files.readString(log).matches("(?s).*(Taking up|Restart it).*"));
+            assertThat(log).content().containsPattern("Taking up the cluster's --payment-url http://localhost");
             cluster.awaitReady(3);
             cluster.run("settings", "backlog-limit=400").succeeded();
             await().atMost(Run.PATIENCE).until(() -> {

@@ -3,10 +3,10 @@ package larkspur.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.function.UnaryOperator;
+import larkspur.node.DataFolder;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
@@ -21,18 +21,16 @@ class ProviderAddressIT {
         try (var cluster = TestCluster.up(dir, "--shards=3")) {
             UnaryOperator<String> twoRegions = option -> option.replaceAll("--payment-url=(.*)", "$0,$1");
             cluster.kill(0);
-            // By its own folder, and then, as on a folder of 0.1.0, by its peers.
-            requireRefusal(cluster, twoRegions, "those in " + cluster.dataDir(0));
-            Files.delete(cluster.dataDir(0).resolve("regions"));
             requireRefusal(cluster, twoRegions, "running nodes");
 
             cluster.startEdited(
                     0, option -> option.replace("payment-url=http://127.0.0.1", "payment-url=http://localhost"));
             cluster.awaitReady(0);
+            assertThat(cluster.api().get("/v1/settings").path("payment_url").asString())
+                    .startsWith("http://localhost");
 
-            // With nothing stored and nobody to ask it starts, but its peers don't connect to it.
+            // With nobody to ask it starts, but its peers don't connect to it.
             cluster.run("down").succeeded();
-            Files.delete(cluster.dataDir(0).resolve("regions"));
             cluster.startEdited(0, twoRegions);
             await().atMost(Run.PATIENCE).until(() -> Api.isOk(cluster.url(0).resolve("/livez")));
             cluster.startByHand(1);
@@ -44,36 +42,42 @@ class ProviderAddressIT {
         }
     }
 
-    /** Only one node has called the providers, so the others know that call from it. */
     @Test
-    void anAddressThatLeadsToOtherRecordsIsRefused() throws Exception {
+    void anAddressThatLeadsToAnotherAdapterIsRefusedAndTheCommandMovesToOneThatDoesNot() throws Exception {
         try (var cluster = TestCluster.up(dir.resolve("shop"), "--shards=1");
                 var staging = TestCluster.up(dir.resolve("staging"), "--nodes=1", "--shards=1")) {
-            Run.of(Run.command("load", "--dir=" + cluster.dir(), "--rate=1", "--duration=1s"), "")
-                    .succeeded();
-            for (int node = 0; node < 3; node++) {
-                Path regions = cluster.dataDir(node).resolve("regions");
-                await().atMost(Run.PATIENCE)
-                        .until(() -> Files.readString(regions, StandardCharsets.ISO_8859_1)
-                                .contains("-authorize-try"));
-            }
+            String elsewhere = paymentOption(staging);
             cluster.kill(0);
-            String elsewhere = staging.editedCommand(0, option -> option).command().stream()
-                    .filter(option -> option.startsWith("--payment-url="))
-                    .findFirst()
-                    .orElseThrow();
             requireRefusal(
-                    cluster, option -> option.startsWith("--payment-url=") ? elsewhere : option, "-authorize-try");
+                    cluster,
+                    option -> option.startsWith("--payment-url=") ? elsewhere : option,
+                    "lacks this cluster's fence");
+            cluster.startByHand(0);
+            cluster.awaitReady(0);
+
+            assertThat(cluster.run("settings", "--use-cluster-secret", elsewhere.substring(2))
+                            .err())
+                    .contains("lacks this cluster's fence");
+            String alias = paymentOption(cluster).substring(2).replace("127.0.0.1", "localhost");
+            assertThat(cluster.run("settings", alias).err()).contains("only with the cluster's secret");
+            cluster.run("settings", "--use-cluster-secret", alias).succeeded();
+
+            for (int node = 0; node < TestCluster.NODES; node++) {
+                Path log = Path.of(cluster.node(node).path("log").asString());
+                await().atMost(Run.PATIENCE)
+                        .until(() -> Files.readString(log).contains("the cluster's --payment-url http://localhost"));
+            }
+            Storefront shop = cluster.storefront(0);
+            shop.awaitField(shop.place("ada", Storefront.Basket.PLAIN), "charge", "charged");
         }
     }
 
     @Test
-    void foundersDoNotChangeToOtherRecordsWhileANodeThatJoinedCallsTheOldOnes() throws Exception {
+    void foundersDoNotChangeToOtherRegionsWhileANodeThatJoinedCallsTheOldOnes() throws Exception {
         try (var cluster = TestCluster.up(dir, "--shards=1")) {
             cluster.run("up", "--nodes=4").succeeded();
             for (int node = 0; node < 3; node++) {
                 cluster.kill(node);
-                Files.delete(cluster.dataDir(node).resolve("regions"));
             }
             requireRefusal(
                     cluster,
@@ -86,7 +90,8 @@ class ProviderAddressIT {
     void aMistypedAddressThatNoCallReachedCanBeCorrected() throws Exception {
         try (var cluster = TestCluster.up(dir, "--nodes=1", "--shards=1")) {
             cluster.kill(0);
-            Files.delete(cluster.dataDir(0).resolve("regions"));
+            Disks.delete(cluster.dataDir(0));
+            DataFolder.found(cluster.dataDir(0));
             Process mistyped = cluster.startEdited(
                     0, option -> option.startsWith("--payment-url=") ? "--payment-url=http://127.0.0.1:1" : option);
             cluster.awaitReady(0);
@@ -102,11 +107,18 @@ class ProviderAddressIT {
         }
     }
 
+    private static String paymentOption(TestCluster cluster) {
+        return cluster.editedCommand(0, option -> option).command().stream()
+                .filter(option -> option.startsWith("--payment-url="))
+                .findFirst()
+                .orElseThrow();
+    }
+
     /** Doesn't wait for ever for a node that starts after all. */
     private static void requireRefusal(TestCluster cluster, UnaryOperator<String> edit, String words) throws Exception {
         Process process = cluster.startEdited(0, edit);
         await().atMost(Run.PATIENCE)
-                .until(() -> !process.isAlive() || Api.isOk(cluster.url(0).resolve("/livez")));
+                .until(() -> !process.isAlive() || Api.isOk(cluster.url(0).resolve("/readyz")));
         assertThat(process.isAlive()).as("the node runs").isFalse();
         assertThat(process.exitValue()).isEqualTo(2);
         assertThat(Path.of(cluster.node(0).path("log").asString())).content().contains(words, "--payment-url");

@@ -22,7 +22,9 @@ public record BackedUpSettings(Settings row) {
         for (ClusterOption option : ClusterOption.values()) {
             String flag = option.flag;
             Setting setting = current.get(flag);
-            if (setting != null) {
+            // A restored cluster calls the providers that its founders name, so that a rehearsal's copy never reaches
+            // the real ones.
+            if (setting != null && !ClusterOption.PROVIDER_LISTS.contains(option)) {
                 row.putByName(
                         FormerBackup.OPTIONS.contains(option) ? FormerBackup.nameOf(option) : flag,
                         setting.toBuilder()

@@ -8,6 +8,8 @@ public enum ClusterOption {
     STOREFRONT_KEY("--storefront-key", true, settings -> keys(settings.keys().storefront())),
     OPERATOR_KEY("--operator-key", true, settings -> keys(settings.keys().operator())),
     TOKEN_KEY("--token-key", true, settings -> keys(settings.keys().token())),
+    PAYMENT_URL("--payment-url", false, settings -> new RegionUrls(settings.paymentUrls()).text()),
+    WAREHOUSE_URL("--warehouse-url", false, settings -> new RegionUrls(settings.warehouseUrls()).text()),
     BACKLOG_LIMIT("--backlog-limit", false, ClusterSettings::backlogLimit),
     RETRY_BUDGET("--retry-budget", false, ClusterSettings::retryBudget),
     KEY_WINDOW("--key-window", false, ClusterSettings::keyWindow),
@@ -60,6 +62,8 @@ public enum ClusterOption {
             new Store(ARCHIVE, ARCHIVE_ENDPOINT, ARCHIVE_REGION, ARCHIVE_ACCESS_KEY, ARCHIVE_SECRET_KEY);
 
     static final List<ClusterOption> API_KEYS = List.of(STOREFRONT_KEY, OPERATOR_KEY, TOKEN_KEY);
+
+    static final List<ClusterOption> PROVIDER_LISTS = List.of(PAYMENT_URL, WAREHOUSE_URL);
 
     public final String flag;
     final boolean secret;

@@ -82,8 +82,8 @@ public record ClusterSettings(
         for (var entry : serviceNodes.entrySet()) {
             requirePlacement(entry.getKey(), entry.getValue(), nodes.size());
         }
-        requireRegions("--payment-url", paymentUrls);
-        requireRegions("--warehouse-url", warehouseUrls);
+        new RegionUrls(paymentUrls).check("--payment-url");
+        new RegionUrls(warehouseUrls).check("--warehouse-url");
         require(backlogLimit >= shards, "--backlog-limit must be at least %d, one order for each shard", shards);
         require(retryBudget.isPositive(), "--retry-budget must be more than zero");
         require(keyWindow.isPositive(), "--key-window must be more than zero");
@@ -104,7 +104,7 @@ public record ClusterSettings(
         return JsonMapper.shared().writeValueAsString(this);
     }
 
-    ClusterSettings withProviders(List<URI> payment, List<URI> warehouse) {
+    public ClusterSettings withProviders(List<URI> payment, List<URI> warehouse) {
         return new ClusterSettings(
                 nodes,
                 peers,
@@ -168,10 +168,5 @@ public record ClusterSettings(
         require(!numbers.isEmpty(), "--service-nodes gives %s no node", service);
         numbers.forEach(number -> Checks.requireNodeNumber("--service-nodes", number, nodeCount));
         Checks.requireDistinct("--service-nodes gives " + service + " node", numbers);
-    }
-
-    private static void requireRegions(String option, List<URI> urls) {
-        require(!urls.isEmpty(), "%s must name at least one URL", option);
-        urls.forEach(url -> Checks.requireHttp(option, url));
     }
 }

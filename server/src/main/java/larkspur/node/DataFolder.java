@@ -33,12 +33,12 @@ public final class DataFolder {
      * A folder's entries, and the drafts of the small files among them.
      *
      * <ul>
-     *   <li>{@code layout}, {@code cluster}, {@code cluster-id}, {@code regions}, {@code welcome} and {@code map} hold the node's number
-     *       and shape, a mark of the secret, the cluster's id, the providers' regions, the answer to its join and its last map.
+     *   <li>{@code layout}, {@code cluster}, {@code cluster-id}, {@code welcome} and {@code map} hold the node's number
+     *       and shape, a mark of the secret, the cluster's id, the answer to its join and its last map.
      *   <li>{@code rebuilding}, {@code on-hold}, {@code one-peer}, {@code upgraded}, {@code restored}, {@code restores}, {@code purged} and {@code log-id}
      *       are marks. One that has a number keeps it as the name of an empty file.
      *   <li>{@code log} and {@code stores} hold the replicas, and {@code rehearsal} those of the warm-up. Earlier releases made
-     *       {@code log-damaged} and {@code log-spares}.
+     *       {@code log-damaged}, {@code log-spares} and {@code regions}.
      * </ul>
      */
     private static final String OWN_NAMES =
@@ -54,11 +54,6 @@ public final class DataFolder {
     /** Whether it holds no replica of any cluster. A start that was refused, or that found no cluster, leaves other files. */
     public static boolean isEmpty(Path folder) {
         return !hasId(folder) || !hasReplicas(folder);
-    }
-
-    /** Lets the node's next start take whatever provider addresses it is given. */
-    public static void forgetProviders(Path folder) throws IOException {
-        Files.deleteIfExists(new RegionsFile(folder).path());
     }
 
     /** Whether it was ever given to a cluster, by {@link #found} or by another node. */

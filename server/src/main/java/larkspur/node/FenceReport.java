@@ -6,6 +6,8 @@ import larkspur.engine.fence.GroupFence;
 import larkspur.engine.fence.RegionFence;
 import larkspur.engine.gate.Gate;
 import larkspur.replication.GroupId;
+import larkspur.spi.Fence;
+import larkspur.spi.Position;
 
 /** Adds to a node's report what the groups that it leads know of their fences. */
 record FenceReport(Saga saga) {
@@ -31,9 +33,25 @@ record FenceReport(Saga saga) {
                     showDown(region.region().provider(), report);
                 }
             }
+            addProof(region, report);
             if (region.hasLostFence()) {
                 replica.addLostFences(region.region().name());
             }
+        }
+    }
+
+    /** One group speaks for the node at each region, and one that has a fence there goes first. */
+    private static void addProof(RegionFence region, NodeReport.Builder report) {
+        String name = region.region().name();
+        NodeReport.RegionProof.Builder proof = report.getRegionProofsBuilderList().stream()
+                .filter(each -> each.getRegion().equals(name))
+                .findAny()
+                .orElseGet(report::addRegionProofsBuilder);
+        if (proof.getFence().isEmpty()) {
+            proof.setRegion(name)
+                    .setCaller(region.caller())
+                    .setFence(region.lastTaken().map(Fence::text).orElse(""))
+                    .setHighest(region.lastHeard().map(Position::text).orElse(""));
         }
     }
 

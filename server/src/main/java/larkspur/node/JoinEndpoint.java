@@ -6,13 +6,13 @@ import static java.util.Objects.requireNonNull;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BooleanSupplier;
 import larkspur.directory.ClusterId;
 import larkspur.directory.Directory;
 import larkspur.directory.v1.Command;
 import larkspur.directory.v1.NodeRecord;
 import larkspur.node.v1.Application;
 import larkspur.node.v1.JoinResponse;
-import larkspur.node.v1.Regions;
 import larkspur.platform.Releases;
 import larkspur.platform.Seal;
 import larkspur.transport.Exchange;
@@ -25,7 +25,7 @@ record JoinEndpoint(
         NodeSettings settings,
         boolean firstHand,
         AtomicReference<JoinResponse> handedOn,
-        ListConfirmation list,
+        BooleanSupplier isCalling,
         Directory directory,
         Pace pace,
         HttpHandler api)
@@ -36,8 +36,7 @@ record JoinEndpoint(
     JoinEndpoint(
             NodeSettings settings,
             boolean firstHand,
-            Regions regions,
-            ListConfirmation list,
+            BooleanSupplier isCalling,
             Directory directory,
             Pace pace,
             HttpHandler api) {
@@ -46,9 +45,9 @@ record JoinEndpoint(
                 firstHand,
                 new AtomicReference<>(JoinResponse.newBuilder()
                         .setSettings(settings.cluster().toJson())
-                        .setRegions(regions)
+                        .setRegions(ProviderSettings.in(settings.cluster()))
                         .build()),
-                list,
+                isCalling,
                 directory,
                 pace,
                 api);
@@ -56,9 +55,7 @@ record JoinEndpoint(
 
     /** From now on it passes on the addresses that this node was given here. */
     void handOn(JoinResponse given) {
-        handedOn.set(given.toBuilder()
-                .setRegions(ProviderRegions.ofJoined(given).regions())
-                .build());
+        handedOn.set(given);
     }
 
     @Override
@@ -122,11 +119,18 @@ record JoinEndpoint(
     }
 
     private HttpResponse welcome(int node) {
-        JoinResponse.Builder welcome = JoinResponse.newBuilder(requireNonNull(handedOn.get()))
+        JoinResponse given = requireNonNull(handedOn.get());
+        // A node that calls nobody passes on its own list, which the founders may be about to give the cluster.
+        JoinResponse.Builder welcome = ProviderSettings.in(
+                        directory.clusterMap().settings())
+                .filter(_ -> isCalling.getAsBoolean())
+                .map(regions -> ProviderSettings.replaceIn(given, regions))
+                .orElse(given)
+                .toBuilder()
                 .setNode(node)
                 .setFirstHand(firstHand)
                 .setRelease(Releases.CURRENT)
-                .setCalls(list.isConfirmed())
+                .setCalls(isCalling.getAsBoolean())
                 .setMap(directory.clusterMap().since(0))
                 .setConfirmed(directory.isConfirmed());
         return HttpResponse.of(

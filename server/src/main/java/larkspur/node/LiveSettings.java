@@ -29,6 +29,7 @@ import larkspur.archive.ArchiveSettings;
 import larkspur.archive.StoreAddress;
 import larkspur.backup.BackupSettings;
 import larkspur.directory.Directory;
+import larkspur.directory.FounderAgreement;
 import larkspur.directory.v1.Setting;
 import larkspur.directory.v1.Settings;
 import larkspur.feed.FeedSettings;
@@ -220,7 +221,8 @@ public final class LiveSettings {
                     .formatted(own.id()));
         }
         if (awaitsFounder()) {
-            return Optional.of("The cluster has no keys yet, as after an upgrade. Start the founders.");
+            return FounderAgreement.obstacle(directory.clusterMap())
+                    .or(() -> Optional.of("The cluster has no settings yet. Start the founders."));
         }
         if (!unreadable().isEmpty()) {
             return Optional.of(
@@ -300,6 +302,11 @@ public final class LiveSettings {
         });
     }
 
+    /** Whether this node is a founder, and was itself given the option. */
+    boolean isFoundersOption(ClusterOption option) {
+        return isFounder() && own.given().contains(option);
+    }
+
     private boolean isFounder() {
         return own.id() < own.cluster().nodes().size();
     }
@@ -336,7 +343,10 @@ public final class LiveSettings {
                     .filter(ClusterOption.keysIn(option.textIn(own.cluster()))::contains)
                     .toList();
         }
-        return caughtUp && !directory.lacksSettings() && !directory.isDisputedByMostFounders(option.flag)
+        return caughtUp
+                        && FounderAgreement.isReached(directory.clusterMap())
+                        && !directory.lacksSettings()
+                        && !directory.isDisputedByMostFounders(option.flag)
                 ? clusters
                 : List.of();
     }
@@ -380,9 +390,10 @@ public final class LiveSettings {
                 .toList();
     }
 
-    /** Whether the cluster lacks keys, which only a founder can give it. */
+    /** Whether the cluster lacks settings that only the founders can give it. */
     boolean awaitsFounder() {
-        return texts.size() + unreadable().size() < ClusterOption.values().length;
+        return !FounderAgreement.isReached(directory.clusterMap())
+                || texts.size() + unreadable().size() < ClusterOption.values().length;
     }
 
     String text(ClusterOption option) {

@@ -15,6 +15,7 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 import larkspur.api.HttpApi;
 import larkspur.archive.Archive;
@@ -26,6 +27,8 @@ import larkspur.engine.transactions.FaultHook;
 import larkspur.engine.transactions.NodeContext;
 import larkspur.feed.KafkaSink;
 import larkspur.intake.v1.LetterCounts;
+import larkspur.node.v1.JoinResponse;
+import larkspur.node.v1.Regions;
 import larkspur.pages.Pages;
 import larkspur.platform.Disk;
 import larkspur.platform.Folders;
@@ -41,6 +44,7 @@ import larkspur.transport.PeerNetwork;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import picocli.CommandLine.ExitCode;
 
 /** A node on real sockets, disks and clocks. */
 final class NodeProcess {
@@ -83,24 +87,30 @@ final class NodeProcess {
      * Returns only by throwing. On SIGTERM it hands its leaderships on and answers the requests that it has; it has nothing to save.
      *
      * @param admission empty for a founder
-     * @param clusterWorks whether another node has shown that. Callers are then better off there until this one has reached its peers
+     * @param member what another node has answered at this start, if one has
      */
     static void run(
             NodeSettings settings,
             Security security,
             Optional<JoinState> admission,
+            Optional<JoinResponse> member,
             Archive.Setup archive,
             DiskRoom room,
-            WarmUp warmUp,
-            boolean clusterWorks)
+            WarmUp warmUp)
             throws InterruptedException {
+        // Callers are then better off at the other nodes until this one has reached its peers.
+        boolean clusterWorks = member.filter(JoinResponse::getConfirmed).isPresent();
+        Regions own = ProviderSettings.in(settings.cluster());
+        Regions clusters = member.map(JoinResponse::getRegions)
+                .or(() -> ProviderSettings.in(DataFolder.settingsIn(settings.dataDir())))
+                .orElse(own);
+        boolean othersCallElsewhere = member.filter(JoinResponse::getCalls)
+                .filter(other -> !ProviderSettings.in(ClusterSettings.of(other)).equals(own))
+                .isPresent();
         // Protobuf builds this at the first use of a map field. That would stall the loop just as the node first leads.
         var _ = LetterCounts.getDescriptor();
         Pace pace = new Pace();
         NettyLoop loop = new NettyLoop("loop", pace);
-        ProviderRegions regions = admission
-                .map(given -> ProviderRegions.ofJoined(given.welcome()))
-                .orElseGet(() -> ProviderRegions.ofFounder(settings));
         PeerNetwork network = new PeerNetwork(
                 loop,
                 settings.id(),
@@ -108,11 +118,14 @@ final class NodeProcess {
                         settings.listen(), peer(settings.profile().getPeer()).getPort()),
                 settings.cluster().peers().stream().map(NodeProcess::peer).toList(),
                 settings.cluster().founding().fingerprint(),
-                regions,
+                new RegionTerms(own, clusters),
                 settings.clusterSecret(),
                 security.identity());
         Running running = loop.call(() -> {
-            Running started = start(settings, security, admission, archive, room, loop, pace, network, regions);
+            Running started = start(settings, security, admission, archive, room, loop, pace, network);
+            if (othersCallElsewhere) {
+                started.node.routes().refuseOtherAdapters(reason -> halt(reason, ExitCode.USAGE));
+            }
             started.warmingUp.set(clusterWorks || warmUp.isPending());
             // If all nodes start together none is warmer than another, and the first to finish must not be given every
             // group.
@@ -172,8 +185,7 @@ final class NodeProcess {
             DiskRoom room,
             NettyLoop loop,
             Pace pace,
-            PeerNetwork network,
-            ProviderRegions regions) {
+            PeerNetwork network) {
         network.onDuplicate(NodeProcess::stopAsDuplicate);
         RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
         DiskStores folder = new DiskStores(
@@ -188,13 +200,6 @@ final class NodeProcess {
         room.reserve(folder::reservedBytes);
         Stores stores = folder.stores();
         admission.flatMap(JoinState::map).ifPresent(map -> MapFile.saveWelcome(folder.disk(), map));
-        ListConfirmation list = new ListConfirmation(
-                loop,
-                network,
-                settings.id(),
-                settings.cluster().nodes().size(),
-                admission.map(given -> given.welcome().getFirstHand()).orElse(true));
-        ProviderClients providers = new ProviderClients(settings, regions, list, security.providers(), loop, network);
         Node node = Node.start(
                 Releases.CURRENT,
                 settings,
@@ -209,13 +214,14 @@ final class NodeProcess {
                         FaultHook.NONE),
                 stores,
                 folder.disk(),
-                providers.of(ProviderKind.PAYMENT),
-                providers.of(ProviderKind.WAREHOUSE),
+                new ProviderClients(security.providers(), loop),
                 new LoadSignals(FLOOR_PER_SECOND, room::isShort, room::isFilling),
                 archive,
                 KafkaSink::new,
                 Backup.Setup.real());
-        ProviderSettings.addTo(node.settings().options(), regions);
+        BooleanSupplier isCalling =
+                () -> node.directory().hasCaughtUp() && node.routes().areOpen();
+        RegionTerms.serveRelease050(network, isCalling);
         network.belongTo(new ClusterTerms(node.directory().clusterMap()));
         network.knowClusterVersion(() -> Releases.versionOfData(
                 Releases.CURRENT,
@@ -230,10 +236,6 @@ final class NodeProcess {
         network.locateMoved(id -> peerOrNull(node.directory().movedFounder(id)));
         network.knowSeats(node.directory().clusterMap()::eraOfSeat);
         network.knowLeavers(node.directory().clusterMap()::hasLeft);
-        list.start(
-                () -> node.directory().clusterMap().seats(),
-                other -> !node.directory().isConfirmed()
-                        || !node.directory().clusterMap().groupsNeeding(other).isEmpty());
         PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
         new NodeMetrics(loop, node, registry).start(settings.dataDir());
         NodeMetrics.show(node, registry);
@@ -242,10 +244,10 @@ final class NodeProcess {
         HttpApi api =
                 new HttpApi(loop, node.cluster(), settings.cluster().keys(), InstantSource.system(), random, registry);
         node.settings().govern(api);
-        JoinEndpoint joinEndpoint = new JoinEndpoint(
-                settings, admission.isEmpty(), regions.regions(), list, node.directory(), pace, new Pages(api));
+        JoinEndpoint joinEndpoint =
+                new JoinEndpoint(settings, admission.isEmpty(), isCalling, node.directory(), pace, new Pages(api));
         Optional<JoinedAddresses> addresses =
-                admission.map(given -> new JoinedAddresses(given.welcome(), node, network, providers, joinEndpoint));
+                admission.map(given -> new JoinedAddresses(given.welcome(), node, network, joinEndpoint));
         AtomicReference<@Nullable HttpServer> server = new AtomicReference<>();
         AtomicBoolean warmingUp = new AtomicBoolean();
         Opening opening = new Opening(loop, node::replicas, pace::requests, () -> {

@@ -1,8 +1,12 @@
 package larkspur.node;
 
+import static java.util.Objects.requireNonNull;
+
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import larkspur.directory.ClusterMap;
@@ -28,6 +32,10 @@ final class OwnOptions {
 
     private final SortedMap<String, Option> options = new TreeMap<>();
     private final Map<String, Setting> fillings = new TreeMap<>();
+    /** The options that must not be recorded yet, since the node may still be refused for them. */
+    private final Set<String> withheld = new HashSet<>();
+
+    private boolean wanted;
     private boolean declared;
 
     /** Make it before the directory starts. */
@@ -52,9 +60,31 @@ final class OwnOptions {
         fillings.put(name, setting);
     }
 
-    /** Adds a provider's address, which the founders change by editing it. */
-    void addAddress(String name, Setting setting, boolean given) {
-        put(name, setting, given ? originOf(name, setting) : Origin.INHERITED);
+    /** Whether the node's last start had another value. */
+    boolean isEdited(String name) {
+        return lastStart.containsOptions(name) && !has(lastStart, name, settingOf(name));
+    }
+
+    /** Keeps the node from declaring its options until this one is released or proposed. */
+    void withhold(String name) {
+        withheld.add(name);
+    }
+
+    void release(String name) {
+        if (withheld.remove(name) && wanted) {
+            declared = false;
+            declare();
+        }
+    }
+
+    /** Asks the directory to take this option in place of the cluster's value, once all founders have it. */
+    void propose(String name) {
+        put(name, settingOf(name), Origin.EDITED);
+        release(name);
+    }
+
+    private Setting settingOf(String name) {
+        return requireNonNull(options.get(name)).getSetting();
     }
 
     private void put(String name, Setting setting, Origin origin) {
@@ -69,7 +99,9 @@ final class OwnOptions {
 
     /** Tells the directory once, unless the map shows that it has nothing to learn. */
     void declare() {
+        wanted = true;
         if (!declared
+                && withheld.isEmpty()
                 && (!isRecorded()
                         || !differing().isEmpty()
                         || !settings().keySet().containsAll(options.keySet()))) {
@@ -88,13 +120,6 @@ final class OwnOptions {
                                 != option.getSetting().getDigest())
                 .map(Option::getName)
                 .toList();
-    }
-
-    private Origin originOf(String name, Setting setting) {
-        if (!lastStart.getDeclared()) {
-            return Origin.UNKNOWN;
-        }
-        return has(lastStart, name, setting) ? Origin.KEPT : Origin.EDITED;
     }
 
     private boolean isRecorded() {

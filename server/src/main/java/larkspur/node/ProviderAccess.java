@@ -12,10 +12,16 @@ import larkspur.transport.Trust;
 final class ProviderAccess {
     private final Trust trust;
     private final Map<ProviderKind, String> keys;
+    private final boolean allowsPlaintext;
 
-    ProviderAccess(Trust trust, Map<ProviderKind, String> keys) {
+    ProviderAccess(Trust trust, Map<ProviderKind, String> keys, boolean allowsPlaintext) {
+        this.allowsPlaintext = allowsPlaintext;
         this.trust = trust;
         this.keys = Map.copyOf(keys);
+    }
+
+    boolean allowsPlaintext() {
+        return allowsPlaintext;
     }
 
     Trust trust() {

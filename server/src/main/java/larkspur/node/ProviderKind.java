@@ -2,31 +2,48 @@ package larkspur.node;
 
 import java.net.URI;
 import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.stream.Stream;
 import larkspur.node.v1.Region;
 import larkspur.node.v1.Regions;
 
 /** The two providers, and where each has its list of regions. */
-enum ProviderKind {
-    PAYMENT("--payment-url", "--payment-key"),
-    WAREHOUSE("--warehouse-url", "--warehouse-key");
+public enum ProviderKind {
+    PAYMENT(ClusterOption.PAYMENT_URL, "--payment-key"),
+    WAREHOUSE(ClusterOption.WAREHOUSE_URL, "--warehouse-key");
 
+    final ClusterOption setting;
     final String option;
     final String keyOption;
 
-    ProviderKind(String option, String keyOption) {
-        this.option = option;
+    ProviderKind(ClusterOption setting, String keyOption) {
+        this.setting = setting;
+        this.option = setting.flag;
         this.keyOption = keyOption;
     }
 
-    List<URI> in(ClusterSettings settings) {
-        return this == PAYMENT ? settings.paymentUrls() : settings.warehouseUrls();
+    /** The provider whose addresses this setting holds, if it holds any. */
+    static Optional<ProviderKind> listedBy(ClusterOption setting) {
+        return Stream.of(values()).filter(kind -> kind.setting == setting).findAny();
+    }
+
+    /** As it stands in the names of callers, such as {@code payment-r0}. */
+    String regionName(int number) {
+        return name().toLowerCase(Locale.ROOT) + "-r" + number;
+    }
+
+    RegionUrls in(ClusterSettings settings) {
+        List<URI> urls = this == PAYMENT ? settings.paymentUrls() : settings.warehouseUrls();
+        return new RegionUrls(urls);
     }
 
     List<Region> in(Regions regions) {
         return this == PAYMENT ? regions.getPaymentList() : regions.getWarehouseList();
     }
 
-    Region.Builder in(Regions.Builder regions, int index) {
-        return this == PAYMENT ? regions.getPaymentBuilder(index) : regions.getWarehouseBuilder(index);
+    Regions with(List<Region> regions) {
+        Regions.Builder both = Regions.newBuilder();
+        return (this == PAYMENT ? both.addAllPayment(regions) : both.addAllWarehouse(regions)).build();
     }
 }

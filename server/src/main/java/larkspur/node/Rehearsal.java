@@ -18,7 +18,6 @@ import java.util.UUID;
 import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import larkspur.api.HttpApi;
 import larkspur.api.Keys;
 import larkspur.archive.Archive;
@@ -139,7 +138,7 @@ final class Rehearsal {
                         secret,
                         Optional.empty(),
                         cluster))
-                .map(settings -> client(serve(startNode(settings, providers))))
+                .map(settings -> client(serve(startNode(settings))))
                 .toList();
         for (int shopper = 0; shopper < SHOPPERS; shopper++) {
             loop.schedule(Duration.ofMillis(10L * shopper), () -> extras.shop(nodes));
@@ -154,7 +153,7 @@ final class Rehearsal {
         loop.schedule(TERM, () -> passLeadTo(1 - leader));
     }
 
-    private HttpHandler startNode(NodeSettings settings, URI providers) {
+    private HttpHandler startNode(NodeSettings settings) {
         PeerNetwork network = new PeerNetwork(loop, settings.id(), ANY_PORT, List.of(), FOLDER, secret, null);
         network.locateOthers(node -> networks.get(node).address());
         networks.add(network);
@@ -168,8 +167,7 @@ final class Rehearsal {
                 new NodeContext(settings.id(), loop, loop.ticker(), network, InstantSource.system(), random),
                 stores.stores(),
                 stores.disk(),
-                clients(providers),
-                clients(providers),
+                (_, url, _) -> new ProviderConnector.Connection(client(url)),
                 new LoadSignals(Integer.MAX_VALUE, () -> false, () -> false),
                 Archive.Setup.real(StoreAddress::open),
                 KafkaSink::new,
@@ -183,10 +181,6 @@ final class Rehearsal {
         InetSocketAddress address = HttpServer.start(loop, ANY_PORT, HttpApi.MAX_BODY_BYTES, handler)
                 .address();
         return URI.create("http://localhost:" + address.getPort());
-    }
-
-    private List<HttpClient> clients(URI providers) {
-        return Stream.generate(() -> client(providers)).limit(REGIONS).toList();
     }
 
     private HttpClient client(URI url) {

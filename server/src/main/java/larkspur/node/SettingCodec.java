@@ -18,7 +18,9 @@ import larkspur.platform.Seal;
 public record SettingCodec(ClusterSecret secret) {
     /** The same text gives the same bytes on every node. */
     public Setting encode(ClusterOption option, String text) {
-        return settingOf(valueOf(option, text, secret.current()));
+        return ClusterOption.PROVIDER_LISTS.contains(option)
+                ? encodeOver(option, text, text)
+                : settingOf(valueOf(option, text, secret.current()));
     }
 
     /** For an option that is no secret. */
@@ -35,6 +37,11 @@ public record SettingCodec(ClusterSecret secret) {
 
     /** The same for a change. It records each former key by itself, since a founder's file may hold any one of them. */
     Setting encodeOver(ClusterOption option, String former, String text) {
+        Optional<ProviderKind> provider = ProviderKind.listedBy(option);
+        if (provider.isPresent()) {
+            return ProviderSettings.encode(
+                    provider.get(), RegionUrls.parse(option.flag, text), RegionUrls.parse(option.flag, former));
+        }
         List<String> keys = ClusterOption.API_KEYS.contains(option) ? ClusterOption.keysIn(former) : List.of();
         return encode(option, text).toBuilder()
                 .addAllReplacedDigests(keys.stream()
@@ -45,6 +52,11 @@ public record SettingCodec(ClusterSecret secret) {
 
     /** Empty if it was encrypted under a secret that is not among these. */
     Optional<String> decode(ClusterOption option, Setting setting) {
+        if (ClusterOption.PROVIDER_LISTS.contains(option)) {
+            return ProviderKind.listedBy(option)
+                    .map(provider -> RegionUrls.of(ProviderSettings.decode(provider, setting))
+                            .text());
+        }
         byte[] value = setting.getValue().toByteArray();
         if (option.secret && Seal.isEmpty(value)) {
             return Optional.of("");

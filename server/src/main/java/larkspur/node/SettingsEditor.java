@@ -48,6 +48,7 @@ record SettingsEditor(
         Backup backup,
         Archive archive,
         Feed feed,
+        AddressCheck addresses,
         LoweredLimit loweredLimit,
         InstantSource clock)
         implements SettingsAccess {
@@ -80,6 +81,7 @@ record SettingsEditor(
                         case BACKUP, BACKUP_ENDPOINT, BACKUP_REGION, ALLOWED_ORIGINS -> new SettingsAccess.Text(text);
                         case ARCHIVE, ARCHIVE_ENDPOINT, ARCHIVE_REGION, FEED, FEED_TOPIC ->
                             new SettingsAccess.Text(text);
+                        case PAYMENT_URL, WAREHOUSE_URL -> new SettingsAccess.Text(text);
                         case FEED_PROPERTIES -> new SettingsAccess.SecretFile();
                         case ARCHIVE_ACCESS_KEY,
                                 ARCHIVE_SECRET_KEY,
@@ -203,6 +205,11 @@ record SettingsEditor(
         }
         if (next.feed().mode() == FeedMode.ON && !next.feed().equals(live.feed())) {
             probes.add(new Probe(ClusterOption.FEED, answer -> feed.probe(next.feed(), answer)));
+        }
+        for (ProviderKind provider : ProviderKind.values()) {
+            RegionUrls present = RegionUrls.parse(provider.option, live.text(provider.setting));
+            probes.add(new Probe(
+                    provider.setting, answer -> addresses.probe(provider, present, provider.in(next), answer)));
         }
         pass(probes.iterator(), then, submit);
     }

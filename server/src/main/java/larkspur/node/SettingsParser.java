@@ -64,8 +64,8 @@ record SettingsParser(NodeSettings own, LiveSettings live, boolean asFounder, Fu
                 fixed.peers(),
                 fixed.shards(),
                 fixed.serviceNodes(),
-                fixed.paymentUrls(),
-                fixed.warehouseUrls(),
+                regions(ClusterOption.PAYMENT_URL),
+                regions(ClusterOption.WAREHOUSE_URL),
                 new Keys(keys.apply(STOREFRONT_KEY), keys.apply(OPERATOR_KEY), keys.apply(TOKEN_KEY)),
                 Long.parseLong(text.apply(BACKLOG_LIMIT)),
                 time.apply(RETRY_BUDGET),
@@ -110,6 +110,15 @@ record SettingsParser(NodeSettings own, LiveSettings live, boolean asFounder, Fu
                 "%s must have at least %d characters; `openssl rand -hex 24` makes one",
                 option.flag,
                 SHORTEST_NEW_KEY);
+    }
+
+    private List<URI> regions(ClusterOption option) {
+        Checks.require(
+                asFounder || !isChanged(option),
+                "%s changes only with the cluster's secret, since the nodes send the provider's key to the new address."
+                        + " Use `larkspur settings` with use-cluster-secret",
+                option.flag);
+        return RegionUrls.parse(option.flag, text.apply(option)).entries();
     }
 
     private FeedSettings feed() {

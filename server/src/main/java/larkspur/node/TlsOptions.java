@@ -71,7 +71,7 @@ final class TlsOptions {
     /** A node that joins calls whatever the founders were allowed to. */
     Security open(NodeSettings founder) {
         for (ProviderKind provider : ProviderKind.values()) {
-            provider.in(founder.cluster()).forEach(url -> checkProvider(provider.option, url));
+            provider.in(founder.cluster()).urls().forEach(url -> checkProvider(provider.option, url));
         }
         return open(founder.profile());
     }
@@ -95,7 +95,7 @@ final class TlsOptions {
     }
 
     Security open(Profile profile) {
-        ProviderAccess providers = new ProviderAccess(Trust.of(providerCa), providerKeys());
+        ProviderAccess providers = new ProviderAccess(Trust.of(providerCa), providerKeys(), allowPlaintext);
         if (dir == null) {
             return new Security(null, Optional.empty(), providers);
         }

@@ -14,7 +14,6 @@ import larkspur.directory.LocalNode;
 import larkspur.directory.MapFile;
 import larkspur.directory.v1.Profile;
 import larkspur.node.v1.Application;
-import larkspur.node.v1.Regions;
 import larkspur.platform.Releases;
 import larkspur.platform.Seal;
 import larkspur.testkit.SimulatedCluster;
@@ -87,8 +86,7 @@ class JoinEndpointTest {
         return new JoinEndpoint(
                 settings,
                 true,
-                Regions.getDefaultInstance(),
-                new ListConfirmation(process.loop(), process.network(), 0, 3, true),
+                () -> true,
                 new Directory(settings.cluster().founding(), self, cluster.stores(0)),
                 new Pace(),
                 _ -> {});

@@ -20,7 +20,6 @@ import larkspur.directory.v1.Profile;
 import larkspur.directory.v1.Settings;
 import larkspur.node.v1.Application;
 import larkspur.node.v1.JoinResponse;
-import larkspur.node.v1.Regions;
 import larkspur.platform.Releases;
 import larkspur.platform.Seal;
 import larkspur.storage.FileDisk;
@@ -130,7 +129,7 @@ class JoinProcedureTest {
         JoinResponse welcome = joiner.enter(Trust.SYSTEM);
 
         assertThat(providerOf(welcome)).isEqualTo(NEW_PROVIDER);
-        assertThat(welcome.getRegions()).isEqualTo(ProviderRegions.of(List.of(NEW_PROVIDER), List.of(NEW_PROVIDER)));
+        assertThat(RegionUrls.of(welcome.getRegions().getPaymentList()).urls()).containsExactly(NEW_PROVIDER);
         assertThat(welcome.getFirstHand()).isFalse();
     }
 
@@ -163,9 +162,9 @@ class JoinProcedureTest {
 
     private static News.Builder map(long settingsNumber, URI provider) {
         Settings.Builder settings = Settings.newBuilder().setNumber(settingsNumber);
-        Regions regions = ProviderRegions.of(List.of(provider), List.of(provider));
+        RegionUrls regions = new RegionUrls(List.of(provider));
         for (ProviderKind kind : ProviderKind.values()) {
-            settings.putByName(kind.option, ProviderSettings.settingOf(kind, regions));
+            settings.putByName(kind.option, ProviderSettings.encode(kind, regions, regions));
         }
         return News.newBuilder().setVersion(settingsNumber).setSettings(settings);
     }

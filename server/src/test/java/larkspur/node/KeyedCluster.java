@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
@@ -67,9 +68,14 @@ final class KeyedCluster {
     private Instant clock = Instant.parse("2030-01-01T00:00:00Z");
 
     KeyedCluster(int founders) {
+        this(founders, Collections.nCopies(founders, FIRST_KEY));
+    }
+
+    /** Starts as many of the founders as there are keys. */
+    KeyedCluster(int founders, List<String> keys) {
         this.founders = founders;
         MapFile.found(cluster.disk(0), "shop");
-        IntStream.range(0, founders).forEach(node -> start(node, FIRST_KEY));
+        IntStream.range(0, keys.size()).forEach(node -> start(node, keys.get(node)));
         run(20);
     }
 
@@ -225,8 +231,7 @@ final class KeyedCluster {
                         number, process.loop(), process.ticker(), process.network(), wallClock, simulation.newRandom()),
                 stores,
                 cluster.disk(number),
-                List.of(silent),
-                List.of(silent),
+                (_, _, _) -> new ProviderConnector.Connection(silent),
                 new LoadSignals(Integer.MAX_VALUE, () -> false, () -> false),
                 new Archive.Setup(StoreAddress::open, Sizes.PRODUCTION, Runnable::run, Runnable::run),
                 KafkaSink::new,

@@ -34,15 +34,14 @@ final class Commands {
 
     private Commands() {}
 
-    /** @param version of the map that will show the command */
-    static Ruling judge(ClusterMap clusterMap, Command command, long version) {
+    static Ruling judge(ClusterMap clusterMap, Command command) {
         return switch (command.getKindCase()) {
             case JOIN -> join(clusterMap, command.getJoin());
             case DRAIN -> change(clusterMap, command.getDrain(), NodeRecord.State.DRAINING);
             case RESUME -> change(clusterMap, command.getResume(), NodeRecord.State.ACTIVE);
             case DECLARE_GONE -> change(clusterMap, command.getDeclareGone(), NodeRecord.State.GONE);
             case REFRESH -> new Granted(clusterMap.seats().getFirst());
-            case DECLARE -> SettingsVote.judge(clusterMap, command.getDeclare(), version);
+            case DECLARE -> FounderAgreement.judge(clusterMap, command.getDeclare());
             case CHANGE_SETTINGS -> changeSettings(clusterMap.settings(), command.getChangeSettings());
             case SPLIT_TO ->
                 Splits.refusalOf(clusterMap, command.getSplitTo())

@@ -203,7 +203,7 @@ final class DirectoryLeader implements Store.Leader {
             answerWhenShown(List.of(() -> answer.accept("")));
             return;
         }
-        switch (Commands.judge(clusterMap, command, ledger.nextVersion())) {
+        switch (Commands.judge(clusterMap, command)) {
             case Commands.Refused(String reason) -> verdicts.add(() -> answer.accept(reason));
             // It would stop before any other node had heard of that.
             case Commands.Granted(NodeRecord seat)

@@ -33,7 +33,7 @@ class MishapsTest {
     }
 
     private static Commands.Ruling judge(ClusterMap clusterMap, Command.Builder command) {
-        return Commands.judge(clusterMap, command.build(), clusterMap.version() + 1);
+        return Commands.judge(clusterMap, command.build());
     }
 
     @Test

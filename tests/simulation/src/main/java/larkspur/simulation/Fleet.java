@@ -43,6 +43,7 @@ import larkspur.node.LoadSignals;
 import larkspur.node.Node;
 import larkspur.node.NodeSettings;
 import larkspur.node.PrivacySettings;
+import larkspur.node.ProviderConnector;
 import larkspur.node.SettingCodec;
 import larkspur.platform.ClusterSecret;
 import larkspur.platform.Loop;
@@ -510,12 +511,13 @@ final class Fleet {
                         "unused",
                         CLUSTER_SECRET,
                         Optional.of(POISONED_CUSTOMER).filter(_ -> host.poisoned),
-                        options(plant.feed(node))),
+                        options(plant.feed(node))
+                                .withProviders(
+                                        providers.listed(Provider.PAYMENT), providers.listed(Provider.WAREHOUSE))),
                 new NodeContext(node, loop, process.ticker(), network, clock, random).with(poison),
                 leaders.watch(process, plant.stores(stores)),
                 cluster.disk(node),
-                clients(process, Provider.PAYMENT),
-                clients(process, Provider.WAREHOUSE),
+                (kind, url, _) -> new ProviderConnector.Connection(client(process, Provider.valueOf(kind.name()), url)),
                 // A real node's floor is above the rates here, so with it no order would be turned away.
                 new LoadSignals(1, () -> host.shortOfDisk, () -> host.shortOfDisk),
                 objectStores.setup(node, loop),
@@ -558,14 +560,9 @@ final class Fleet {
         retire(node);
     }
 
-    private List<HttpClient> clients(SimulatedProcess process, Provider provider) {
-        return providers.listed(provider).stream()
-                .map(region -> client(process, provider, region))
-                .toList();
-    }
-
-    private HttpClient client(SimulatedProcess process, Provider provider, Wire.Server region) {
-        HttpClient connection = providers.throughProxy(provider, wire.connect(process.loop(), () -> region));
+    private HttpClient client(SimulatedProcess process, Provider provider, URI address) {
+        HttpClient connection =
+                providers.throughProxy(provider, wire.connect(process.loop(), () -> providers.at(provider, address)));
         return plant.providerClient(
                 (request, timeout, callback) -> {
                     connection.send(request, timeout, callback);
@@ -599,8 +596,10 @@ final class Fleet {
                         .toList(),
                 plan.shards(),
                 plan.serviceNodes(),
-                addresses("payment", plan.regions().payment()),
-                addresses("warehouse", plan.regions().warehouse()),
+                Providers.addresses(
+                        Provider.PAYMENT, IntStream.range(0, plan.regions().payment())),
+                Providers.addresses(
+                        Provider.WAREHOUSE, IntStream.range(0, plan.regions().warehouse())),
                 Keys.of(STOREFRONT_KEY, OPERATOR_KEY),
                 backlogLimit,
                 plan.retryBudget(),
@@ -613,11 +612,5 @@ final class Fleet {
                 feed,
                 // Seeds reach purges and sweeps of the archive under faults.
                 plan.orders() == 0 ? PrivacySettings.DEFAULT : new PrivacySettings(Duration.ofMinutes(1), List.of()));
-    }
-
-    private static List<URI> addresses(String provider, int regions) {
-        return IntStream.range(0, regions)
-                .mapToObj(region -> URI.create("http://" + provider + region + ".invalid"))
-                .toList();
     }
 }

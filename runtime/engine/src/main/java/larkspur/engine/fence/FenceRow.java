@@ -125,8 +125,17 @@ final class FenceRow {
 
     /** Whether a region that holds this fence has lost one that the group saw installed there. A fence never gives way to an older one. */
     static boolean showsLoss(Optional<Fence> held, Fence latest, StoredFence.Claim claim) {
-        String seen = claim.getInstalled() ? latest.text() : claim.getReplaces(0);
-        return !seen.equals(NONE)
-                && held.map(fence -> fence.isOlderThan(Fence.parse(seen))).orElse(true);
+        return lastTaken(latest, claim)
+                .filter(seen -> held.map(fence -> fence.isOlderThan(seen)).orElse(true))
+                .isPresent();
+    }
+
+    /** The last fence that the claim's region is known to have taken. */
+    static Optional<Fence> lastTaken(Fence latest, StoredFence.Claim claim) {
+        return claim.getInstalled()
+                ? Optional.of(latest)
+                : Optional.of(claim.getReplaces(0))
+                        .filter(text -> !text.equals(NONE))
+                        .map(Fence::parse);
     }
 }

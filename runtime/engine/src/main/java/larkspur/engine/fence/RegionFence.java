@@ -53,6 +53,7 @@ public final class RegionFence {
     private boolean lastLookFailed;
     private @Nullable Failure lastFailure;
     private boolean lost;
+    private Optional<Position> lastHeard = Optional.empty();
     private @Nullable Origin origin;
     /** The latest that this leader has given out, or an earlier one may have. */
     private Position position;
@@ -85,6 +86,16 @@ public final class RegionFence {
     /** The last position at which the group knows all that this region has heard, while its latest fence is not installed there. */
     public Optional<Position> upTo() {
         return FenceRow.upTo(group.claimOf(region));
+    }
+
+    /** The last fence that the group knows this region to have taken. */
+    public Optional<Fence> lastTaken() {
+        return FenceRow.lastTaken(group.fence(), group.claimOf(region));
+    }
+
+    /** The highest position that the region has shown this leader. */
+    public Optional<Position> lastHeard() {
+        return lastHeard;
     }
 
     /** For a request that leaves now. */
@@ -185,6 +196,7 @@ public final class RegionFence {
 
     private void judge(Witness.CallerFence found) {
         if (found.fence().equals(group.fence())) {
+            lastHeard = found.highest();
             if (found.highest().filter(this::isForgotten).isPresent()) {
                 group.closeAsResumed(region);
             }

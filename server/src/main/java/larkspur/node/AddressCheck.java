@@ -1,0 +1,158 @@
+package larkspur.node;
+
+import java.net.URI;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import larkspur.api.v1.NodeReport.RegionProof;
+import larkspur.directory.ClusterMap;
+import larkspur.directory.v1.NodeRecord;
+import larkspur.engine.fence.Witness;
+import larkspur.node.ProviderConnector.Connection;
+import larkspur.providers.HttpWitness;
+import larkspur.spi.Fence;
+import larkspur.spi.Position;
+import larkspur.transport.Urls;
+
+/**
+ * Finds out whether a provider's new addresses lead to the same adapters as its present ones. Each must show the fence that a shard has at
+ * that region, and the calls that the shard knows it to have heard. Orders are safe without this check, since an adapter takes no call
+ * without its caller's fence. The check spares the cluster the outage that a mistyped address would be.
+ */
+record AddressCheck(ProviderConnector connector, ClusterMap clusterMap, Reports reports) {
+    private static final Duration TIMEOUT = Duration.ofSeconds(5);
+
+    /** What a check has found. Each cause is a clause, such as "https://b:9100 gives no list of fences". */
+    sealed interface Finding {}
+
+    record SameAdapters() implements Finding {}
+
+    /** Only a restart of every node and a recovery can take the cluster there. */
+    record OtherAdapters(String cause) implements Finding {}
+
+    /** The addresses can't be used now, and may pass later. */
+    record Unproven(String cause) implements Finding {}
+
+    /** For an operator's command. Calls back with why the list can't replace the present one, if it can't. */
+    void probe(ProviderKind provider, RegionUrls present, RegionUrls next, Consumer<Optional<String>> then) {
+        Optional<URI> exposed = next.urls().stream()
+                .filter(url -> !present.urls().contains(url) && !isPrivate(url))
+                .findFirst();
+        if (exposed.isPresent()) {
+            then.accept(Optional.of(exposed.get() + " has no TLS, and this node runs without allow-plaintext"));
+            return;
+        }
+        compare(
+                provider,
+                present,
+                next,
+                finding -> then.accept(
+                        switch (finding) {
+                            case SameAdapters _ -> Optional.empty();
+                            case Unproven(String cause) -> Optional.of(cause);
+                            case OtherAdapters(String cause) -> Optional.of(cause + ". " + ProviderAddresses.WAY_OUT);
+                        }));
+    }
+
+    void compare(ProviderKind provider, RegionUrls present, RegionUrls next, Consumer<Finding> then) {
+        if (next.fits(present)) {
+            compareFrom(0, provider, present.urls(), next.urls(), then);
+        } else {
+            then.accept(new OtherAdapters("it has another number of regions than the cluster's " + present.text()));
+        }
+    }
+
+    /** Resolving a name would stall the loop, so only the usual spellings of this machine count. */
+    private boolean isPrivate(URI url) {
+        return Urls.hasTls(url)
+                || connector.allowsPlaintext()
+                || url.getHost().matches("localhost|127(\\.\\d+){3}|\\[::1]");
+    }
+
+    private void compareFrom(
+            int number, ProviderKind provider, List<URI> present, List<URI> next, Consumer<Finding> then) {
+        if (number == next.size()) {
+            then.accept(new SameAdapters());
+            return;
+        }
+        Runnable goOn = () -> compareFrom(number + 1, provider, present, next, then);
+        if (next.get(number).equals(present.get(number))) {
+            goOn.run();
+            return;
+        }
+        String region = provider.regionName(number);
+        collectProof(region, proof -> {
+            if (proof.isEmpty()) {
+                then.accept(new Unproven("no leader of a shard has named its fence at " + region));
+                return;
+            }
+            ask(provider, next.get(number), proof.get(), finding -> {
+                if (finding instanceof SameAdapters) {
+                    goOn.run();
+                } else {
+                    then.accept(finding);
+                }
+            });
+        });
+    }
+
+    /** Calls back with the first proof that has a fence. If there is none, it waits for every node, and takes one that has no fence. */
+    private void collectProof(String region, Consumer<Optional<RegionProof>> then) {
+        List<Integer> awaited = new ArrayList<>(clusterMap.seats().stream()
+                .map(NodeRecord::getNode)
+                .filter(node -> !clusterMap.hasLeft(node))
+                .toList());
+        List<RegionProof> proofs = new ArrayList<>();
+        for (Integer node : List.copyOf(awaited)) {
+            reports.ask(node, report -> {
+                if (!awaited.remove(node)) {
+                    return;
+                }
+                report.stream()
+                        .flatMap(given -> given.getRegionProofsList().stream())
+                        .filter(proof -> proof.getRegion().equals(region))
+                        .forEach(proofs::add);
+                if (awaited.isEmpty()
+                        || (!proofs.isEmpty() && !proofs.getLast().getFence().isEmpty())) {
+                    awaited.clear();
+                    then.accept(proofs.isEmpty() ? Optional.empty() : Optional.of(proofs.getLast()));
+                }
+            });
+        }
+    }
+
+    private void ask(ProviderKind provider, URI url, RegionProof proof, Consumer<Finding> then) {
+        Connection connection = connector.open(provider, url, 1);
+        new HttpWitness(connection.client(), TIMEOUT).fences(proof.getCaller(), answer -> {
+            connection.close().run();
+            then.accept(
+                    switch (answer) {
+                        case Witness.Failed(String error) -> new Unproven(url + " gives no list of fences: " + error);
+                        case Witness.Fences found -> judge(url, proof, found);
+                    });
+        });
+    }
+
+    private static Finding judge(URI url, RegionProof proof, Witness.Fences found) {
+        if (proof.getFence().isEmpty()) {
+            return new OtherAdapters(
+                    "no fence has ever been installed at %s, so nothing shows that %s leads to the same adapter"
+                            .formatted(proof.getRegion(), url));
+        }
+        Optional<Witness.CallerFence> held = found.fences().stream()
+                .filter(each -> each.caller().equals(proof.getCaller())
+                        && !each.fence().isOlderThan(Fence.parse(proof.getFence())))
+                .findAny();
+        if (held.isEmpty()) {
+            return new OtherAdapters("%s lacks this cluster's fence at %s, so it is another adapter or an old copy"
+                    .formatted(url, proof.getRegion()));
+        }
+        String highest = held.get().highest().map(Position::text).orElse("");
+        return highest.compareTo(proof.getHighest()) < 0
+                ? new Unproven("%s lacks calls that %s has heard, so its database is an old copy"
+                        .formatted(url, proof.getRegion()))
+                : new SameAdapters();
+    }
+}
