@@ -21,6 +21,7 @@ public record Order(
         @Nullable String paymentReference,
         @Nullable String declineCode,
         @Nullable String trackingNumber,
+        boolean awaitsDispatch,
         long total,
         String currency,
         Instant acceptedAt,
@@ -86,7 +87,7 @@ public record Order(
                 .sum();
     }
 
-    /** Its status will never change again, though its hold and its charge may. */
+    /** Its status will never change again, though its hold, its charge and {@link #awaitsDispatch} may. */
     public boolean isFinal() {
         return switch (status) {
             case CONFIRMED, REJECTED, CANCELLED -> true;

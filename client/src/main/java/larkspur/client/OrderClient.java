@@ -1,5 +1,6 @@
 package larkspur.client;
 
+import tools.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
@@ -41,6 +42,7 @@ public final class OrderClient implements AutoCloseable {
             .changeDefaultPropertyInclusion(inclusion -> inclusion.withValueInclusion(JsonInclude.Include.NON_NULL))
             .withConfigOverride(Map.class, OrderClient::absentIfEmpty)
             .withConfigOverride(List.class, OrderClient::absentIfEmpty)
+            .disable(DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES)
             .enable(EnumFeature.WRITE_ENUMS_TO_LOWERCASE)
             .build();
 

@@ -40,6 +40,7 @@ final class OrderJson {
     private static final byte[] PAYMENT_REFERENCE = fragment(",'payment_reference':");
     private static final byte[] DECLINE_CODE = fragment(",'decline_code':");
     private static final byte[] TRACKING_NUMBER = fragment(",'tracking_number':");
+    private static final byte[] AWAITS_DISPATCH = fragment(",'awaits_dispatch':true");
     private static final byte[] TOTAL = fragment(",'total':");
     private static final byte[] CURRENCY = fragment(",'currency':");
     private static final byte[] ACCEPTED_AT = fragment(",'accepted_at':");
@@ -112,6 +113,9 @@ final class OrderJson {
         json.raw(PAYMENT_REFERENCE).stringOrNull(order.getPaymentReference());
         json.raw(DECLINE_CODE).stringOrNull(order.getDeclineCode());
         json.raw(TRACKING_NUMBER).stringOrNull(order.getTrackingNumber());
+        if (order.getAwaitsDispatch()) {
+            json.raw(AWAITS_DISPATCH);
+        }
         json.raw(TOTAL).number(order.getTotal());
         json.raw(CURRENCY);
         basket.currency();

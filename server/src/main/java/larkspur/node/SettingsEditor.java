@@ -1,5 +1,6 @@
 package larkspur.node;
 
+import larkspur.providers.Adapters;
 import static larkspur.node.ClusterOption.BACKLOG_LIMIT;
 import static larkspur.node.ClusterOption.BACKUP;
 import static larkspur.node.ClusterOption.BACKUP_ACCESS_KEY;
@@ -49,11 +50,12 @@ record SettingsEditor(
         Archive archive,
         Feed feed,
         AddressCheck addresses,
+        Adapters adapters,
         LoweredLimit loweredLimit,
         InstantSource clock)
         implements SettingsAccess {
     /** Tries a new value out, and calls back with why it can't be used, if it can't. */
-    private record Probe(ClusterOption option, Consumer<Consumer<Optional<String>>> run) {}
+    private record Probe(String flag, Consumer<Consumer<Optional<String>>> run) {}
 
     @Override
     public long number() {
@@ -196,20 +198,26 @@ record SettingsEditor(
                     .filter(seat -> seat.getState() != NodeRecord.State.GONE)
                     .map(NodeRecord::getNode)
                     .toList();
-            probes.add(new Probe(BACKUP, answer -> backup.probe(next.backup().store(), nodes, answer)));
+            probes.add(new Probe(BACKUP.flag, answer -> backup.probe(next.backup().store(), nodes, answer)));
         }
         if (!next.archive().store().equals(live.archive().store())) {
             probes.add(new Probe(
-                    ClusterOption.ARCHIVE,
+                    ClusterOption.ARCHIVE.flag,
                     answer -> archive.probe(next.archive().store(), answer)));
         }
         if (next.feed().mode() == FeedMode.ON && !next.feed().equals(live.feed())) {
-            probes.add(new Probe(ClusterOption.FEED, answer -> feed.probe(next.feed(), answer)));
+            probes.add(new Probe(ClusterOption.FEED.flag, answer -> feed.probe(next.feed(), answer)));
+        }
+        if (command.containsByName(ClusterVersion.NAME)) {
+            int version = Math.clamp(command.getByNameOrThrow(ClusterVersion.NAME).getDigest(), 0, Integer.MAX_VALUE);
+            if (version > clusterVersion()) {
+                probes.add(new Probe(ClusterVersion.NAME, answer -> adapters.checkFor(version, answer)));
+            }
         }
         for (ProviderKind provider : ProviderKind.values()) {
             RegionUrls present = RegionUrls.parse(provider.option, live.text(provider.setting));
             probes.add(new Probe(
-                    provider.setting, answer -> addresses.probe(provider, present, provider.in(next), answer)));
+                    provider.setting.flag, answer -> addresses.probe(provider, present, provider.in(next), answer)));
         }
         pass(probes.iterator(), then, submit);
     }
@@ -221,7 +229,7 @@ record SettingsEditor(
         }
         Probe probe = probes.next();
         probe.run.accept(trouble -> trouble.ifPresentOrElse(
-                cause -> onRefusal.accept(new Topology.Refused(named(probe.option.flag) + " is refused: " + cause)),
+                cause -> onRefusal.accept(new Topology.Refused(named(probe.flag) + " is refused: " + cause)),
                 () -> pass(probes, onRefusal, then)));
     }
 

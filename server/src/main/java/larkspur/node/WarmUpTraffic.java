@@ -1,5 +1,7 @@
 package larkspur.node;
 
+import tools.jackson.databind.json.JsonMapper;
+import larkspur.providers.Abilities;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.time.Duration;
@@ -32,9 +34,13 @@ final class WarmUpTraffic {
             "/v1/check", List.of("in_stock", "out_of_stock"),
             "/v1/reserve", List.of("reserved", "out_of_stock"),
             "/v1/book", List.of("booked", "undeliverable"),
+            "/v1/dispatch", List.of("dispatched"),
             "/v1/capture", List.of("captured"),
             "/v1/void", List.of("voided"),
             "/v1/release", List.of("released"));
+
+    static final HttpResponse DECLARATION = HttpResponse.of(
+            200, JSON, JsonMapper.shared().writeValueAsBytes(Map.of("id", "rehearsal", "abilities", Abilities.all())));
 
     private final Loop loop;
     private final RandomGenerator random;
@@ -62,6 +68,10 @@ final class WarmUpTraffic {
             exchange.respond(HttpResponse.of(200, JSON, exchange.request().body()));
             return;
         }
+        if (exchange.request().path().equals("/v1/adapter")) {
+            exchange.respond(DECLARATION);
+            return;
+        }
         if (exchange.request().path().equals("/v1/lookup")) {
             exchange.respond(HttpResponse.of(200, JSON, "{\"verdicts\":[],\"unanswered\":[]}".getBytes(UTF_8)));
             return;
@@ -76,7 +86,7 @@ final class WarmUpTraffic {
                 ",\"expires_at\":\"" + Instant.now().plus(Duration.ofDays(7)).truncatedTo(ChronoUnit.MILLIS)
                         + "\",\"payment_reference\":\"p" + random.nextInt() + '"';
             case "declined" -> ",\"decline_code\":\"insufficient_funds\"";
-            case "booked" -> ",\"tracking_number\":\"T" + random.nextInt() + '"';
+            case "booked" -> ",\"awaits\":\"dispatch\",\"tracking_number\":\"T" + random.nextInt() + '"';
             default -> "";
         };
         String body = "{\"key\":\"k\",\"result\":\"" + result + '"' + detail + '}';

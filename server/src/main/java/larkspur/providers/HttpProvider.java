@@ -1,5 +1,7 @@
 package larkspur.providers;
 
+import larkspur.platform.Releases;
+import java.util.function.IntSupplier;
 import com.google.protobuf.ByteString;
 import java.time.DateTimeException;
 import java.time.Duration;
@@ -47,7 +49,8 @@ public final class HttpProvider implements Provider {
 
     private final List<HttpClient> regions;
     private Duration timeout;
-    private final CallBodies bodies = new CallBodies();
+    private final IntSupplier clusterVersion;
+    private final CallBodies bodies;
     private final Verdicts verdicts = new Verdicts();
     private final AnswerReader refusals = new AnswerReader();
     private final OrderTraits traits = new OrderTraits();
@@ -62,7 +65,7 @@ public final class HttpProvider implements Provider {
     private Headers lastHeaders = JSON;
 
     public HttpProvider(String name, List<HttpClient> regions, Duration timeout) {
-        this(name, regions, IntStream.range(0, regions.size()).boxed().toList(), timeout);
+        this(name, regions, IntStream.range(0, regions.size()).boxed().toList(), timeout, Releases.CURRENT::getNewestVersion);
     }
 
     /**
@@ -71,7 +74,9 @@ public final class HttpProvider implements Provider {
      * @param name the provider's, as it stands in the names of callers
      * @param used the regions of the customers that this one is used for. A ping names no customer, and passes if any of them does
      */
-    public HttpProvider(String name, List<HttpClient> regions, List<Integer> used, Duration timeout) {
+    public HttpProvider(String name, List<HttpClient> regions, List<Integer> used, Duration timeout, IntSupplier clusterVersion) {
+        this.clusterVersion = clusterVersion;
+        this.bodies = new CallBodies(clusterVersion);
         this.regions = List.copyOf(regions);
         this.pinged = used.stream().map(regions::get).toList();
         this.timeout = timeout;
@@ -94,7 +99,7 @@ public final class HttpProvider implements Provider {
     @Override
     public Provider at(Region region) {
         return singleRegions.computeIfAbsent(
-                region.number(), number -> new HttpProvider(region.provider(), List.of(regions.get(number)), timeout));
+                region.number(), number -> new HttpProvider(region.provider(), List.of(regions.get(number)), List.of(0), timeout, clusterVersion));
     }
 
     @Override

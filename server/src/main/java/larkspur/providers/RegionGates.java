@@ -1,5 +1,6 @@
 package larkspur.providers;
 
+import java.util.function.IntSupplier;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -29,6 +30,7 @@ public final class RegionGates {
             List<HttpClient> regions,
             int shards,
             Duration callTimeout,
+            IntSupplier clusterVersion,
             Function<Gate.Endpoint, Gate> newGate) {
         List<List<Integer>> regionsOfShards = IntStream.range(0, shards)
                 .mapToObj(shard -> regionsOf(shard, shards, regions.size()))
@@ -38,7 +40,7 @@ public final class RegionGates {
         for (List<Integer> own : regionsOfShards) {
             byShard.add(byRegions.computeIfAbsent(own, _ -> {
                 List<HttpClient> clients = own.stream().map(regions::get).toList();
-                HttpProvider provider = new HttpProvider(name, regions, own, callTimeout);
+                HttpProvider provider = new HttpProvider(name, regions, own, callTimeout, clusterVersion);
                 providers.add(provider);
                 int sharing =
                         own.stream().mapToInt(region -> gatesTo[region]).max().orElseThrow();

@@ -82,7 +82,11 @@ final class LoneNode {
             Function<HttpRequest, HttpClient.Result> providers) {
         new SimulatedCluster(simulation, (process, stores) -> {
                     HttpClient client = (request, _, callback) -> Optional.ofNullable(
-                                    request.path().equals("/v1/fence") ? granted(request) : providers.apply(request))
+                                    switch (request.path()) {
+ case "/v1/adapter" -> WarmUpTraffic.DECLARATION;
+ case "/v1/fence" -> granted(request);
+ default -> providers.apply(request);
+ })
                             .ifPresent(result -> {
                                 Duration latency = latencies.get(request.path());
                                 if (latency == null) {

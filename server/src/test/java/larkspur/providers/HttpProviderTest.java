@@ -73,7 +73,7 @@ class HttpProviderTest {
     void theRegionIsATraitOnlyWhereAGateHasSeveral() {
         List<HttpClient> regions = List.of((_, _, _) -> {}, (_, _, _) -> {});
         Provider both = new HttpProvider("payment", regions, Duration.ofSeconds(1));
-        Provider one = new HttpProvider("payment", regions, List.of(0), Duration.ofSeconds(1));
+        Provider one = new HttpProvider("payment", regions, List.of(0), Duration.ofSeconds(1), () -> 6);
 
         Set<Integer> added = new HashSet<>();
         for (int customer = 0; customer < 20; customer++) {
@@ -144,7 +144,7 @@ class HttpProviderTest {
                         "/v1/authorize {'order':'o1','customer':'c1','amount':10,'currency':'USD','payment_token':'tok_1',"
                                 + "'skus':['TEA\\'POT']}",
                         "/v1/book {'order':'o1','customer':'c1','lines':[{'sku':'TEA\\'POT','quantity':2}],"
-                                + "'ship_to':{'name':'Zoë','line1':'1 St','city':'X','postal_code':'1','country':'US'}}",
+                                + "'dispatch_to':{'name':'Zoë','line1':'1 St','city':'X','postal_code':'1','country':'US'}}",
                         "/v1/capture {'order':'o1','customer':'c1','of':'k0','amount':0,'currency':'USD'}",
                         "/v1/lookup {'order':'o1','customer':'c1','close':'k1'}");
         assertThat(sent.getFirst().headers().get("idempotency-key")).isEqualTo("k1");
@@ -430,12 +430,12 @@ class HttpProviderTest {
                     callback.accept(response(region == 1 ? 200 : 503, "{}"));
                 })
                 .toList();
-        Provider provider = new HttpProvider("payment", regions, List.of(0, 1, 2), Duration.ofSeconds(1));
+        Provider provider = new HttpProvider("payment", regions, List.of(0, 1, 2), Duration.ofSeconds(1), () -> 6);
         provider.send(ORDER, AUTHORIZE, ORIGIN, answers::add);
         provider.close(ORDER, AUTHORIZE, ORIGIN, answers::add);
         List<Boolean> pings = new ArrayList<>();
         provider.ping(Operation.AUTHORIZE, pings::add);
-        new HttpProvider("payment", regions, List.of(2, 3), Duration.ofSeconds(1))
+        new HttpProvider("payment", regions, List.of(2, 3), Duration.ofSeconds(1), () -> 6)
                 .ping(Operation.AUTHORIZE, pings::add);
 
         int own = Buckets.shardOf(Buckets.of("c1"), 8);

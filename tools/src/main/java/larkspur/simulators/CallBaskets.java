@@ -34,7 +34,7 @@ final class CallBaskets {
             }
         }
         copy(contents.metadata(), call::putMetadata);
-        Map<String, String> address = contents.shipTo();
+        Map<String, String> address = contents.address();
         if (address != null) {
             (address.containsKey("phone") || address.containsKey("email") ? ADDRESS : POSTAL_ADDRESS)
                     .forEach(field -> call.addShipTo(Calls.text(address.get(field))));

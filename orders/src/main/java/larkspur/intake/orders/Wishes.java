@@ -134,11 +134,17 @@ public final class Wishes {
             DeadLetters.removeIf(order, state, letter -> steps.contains(letter.getStep()));
             showDismissed(order, state, steps);
         });
-        steps.forEach(step -> order.publish(new Replayed(step, Replayed.Scope.DISMISS, OptionalLong.empty())));
+        for (Step step : steps) {
+            // To shipping a dismissal means that the booking is gone, and it would have a confirmed order's stock released.
+            boolean ofDispatch = step == Step.SHIPPING && order.status() == Status.CONFIRMED;
+            order.publish(new Replayed(
+                    step, ofDispatch ? Replayed.Scope.FOLLOW_UPS : Replayed.Scope.DISMISS, OptionalLong.empty()));
+        }
     }
 
     static void showDismissed(StoredOrder order, OrderState state, List<Step> steps) {
         steps.forEach(step -> History.add(state, step, Outcome.DISMISSED, order.age()));
+        state.awaitsDispatch &= !steps.contains(Step.SHIPPING);
         // After any other step's dismissal the void is still to come.
         if (steps.contains(Step.PAYMENT) && !state.isSettled()) {
             state.trouble = state.trouble.withDismissed(true);

@@ -9,6 +9,8 @@ public enum Feature {
     DISPATCH(6),
     /** Every node tries a new place for the backup before the setting changes. */
     BACKUP_PLACE_TRIALS(6),
+    /** Adapters must block a second hold, reservation or booking, and ask their providers for those that they have lost. */
+    LAST_GUARD(6),
     /** A call may carry a memo, which its adapter stores and gives back. */
     MEMO(6),
     /** A step confirms that an undo is still refused, before the dead letter can be dismissed. */

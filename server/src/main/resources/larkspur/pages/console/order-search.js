@@ -170,6 +170,7 @@ function detail(order) {
     Replays: order.replays,
     Hold: order.hold,
     Charge: order.charge,
+    Goods: order.awaits_dispatch && "Kept at the warehouse until their dispatch",
     "Payment reference": order.payment_reference,
     "Decline code": order.decline_code,
   };
@@ -179,7 +180,7 @@ function detail(order) {
   const allowed = {
     replay: (order.status === "stuck" && !decided) || refused || (found.letters.length > 0 && !decided),
     cancel: !isFinal(order) && !decided,
-    dismiss: refused || (order.status !== "confirmed" && found.letters.some(isRefusal) && !decided),
+    dismiss: refused || ((order.status !== "confirmed" || order.awaits_dispatch) && found.letters.some(isRefusal) && !decided),
     refund: refundable(order) > 0,
   };
   const verbs = Object.keys(allowed).filter((verb) => allowed[verb]);

@@ -27,7 +27,7 @@ import larkspur.verify.evidence.Requests;
 final class Recollection {
     static final long NO_BASKET =
             OrderJson.digest(Contents.newBuilder().setCurrency("USD").build());
-    private static final Set<String> FORWARD = Set.of("check", "authorize", "reserve", "book", "capture");
+    private static final Set<String> FORWARD = Set.of("check", "authorize", "reserve", "book", "capture", "dispatch");
 
     private final Forks forks;
     private final List<Call> calls;

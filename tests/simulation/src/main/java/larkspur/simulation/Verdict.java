@@ -60,6 +60,10 @@ final class Verdict {
         failures.addAll(new AcrossRestores(forks, world.story).judge(history, audit));
         failures.addAll(new Dismissals(world.clients.dismissals(), calls).judge());
         checkChargesByKey(history, calls);
+        calls.stream()
+                .filter(call -> call.getOperation().equals("book") && !call.getOnDispatch() && !world.beginsWithoutDispatch)
+                .findFirst()
+                .ifPresent(call -> failures.add(call.getKey() + " asked the warehouse to ship before the capture"));
         checkCrowding(kept);
         checkKeys(ordersIn(audit) - ordersIn(kept.audit()));
         world.lookUps.judge(calls).ifPresent(failures::add);

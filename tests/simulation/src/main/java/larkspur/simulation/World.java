@@ -1,5 +1,6 @@
 package larkspur.simulation;
 
+import larkspur.platform.Feature;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -32,7 +33,11 @@ final class World {
     /** Whether all nodes lose power once more before the closing replay. */
     boolean restartsAtRest;
 
+    /** The cluster begins at a version at which goods leave with their booking. */
+    final boolean beginsWithoutDispatch;
+
     World(long seed, Plan plan, Plant plant) {
+        beginsWithoutDispatch = !Feature.DISPATCH.isOnAt(plant.firstRelease().getNewestVersion());
         this.plan = plan;
         simulation = new Simulation(seed);
         story = new Story(simulation.loop());

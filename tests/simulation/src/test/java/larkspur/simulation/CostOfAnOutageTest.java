@@ -19,7 +19,7 @@ class CostOfAnOutageTest {
     private static final Plan PLAN = Shop.small(BUDGET, Duration.ofSeconds(1), 2);
 
     @Test
-    void goodsThatHaveShippedArePaidForWithoutAReplay() {
+    void bookedGoodsArePaidForWithoutAReplay() {
         SeenOrder seen = BeyondARestoreTest.outcome(PLAN, Plant.NONE, shop -> {
             shop.world.providers.put(PAYMENT, "settings", "{'hold_lifetime_s':30}");
             SeenOrder order = shop.placeHeldUpBy("refuse capture");
@@ -31,26 +31,6 @@ class CostOfAnOutageTest {
 
         assertThat(seen.getStatus()).isEqualTo("confirmed");
         assertThat(seen.getCharge()).isEqualTo("charged");
-    }
-
-    @Test
-    @ExpectedToFail(
-            value = "Money is taken only after the booking, or a stuck order would be charged",
-            withExceptions = KnownFailure.class)
-    void goodsThatHaveShippedArePaidForThoughTheCardIsNowDeclined() {
-        SeenOrder seen = Shop.outcome(PLAN, Plant.NONE, shop -> {
-            shop.world.providers.put(PAYMENT, "settings", "{'hold_lifetime_s':30}");
-            SeenOrder order = shop.placeHeldUpBy("refuse capture");
-            shop.idle(35);
-            shop.world.providers.declineEveryCard(true);
-            shop.heal();
-            shop.idle(120);
-            shop.world.providers.declineEveryCard(false);
-            return shop.read(order);
-        });
-
-        assertThat(seen.getReplays()).isOne();
-        KnownFailure.of(() -> assertThat(seen.getCharge()).isEqualTo("charged"));
     }
 
     @Test

@@ -1,5 +1,7 @@
 package larkspur.simulation;
 
+import larkspur.simulators.v1.Call;
+import larkspur.simulators.Provider;
 import static larkspur.simulators.Provider.PAYMENT;
 import static larkspur.simulators.Provider.WAREHOUSE;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -205,18 +207,23 @@ class HoldExpiryTest {
     /** The call still hangs when the hold is about to end. */
     @Test
     void aSlowBookingDoesNotExecuteLateAtAWarehouseThatIgnoresItsDeadline() {
-        assertThat(executedAtAHeedlessWarehouse("late book")).doesNotContain("book");
+        assertThat(executedAtAHeedlessWarehouse(true, "late book")).doesNotContain("book");
     }
 
+    /** Nothing that a node sends gets through to such a warehouse, so only the wait for the dispatch keeps the goods. */
     @Test
-    @ExpectedToFail(
-            value = "nothing that a node sends gets through to such a warehouse",
-            withExceptions = KnownFailure.class)
-    void aSlowBookingDoesNotExecuteLateAtAWarehouseThatIgnoresItsDeadlineAndRefusesLookUps() {
-        List<String> executed = executedAtAHeedlessWarehouse("late book", "refuse lookup");
+    void aBookingThatExecutesAfterItsHoldShipsNothing() {
+        assertThat(executedAtAHeedlessWarehouse(true, "late book", "refuse lookup"))
+                .contains("book")
+                .doesNotContain("capture", "dispatch");
+    }
 
-        assertThat(executed).doesNotContain("capture");
-        KnownFailure.of(() -> assertThat(executed).doesNotContain("book"));
+    /** A stated limit. This warehouse breaks its contract twice, and its silence looks the same as that of one which keeps it. */
+    @Test
+    void aWarehouseThatAlsoIgnoresTheDispatchShipsGoodsThatAreNeverChargedUnasked() {
+        assertThat(executedAtAHeedlessWarehouse(false, "late book", "refuse lookup"))
+                .contains("book and ship")
+                .doesNotContain("capture");
     }
 
     /** As if the providers ignored Execute-Before. */
@@ -227,7 +234,7 @@ class HoldExpiryTest {
         };
     }
 
-    private static List<String> executedAtAHeedlessWarehouse(String... faults) {
+    private static List<String> executedAtAHeedlessWarehouse(boolean awaitsDispatch, String... faults) {
         Plant heedless = new Plant() {
             @Override
             public HttpClient providerClient(HttpClient client, Loop loop) {
@@ -237,10 +244,14 @@ class HoldExpiryTest {
         return BeyondARestoreTest.outcome(
                 Shop.small(Duration.ofMinutes(15), Duration.ofSeconds(10), ORDERS + 1), heedless, shop -> {
                     shop.world.providers.put(PAYMENT, "settings", "{'hold_lifetime_s':8}");
+                    shop.world.providers.put(Provider.WAREHOUSE, "settings", "{'awaits_dispatch':" + awaitsDispatch + "}");
                     shop.fail(faults);
                     shop.place(ORDERS);
                     shop.idle(20);
-                    return shop.executed();
+                    return shop.world.providers.calls().stream()
+                            .filter(Call::getExecuted)
+                            .map(call -> call.getOperation().equals("book") && call.getAwaits().isEmpty() ? "book and ship" : call.getOperation())
+                            .toList();
                 });
     }
 

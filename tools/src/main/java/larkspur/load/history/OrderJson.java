@@ -116,6 +116,7 @@ public final class OrderJson {
                 case "hold" -> order.setHold(text(in));
                 case "charge" -> order.setCharge(text(in));
                 case "tracking_number" -> order.setTrackingNumber(text(in));
+                case "awaits_dispatch" -> order.setAwaitsDispatch(in.getBooleanValue());
                 case "payment_reference" -> order.setPaymentReference(text(in));
                 case "decline_code" -> order.setDeclineCode(text(in));
                 case "total" -> order.setTotal(in.getLongValue());

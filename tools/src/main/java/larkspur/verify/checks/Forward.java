@@ -56,6 +56,9 @@ final class Forward {
                 && (was.getCharge().equals("charged") || is.getCharge().equals("uncharged"))) {
             return "its charge went back";
         }
+        if (from.isFinal() && !was.getAwaitsDispatch() && is.getAwaitsDispatch()) {
+            return "it awaited its dispatch again";
+        }
         // The backup may lack what the order went through on its way, since no provider keeps that.
         if (recoveries.timelineOf(from) < recoveries.timelineOf(to)) {
             return null;

@@ -122,6 +122,16 @@ final class Honesty {
                 && order.effects(Step.PAYMENT).stream().noneMatch(hold -> mayBeEnding(hold, sighting, terms))) {
             return "a hold near its end";
         }
+        if (seen.getAwaitsDispatch() && !order.needsDispatch()) {
+            return "a booking that awaits its dispatch";
+        }
+        if (sighting.is("confirmed")
+                && !seen.getAwaitsDispatch()
+                && order.needsDispatch()
+                && !order.hasDismissedDispatch()
+                && !hasExecuted(byThen, "dispatch")) {
+            return "its dispatch";
+        }
         if (seen.getCharge().equals("charged") && !hasExecuted(byThen, "capture")) {
             return "its capture";
         }
@@ -192,6 +202,9 @@ final class Honesty {
     }
 
     private static boolean isBehind(OrderEvidence order, Sighting end) {
+        if (end.order().getAwaitsDispatch() && !order.executed("dispatch").isEmpty()) {
+            return true;
+        }
         if (end.is("confirmed")) {
             return !order.executed("capture").isEmpty()
                     && !(end.order().getCharge().equals("charged")

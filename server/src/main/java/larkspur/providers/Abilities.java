@@ -1,0 +1,35 @@
+package larkspur.providers;
+
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import larkspur.platform.Feature;
+
+/** What a cluster requires of its adapters. An adapter declares its abilities by these names, and may declare others. */
+public final class Abilities {
+    /** @param from the ability is required as soon as this feature is on */
+    private record Required(String name, Feature from, Set<String> providers) {}
+
+    private static final Set<String> BOTH = Set.of("payment", "warehouse");
+
+    private static final List<Required> REQUIRED = List.of(
+            new Required("dispatch", Feature.DISPATCH, Set.of("warehouse")),
+            new Required("last_guard", Feature.LAST_GUARD, BOTH),
+            new Required("memo", Feature.MEMO, BOTH));
+
+    private Abilities() {}
+
+    /** All that a cluster of this release may require. */
+    public static List<String> all() {
+        return REQUIRED.stream().map(Required::name).toList();
+    }
+
+    /** The abilities that a cluster at this version requires of the provider, and that are not among the declared ones. */
+    static List<String> missing(String provider, Set<String> declared, int clusterVersion) {
+        return REQUIRED.stream()
+                .filter(ability -> ability.providers.contains(provider) && ability.from.isOnAt(clusterVersion))
+                .map(Required::name)
+                .filter(name -> !declared.contains(name))
+                .toList();
+    }
+}

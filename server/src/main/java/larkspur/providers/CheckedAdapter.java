@@ -1,0 +1,133 @@
+package larkspur.providers;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.IntSupplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import larkspur.engine.fence.Witness;
+import larkspur.events.Operation;
+import larkspur.platform.Loop;
+import larkspur.transport.HttpClient;
+import larkspur.transport.HttpRequest;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One region's adapter, which gets no call until it has declared the {@link Abilities} that the cluster's version requires. Until then
+ * its calls and health checks fail as in an outage, so orders wait. Look-ups and fences pass, since they make no effect. For the loop's
+ * thread.
+ */
+final class CheckedAdapter implements HttpClient {
+    private static final Logger LOG = LoggerFactory.getLogger(CheckedAdapter.class);
+
+    private static final Duration BETWEEN_CHECKS = Duration.ofSeconds(30);
+    private static final Duration PATIENCE = Duration.ofSeconds(5);
+
+    private static final Set<String> PATHS_OF_CALLS = Stream.of(Operation.values())
+            .map(operation -> "/v1/" + operation.word())
+            .collect(Collectors.toUnmodifiableSet());
+
+    private final Loop loop;
+    private final String provider;
+    private final String name;
+    private final HttpClient client;
+    private final IntSupplier clusterVersion;
+
+    /** By its latest usable answer. Null until there has been one. */
+    private @Nullable Set<String> declared;
+
+    /** The cluster version that {@link #declared} is known to suffice for, so that a call costs one comparison. */
+    private int sufficesFor;
+
+    /** @param name the region's in messages */
+    CheckedAdapter(Loop loop, String provider, String name, HttpClient client, IntSupplier clusterVersion) {
+        this.loop = loop;
+        this.provider = provider;
+        this.name = name;
+        this.client = client;
+        this.clusterVersion = clusterVersion;
+    }
+
+    /** Keeps asking, since an adapter can be replaced by an earlier release while the node runs. */
+    void watch() {
+        ask(PATIENCE, _ -> loop.schedule(BETWEEN_CHECKS, this::watch));
+    }
+
+    @Override
+    public void send(HttpRequest request, Duration timeout, Consumer<Result> callback) {
+        if (isAble() || !PATHS_OF_CALLS.contains(request.path())) {
+            client.send(request, timeout, callback);
+            return;
+        }
+        // The request asks for itself, so that calls resume with the first one after the adapter's upgrade.
+        long startNanos = loop.nanoTime();
+        ask(timeout, failure -> {
+            if (!isAble()) {
+                callback.accept(new NotSent(failure.or(this::shortfall).orElseThrow()));
+            } else if (loop.nanoTime() - startNanos >= timeout.toNanos()) {
+                callback.accept(new NotSent(name + " declared its abilities too late for this request"));
+            } else {
+                client.send(request, timeout, callback);
+            }
+        });
+    }
+
+    @Override
+    public int concurrency() {
+        return client.concurrency();
+    }
+
+    /** What keeps calls from this adapter, by its latest declaration. */
+    Optional<String> shortfall() {
+        return declared == null ? Optional.empty() : shortfallAt(clusterVersion.getAsInt());
+    }
+
+    /** Asks the adapter now, and calls back with why a cluster at this version can't use it, if it can't. */
+    void checkFor(int version, Consumer<Optional<String>> callback) {
+        ask(PATIENCE, failure -> callback.accept(failure.or(() -> shortfallAt(version))));
+    }
+
+    private boolean isAble() {
+        int version = clusterVersion.getAsInt();
+        if (version != sufficesFor && shortfallAt(version).isEmpty()) {
+            sufficesFor = version;
+        }
+        return version == sufficesFor;
+    }
+
+    private Optional<String> shortfallAt(int version) {
+        List<String> missing = Abilities.missing(provider, declared == null ? Set.of() : declared, version);
+        return missing.isEmpty()
+                ? Optional.empty()
+                : Optional.of("%s does not declare %s, which cluster version %d requires. Upgrade it: see docs/providers.md"
+                        .formatted(name, String.join(", ", missing), version));
+    }
+
+    /** Calls back with why the adapter gave no usable answer, if it gave none. */
+    private void ask(Duration timeout, Consumer<Optional<String>> then) {
+        new HttpWitness(client, timeout).describe(answer -> {
+            switch (answer) {
+                case Witness.Declaration declaration -> learn(declaration.abilities());
+                case Witness.Undeclared _ -> learn(Set.of());
+                case Witness.Failed _ -> {}
+            }
+            then.accept(
+                    answer instanceof Witness.Failed(String error)
+                            ? Optional.of(name + " has not declared its abilities: " + error)
+                            : Optional.empty());
+        });
+    }
+
+    private void learn(Set<String> abilities) {
+        if (!abilities.equals(declared)) {
+            declared = abilities;
+            sufficesFor = 0;
+            shortfall().ifPresent(cause -> LOG.error("An adapter gets no calls, so its orders wait: {}", cause));
+        }
+    }
+}
