@@ -30,11 +30,11 @@ async def play_holds(trial: Trial) -> None:
             await client.act(trial.dice.choice(("replay", "replay", "cancel")), letter.customer, letter.order)
         await client.replay_all()
         await asyncio.sleep(10)
-    await _outlast_the_holds_of_shipped_orders(trial)
+    await _outlast_the_holds_of_booked_orders(trial)
 
 
-async def _outlast_the_holds_of_shipped_orders(trial: Trial) -> None:
-    """No capture gets through until the holds have ended. The judge then wants each confirmed order charged, once."""
+async def _outlast_the_holds_of_booked_orders(trial: Trial) -> None:
+    """No capture gets through until the holds have ended. The judge then wants each order charged before it ships."""
     payment = trial.providers.payment
     await payment.put("faults", [{"fault": "refuse", "operation": "capture"}])
     await asyncio.sleep(OUTAGE_S)

@@ -70,4 +70,4 @@ class Providers:
         done = paid | goods
         pairs = ("authorize", "void"), ("reserve", "release"), ("book", "unbook")
         holds, reservations, bookings = (done.get(do, 0) - done.get(undo, 0) for do, undo in pairs)
-        return holds == done.get("capture", 0) and reservations == bookings
+        return holds == done.get("capture", 0) and reservations == bookings == done.get("dispatch", 0)

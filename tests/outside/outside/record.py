@@ -14,7 +14,8 @@ from pathlib import Path
 from typing import Any, NamedTuple, Self
 
 FORMAT = 2
-CONTENTS = ("customer", "amount", "currency", "payment_token", "lines", "ship_to", "close", "of", "reason", "refund")
+CONTENTS = ("customer", "amount", "currency", "payment_token", "lines", "close", "of", "reason", "refund")
+ADDRESSES = ("dispatch_to", "ship_to")
 DETAILS = ("adjustments", "metadata")
 NOT_RECORDED = ""  # the recorder of a fleet leaves these fields out
 NO_INTENT = -1  # of an order that shows no basket
@@ -94,6 +95,7 @@ class View(NamedTuple):
     amount_refunded: int = 0
     shipments: tuple[str, ...] = ()  # each is its carrier, a space and its tracking number
     erased: bool = False
+    awaits_dispatch: bool | None = None  # None if it was not recorded
 
     @classmethod
     def of(cls, order: dict[str, Any]) -> Self:
@@ -102,6 +104,7 @@ class View(NamedTuple):
         order = order | {"intent": intent, "digest": digest(order), "refunds": refunds}
         order["shipments"] = tuple(f"{each['carrier']} {each['tracking_number']}" for each in order["shipments"])
         order["erased"] = bool(order["lines"]) and not order["ship_to"]
+        order.setdefault("awaits_dispatch", False)
         return cls(*(order[name] for name in cls._fields))
 
 
@@ -218,7 +221,7 @@ class Entry(NamedTuple):
         received, at = (datetime.fromisoformat(line[name]).timestamp() for name in ("received_at", "executed_at"))
         extras = line.get("undone", []), line.get("tracking_number"), line.get("fault")
         expires = datetime.fromisoformat(line["expires_at"]).timestamp() if "expires_at" in line else math.inf
-        contents = {name: line["contents"][name] for name in CONTENTS + DETAILS if name in line["contents"]}
+        contents = {name: value for name, value in line["contents"].items() if name in CONTENTS + ADDRESSES + DETAILS}
         words = map(line.get, ("position", "payment_reference", "decline_code"))
         answered = datetime.fromisoformat(line.get("answered_at") or line["received_at"]).timestamp()
         names = _shared(line[name] for name in cls._fields[:6])

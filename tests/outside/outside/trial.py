@@ -24,7 +24,7 @@ CAPACITY_LIMITS = {"capacity": CAPACITY, "collapse": {"over_ratio": 1.5, "for_s"
 SETTLING_S = 90
 BROKER_PORT = 50  # above the cluster's first, in a gap that it leaves
 LATENCY_MS = {"p50": 40, "p99": 400}
-OPERATIONS = ("authorize", "capture", "void", "refund", "reserve", "release", "book", "unbook", "lookup")
+OPERATIONS = ("authorize", "capture", "void", "refund", "reserve", "release", "book", "unbook", "dispatch", "lookup")
 
 
 @dataclass(frozen=True)

@@ -11,6 +11,7 @@ from outside.record import Call, Entry, Fault, Intent, Record, Setup, Stock, Vie
 ADDRESS = {"name": "Ada", "city": "Springfield", "postal_code": "12345", "country": "US"}
 ORDERS = ("good", "bad", "slow")
 RESULTS = {"authorize": "authorized", "reserve": "reserved", "book": "booked", "capture": "captured"}
+RESULTS["dispatch"] = "dispatched"
 CONFIRMED = {"version": 9, "status": "confirmed", "step": "done", "hold": "held", "charge": "charged"}
 REJECTED = {"version": 9, "status": "rejected", "step": "done", "hold": "none", "reason": "undeliverable"}
 STUCK = {"version": 4, "status": "stuck", "attempt": 5, "hold": "none", "reason": "payment_unavailable"}
@@ -44,6 +45,7 @@ def unavailable(at: float, **changes: object) -> Call:
 def entry(order: str, operation: str, at: float, **changes: object) -> Entry:
     body = intent(ORDERS.index(order) if order in ORDERS else 0).body
     contents = body | {"customer": "ada", "amount": 5, "lines": [{"sku": "TEAPOT", "quantity": 1}]}
+    contents["dispatch_to"] = contents.pop("ship_to")
     seq = math.floor(at * 10)
     line = Entry(seq, order, f"key-{seq}", operation, True, RESULTS.get(operation, "undone"), at, at, contents, [])
     return line._replace(**changes)

@@ -25,11 +25,12 @@ def paid_unasked(expires: float, *more: Entry) -> Record:
     record.calls[-1].views[2] = record.calls[-1].views[2]._replace(replays=1)
     record.ledger[0] = record.ledger[0]._replace(expires=expires)
     of_the_hold = {"executed": False, "contents": {"of": "key-20"}}
-    record.ledger[3:4] = [
+    record.ledger[3:5] = [
         entry("good", "capture", 7, result="no_hold", **of_the_hold),
         entry("good", "void", 7.5, result="nothing", **of_the_hold),
         entry("good", "authorize", 8),
         entry("good", "capture", 9),
+        entry("good", "dispatch", 9.1),
         *more,
     ]
     record.ledger.sort(key=lambda line: line.at)

@@ -21,7 +21,7 @@ FLASH_LATENCY_MS = {
     "authorize": {"p50": 400, "p99": 2000},
     **dict.fromkeys(("capture", "void"), {"p50": 150, "p99": 800}),
     **dict.fromkeys(("reserve", "release", "lookup"), {"p50": 20, "p99": 150}),
-    **dict.fromkeys(("book", "unbook"), {"p50": 120, "p99": 700}),
+    **dict.fromkeys(("book", "unbook", "dispatch"), {"p50": 120, "p99": 700}),
 }
 
 

@@ -6,13 +6,19 @@ from itertools import pairwise
 from typing import Any
 
 from ..record import FINAL, NOT_RECORDED, Intent, Record, View, details, total
-from .evidence import UNDO, Evidence, Order, Sighting, group
+from .evidence import EFFECTS, UNDO, Evidence, Order, Sighting, group
 from .restores import forgotten
 from .verdicts import Verdicts
 
 REJECTIONS = {"payment_declined": "declined", "out_of_stock": "out_of_stock", "undeliverable": "undeliverable"}
 ENDINGS = ("captured", "voided", "released", "unbooked", "cancel", "replay", *REJECTIONS.values())
 PAYMENT_CALLS = ("authorize", "capture", "void")
+NEEDS = {
+    "reserve": ["authorize"],
+    "book": ["authorize", "reserve"],
+    "capture": list(UNDO),
+    "dispatch": ["book", "capture"],
+}
 WITHOUT_EFFECT = ("refused", "throttled", "collapsed", "fenced")
 
 
@@ -34,10 +40,10 @@ def nothing_happens_twice(evidence: Evidence, verdicts: Verdicts) -> None:
             undos = [entry for entry in order.entries if entry.executed and entry.operation == UNDO[operation]]
             if undos:
                 verdicts.expect(promise, len(undos) <= len(effects), "undone twice", *order.entries)
-        for promise, operation in (("P3", "capture"), ("P5", "book")):
+        for promise, operation in (("P3", "capture"), ("P5", "book"), ("P5", "dispatch")):
             if effects := order.effects[operation]:
                 verdicts.expect(promise, len(effects) == 1, f"{operation} twice", *order.entries)
-        keyed = (entry for entry in order.entries if entry.operation in (*UNDO, "capture"))
+        keyed = (entry for entry in order.entries if entry.operation in EFFECTS)
         for entries in group(keyed, lambda entry: (entry.operation, entry.key)).values():
             entries.sort(key=lambda entry: entry.received)
             harmless = all(entry.result in WITHOUT_EFFECT for entry in entries[:-1])
@@ -71,10 +77,13 @@ def _unfounded_claims(evidence: Evidence, order: Order, seen: Sighting) -> Itera
         "reserve": view.step == "shipping" or confirmed,
         "book": confirmed,
         "capture": view.charge == "charged",
+        "dispatch": confirmed and view.awaits_dispatch is False,
     }
     for operation, claimed in claims.items():
         if claimed and not any(effect.entry.at <= by for effect in order.effects[operation]):
             yield operation
+    if view.awaits_dispatch and not confirmed:
+        yield "awaits_dispatch"
     if view.tracking_number not in (None, *(effect.entry.tracking_number for effect in order.effects["book"])):
         yield "tracking_number"
     if view.payment_reference != NOT_RECORDED and (view.payment_reference, view.decline_code) not in _words(
@@ -131,8 +140,8 @@ def all_or_nothing(evidence: Evidence, verdicts: Verdicts) -> None:
             )
             verdicts.expect("P16", whole, "partly done", order.audited, *order.entries)
             rest = ("held", "charged") if paid else ("none", "uncharged")
-            at_rest = (order.audited.hold, order.audited.charge) == rest
-            verdicts.expect("P14", at_rest, "hold or charge unsettled at the end", order.audited, *order.entries)
+            at_rest = (order.audited.hold, order.audited.charge) == rest and not order.audited.awaits_dispatch
+            verdicts.expect("P14", at_rest, "hold, charge or dispatch unsettled", order.audited, *order.entries)
 
 
 def calls_are_as_ordered(evidence: Evidence, verdicts: Verdicts) -> None:
@@ -150,7 +159,7 @@ def calls_are_as_ordered(evidence: Evidence, verdicts: Verdicts) -> None:
         for entry in (entry for entry in order.entries if entry.operation == "check"):
             same = all(entry.contents.get(name) == value for name, value in goods.items())
             verdicts.expect("P19", same, "a check differs from the order", order.intent, entry)
-        for step, needs in (("reserve", ["authorize"]), ("book", ["authorize", "reserve"]), ("capture", list(UNDO))):
+        for step, needs in NEEDS.items():
             for entry, _ in order.effects[step]:
                 # A cancellation may void the hold while the warehouse sits on a reservation, but not on a booking.
                 at = entry.received if step == "reserve" else entry.at
@@ -176,7 +185,7 @@ def _contents(intent: Intent) -> dict[str, dict[str, Any]]:
         "authorize": money | card | details(body) | sellers,
         "capture": money,
         "reserve": goods,
-        "book": goods | {"ship_to": body["ship_to"]},
+        "book": goods | {"dispatch_to": body["ship_to"], "ship_to": None},
     }
 
 

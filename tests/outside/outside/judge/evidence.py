@@ -15,7 +15,8 @@ K = TypeVar("K", bound=Hashable)
 
 CLOCK_SLACK_S = 0.002  # between the client's times and the ledgers', on one machine
 UNDO = {"authorize": "void", "reserve": "release", "book": "unbook"}
-WAREHOUSE_CALLS = ("check", "reserve", "release", "book", "unbook")
+EFFECTS = (*UNDO, "capture", "dispatch")
+WAREHOUSE_CALLS = ("check", "reserve", "release", "book", "unbook", "dispatch")
 DECIDING_RESULTS = ("declined", "out_of_stock", "undeliverable", "booked")
 
 
@@ -104,7 +105,7 @@ class Evidence:
         for entry in record.ledger:
             self._order(entry.order).entries.append(entry)
         for order in self.orders.values():
-            order.effects = {operation: _effects(order.entries, operation) for operation in (*UNDO, "capture")}
+            order.effects = {operation: _effects(order.entries, operation) for operation in EFFECTS}
 
     def trace_the_unseen(self) -> None:
         """With no audit, an order whose 202 was lost is known only by its calls. Each body has its own card."""

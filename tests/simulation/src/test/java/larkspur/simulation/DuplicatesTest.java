@@ -235,7 +235,7 @@ class DuplicatesTest {
         shop.awaitRest();
 
         assertThat(shop.read(order).getCharge()).isEqualTo("charged");
-        assertThat(shop.executed()).containsExactly("authorize", "reserve", "book", "capture");
+        assertThat(shop.executed()).containsExactly("authorize", "reserve", "book", "capture", "dispatch");
     }
 
     @Test
@@ -279,7 +279,7 @@ class DuplicatesTest {
         assertThat(shop.read(second))
                 .extracting(SeenOrder::getStatus, SeenOrder::getReason, SeenOrder::getHold, SeenOrder::getCharge)
                 .containsExactly("cancelled", "duplicate", "none", "uncharged");
-        assertThat(shop.executed()).containsExactly("authorize", "reserve", "book", "capture");
+        assertThat(shop.executed()).containsExactly("authorize", "reserve", "book", "capture", "dispatch");
     }
 
     private static Exchange charge(Shop shop) {

@@ -55,7 +55,7 @@ class ForgottenHoldTest {
             shop.idle(SETTLING_SECONDS);
 
             assertThat(shop.read(order).getCharge()).isEqualTo("charged");
-            assertThat(shop.executed()).containsExactly("authorize", "void", "authorize", "reserve", "book", "capture");
+            assertThat(shop.executed()).containsExactly("authorize", "void", "authorize", "reserve", "book", "capture", "dispatch");
         });
     }
 

@@ -152,7 +152,7 @@ class HoldExpiryTest {
             shop.idle(30);
             shop.post("/v1/replays", "{}");
             shop.idle(30);
-            assertThat(shop.executed()).containsExactly("authorize", "reserve", "book", "void", "authorize", "capture");
+            assertThat(shop.executed()).containsExactly("authorize", "reserve", "book", "void", "authorize", "capture", "dispatch");
         });
     }
 

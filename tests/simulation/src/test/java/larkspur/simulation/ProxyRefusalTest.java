@@ -77,7 +77,7 @@ class ProxyRefusalTest {
             shop.idle(4);
 
             assertThat(shop.read(order).getCharge()).isEqualTo("charged");
-            assertThat(shop.executed()).containsExactly("authorize", "reserve", "book", "capture");
+            assertThat(shop.executed()).containsExactly("authorize", "reserve", "book", "capture", "dispatch");
         });
     }
 

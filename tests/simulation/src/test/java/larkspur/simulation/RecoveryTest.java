@@ -549,7 +549,7 @@ class RecoveryTest {
             shop.idle(20);
 
             assertThat(shop.read(order).getCharge()).isEqualTo("charged");
-            assertThat(shop.executed()).containsExactly("authorize", "reserve", "book", "capture");
+            assertThat(shop.executed()).containsExactly("authorize", "reserve", "book", "capture", "dispatch");
         });
     }
 

@@ -231,7 +231,7 @@ class RenewalTest {
             replay(shop, order);
 
             assertPaidOnce(shop, order);
-            assertThat(shop.executed()).containsExactly("authorize", "reserve", "book", "authorize", "capture");
+            assertThat(shop.executed()).containsExactly("authorize", "reserve", "book", "authorize", "capture", "dispatch");
         });
     }
 

@@ -80,7 +80,7 @@ class UnusableLookUpTest {
             shop.awaitRest();
 
             assertThat(shop.read(order).getCharge()).isEqualTo("charged");
-            assertThat(shop.executed()).containsExactly("authorize", "reserve", "book", "capture");
+            assertThat(shop.executed()).containsExactly("authorize", "reserve", "book", "capture", "dispatch");
             List<Call> calls = shop.world.providers.calls();
             assertThat(calls)
                     .filteredOn(call -> call.getOperation().equals(operation))
