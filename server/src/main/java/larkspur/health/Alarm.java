@@ -23,6 +23,7 @@ public enum Alarm {
     PROVIDER_FAILING(CRITICAL, "runbook.md#provider-down"),
     PROVIDER_SLOW(WARNING, "runbook.md#slow-settling"),
     PROVIDER_THROTTLES(WARNING, "runbook.md#slow-settling"),
+    ADAPTER_LACKS_ABILITY(CRITICAL, "providers.md#abilities"),
     FENCE_AWAITED(CRITICAL, "runbook.md#fence-missing"),
     FENCE_LOST(CRITICAL, "runbook.md#fence-missing"),
 

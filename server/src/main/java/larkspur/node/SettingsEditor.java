@@ -1,6 +1,5 @@
 package larkspur.node;
 
-import larkspur.providers.Adapters;
 import static larkspur.node.ClusterOption.BACKLOG_LIMIT;
 import static larkspur.node.ClusterOption.BACKUP;
 import static larkspur.node.ClusterOption.BACKUP_ACCESS_KEY;
@@ -40,6 +39,8 @@ import larkspur.directory.v1.NodeRecord;
 import larkspur.feed.Feed;
 import larkspur.intake.feed.FeedMode;
 import larkspur.platform.Durations;
+import larkspur.platform.Releases;
+import larkspur.providers.Adapters;
 
 /** Lets an operator change the {@link LiveSettings}. */
 record SettingsEditor(
@@ -198,7 +199,8 @@ record SettingsEditor(
                     .filter(seat -> seat.getState() != NodeRecord.State.GONE)
                     .map(NodeRecord::getNode)
                     .toList();
-            probes.add(new Probe(BACKUP.flag, answer -> backup.probe(next.backup().store(), nodes, answer)));
+            probes.add(
+                    new Probe(BACKUP.flag, answer -> backup.probe(next.backup().store(), nodes, answer)));
         }
         if (!next.archive().store().equals(live.archive().store())) {
             probes.add(new Probe(
@@ -209,8 +211,10 @@ record SettingsEditor(
             probes.add(new Probe(ClusterOption.FEED.flag, answer -> feed.probe(next.feed(), answer)));
         }
         if (command.containsByName(ClusterVersion.NAME)) {
-            int version = Math.clamp(command.getByNameOrThrow(ClusterVersion.NAME).getDigest(), 0, Integer.MAX_VALUE);
-            if (version > clusterVersion()) {
+            int version =
+                    Math.clamp(command.getByNameOrThrow(ClusterVersion.NAME).getDigest(), 0, Integer.MAX_VALUE);
+            // The directory refuses any version that a node does not speak, and says which node.
+            if (version > clusterVersion() && Releases.speaks(Releases.CURRENT, version)) {
                 probes.add(new Probe(ClusterVersion.NAME, answer -> adapters.checkFor(version, answer)));
             }
         }

@@ -1,7 +1,5 @@
 package larkspur.node;
 
-import tools.jackson.databind.json.JsonMapper;
-import larkspur.providers.Abilities;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.time.Duration;
@@ -14,11 +12,13 @@ import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import larkspur.platform.Loop;
+import larkspur.providers.Abilities;
 import larkspur.transport.Exchange;
 import larkspur.transport.Headers;
 import larkspur.transport.HttpClient;
 import larkspur.transport.HttpRequest;
 import larkspur.transport.HttpResponse;
+import tools.jackson.databind.json.JsonMapper;
 
 /** The shoppers and providers of a {@link Rehearsal}. They take the common turns of a sale, so that the compiler expects each. */
 final class WarmUpTraffic {

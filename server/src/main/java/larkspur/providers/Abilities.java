@@ -2,7 +2,6 @@ package larkspur.providers;
 
 import java.util.List;
 import java.util.Set;
-import java.util.stream.Stream;
 import larkspur.platform.Feature;
 
 /** What a cluster requires of its adapters. An adapter declares its abilities by these names, and may declare others. */

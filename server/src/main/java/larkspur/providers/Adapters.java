@@ -1,7 +1,6 @@
 package larkspur.providers;
 
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -15,6 +14,7 @@ public final class Adapters {
     private final IntSupplier clusterVersion;
     private final List<CheckedAdapter> all = new ArrayList<>();
 
+    /** @param clusterVersion is 0 until this node has heard it */
     public Adapters(Loop loop, IntSupplier clusterVersion) {
         this.loop = loop;
         this.clusterVersion = clusterVersion;

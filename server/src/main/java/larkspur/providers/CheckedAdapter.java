@@ -11,6 +11,7 @@ import java.util.stream.Stream;
 import larkspur.engine.fence.Witness;
 import larkspur.events.Operation;
 import larkspur.platform.Loop;
+import larkspur.platform.Releases;
 import larkspur.transport.HttpClient;
 import larkspur.transport.HttpRequest;
 import org.jspecify.annotations.Nullable;
@@ -55,20 +56,38 @@ final class CheckedAdapter implements HttpClient {
 
     /** Keeps asking, since an adapter can be replaced by an earlier release while the node runs. */
     void watch() {
-        ask(PATIENCE, _ -> loop.schedule(BETWEEN_CHECKS, this::watch));
+        ask(PATIENCE, failure -> loop.schedule(failure.isEmpty() ? BETWEEN_CHECKS : PATIENCE, this::watch));
     }
 
     @Override
     public void send(HttpRequest request, Duration timeout, Consumer<Result> callback) {
-        if (isAble() || !PATHS_OF_CALLS.contains(request.path())) {
+        if (clusterVersion.getAsInt() == 0 && PATHS_OF_CALLS.contains(request.path())) {
+            sendAtAnyVersion(request, timeout, callback);
+        } else {
+            sendAt(clusterVersion.getAsInt(), request, timeout, callback);
+        }
+    }
+
+    /** A new cluster may be at the newest version before this node has heard so. A booking's body depends on that, so it has to wait. */
+    private void sendAtAnyVersion(HttpRequest request, Duration timeout, Consumer<Result> callback) {
+        if (request.method().equals("POST") && request.path().equals("/v1/" + Operation.BOOK.word())) {
+            loop.execute(() -> callback.accept(new NotSent("this node has not heard the cluster's version yet")));
+        } else {
+            sendAt(Releases.CURRENT.getNewestVersion(), request, timeout, callback);
+        }
+    }
+
+    private void sendAt(int version, HttpRequest request, Duration timeout, Consumer<Result> callback) {
+        if (isAbleAt(version) || !PATHS_OF_CALLS.contains(request.path())) {
             client.send(request, timeout, callback);
             return;
         }
         // The request asks for itself, so that calls resume with the first one after the adapter's upgrade.
         long startNanos = loop.nanoTime();
         ask(timeout, failure -> {
-            if (!isAble()) {
-                callback.accept(new NotSent(failure.or(this::shortfall).orElseThrow()));
+            if (!isAbleAt(version)) {
+                callback.accept(
+                        new NotSent(failure.or(() -> shortfallAt(version)).orElseThrow()));
             } else if (loop.nanoTime() - startNanos >= timeout.toNanos()) {
                 callback.accept(new NotSent(name + " declared its abilities too late for this request"));
             } else {
@@ -92,8 +111,7 @@ final class CheckedAdapter implements HttpClient {
         ask(PATIENCE, failure -> callback.accept(failure.or(() -> shortfallAt(version))));
     }
 
-    private boolean isAble() {
-        int version = clusterVersion.getAsInt();
+    private boolean isAbleAt(int version) {
         if (version != sufficesFor && shortfallAt(version).isEmpty()) {
             sufficesFor = version;
         }
@@ -104,8 +122,9 @@ final class CheckedAdapter implements HttpClient {
         List<String> missing = Abilities.missing(provider, declared == null ? Set.of() : declared, version);
         return missing.isEmpty()
                 ? Optional.empty()
-                : Optional.of("%s does not declare %s, which cluster version %d requires. Upgrade it: see docs/providers.md"
-                        .formatted(name, String.join(", ", missing), version));
+                : Optional.of(
+                        "%s does not declare %s, which cluster version %d requires. Upgrade it: see docs/providers.md"
+                                .formatted(name, String.join(", ", missing), version));
     }
 
     /** Calls back with why the adapter gave no usable answer, if it gave none. */

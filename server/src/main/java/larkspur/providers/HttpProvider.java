@@ -1,7 +1,5 @@
 package larkspur.providers;
 
-import larkspur.platform.Releases;
-import java.util.function.IntSupplier;
 import com.google.protobuf.ByteString;
 import java.time.DateTimeException;
 import java.time.Duration;
@@ -15,6 +13,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -26,6 +25,7 @@ import larkspur.events.CallRequest;
 import larkspur.events.Operation;
 import larkspur.events.OrderRef;
 import larkspur.platform.Buckets;
+import larkspur.platform.Releases;
 import larkspur.spi.Call;
 import larkspur.spi.Subject;
 import larkspur.transport.Headers;
@@ -65,7 +65,12 @@ public final class HttpProvider implements Provider {
     private Headers lastHeaders = JSON;
 
     public HttpProvider(String name, List<HttpClient> regions, Duration timeout) {
-        this(name, regions, IntStream.range(0, regions.size()).boxed().toList(), timeout, Releases.CURRENT::getNewestVersion);
+        this(
+                name,
+                regions,
+                IntStream.range(0, regions.size()).boxed().toList(),
+                timeout,
+                Releases.CURRENT::getNewestVersion);
     }
 
     /**
@@ -74,7 +79,8 @@ public final class HttpProvider implements Provider {
      * @param name the provider's, as it stands in the names of callers
      * @param used the regions of the customers that this one is used for. A ping names no customer, and passes if any of them does
      */
-    public HttpProvider(String name, List<HttpClient> regions, List<Integer> used, Duration timeout, IntSupplier clusterVersion) {
+    public HttpProvider(
+            String name, List<HttpClient> regions, List<Integer> used, Duration timeout, IntSupplier clusterVersion) {
         this.clusterVersion = clusterVersion;
         this.bodies = new CallBodies(clusterVersion);
         this.regions = List.copyOf(regions);
@@ -99,7 +105,9 @@ public final class HttpProvider implements Provider {
     @Override
     public Provider at(Region region) {
         return singleRegions.computeIfAbsent(
-                region.number(), number -> new HttpProvider(region.provider(), List.of(regions.get(number)), List.of(0), timeout, clusterVersion));
+                region.number(),
+                number -> new HttpProvider(
+                        region.provider(), List.of(regions.get(number)), List.of(0), timeout, clusterVersion));
     }
 
     @Override

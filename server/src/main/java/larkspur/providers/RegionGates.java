@@ -1,6 +1,5 @@
 package larkspur.providers;
 
-import java.util.function.IntSupplier;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -8,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntSupplier;
 import java.util.stream.IntStream;
 import larkspur.engine.calls.LedgerSource;
 import larkspur.engine.calls.Provider;

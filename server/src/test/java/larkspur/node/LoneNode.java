@@ -83,10 +83,10 @@ final class LoneNode {
         new SimulatedCluster(simulation, (process, stores) -> {
                     HttpClient client = (request, _, callback) -> Optional.ofNullable(
                                     switch (request.path()) {
- case "/v1/adapter" -> WarmUpTraffic.DECLARATION;
- case "/v1/fence" -> granted(request);
- default -> providers.apply(request);
- })
+                                        case "/v1/adapter" -> WarmUpTraffic.DECLARATION;
+                                        case "/v1/fence" -> granted(request);
+                                        default -> providers.apply(request);
+                                    })
                             .ifPresent(result -> {
                                 Duration latency = latencies.get(request.path());
                                 if (latency == null) {

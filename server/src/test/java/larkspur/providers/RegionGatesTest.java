@@ -26,7 +26,8 @@ class RegionGatesTest {
                 "payment",
                 regions,
                 5,
-                Duration.ofSeconds(1), () -> 6,
+                Duration.ofSeconds(1),
+                () -> 6,
                 endpoint -> new AdaptiveGate(() -> now, new SplittableRandom(1), () -> 3, endpoint));
         for (; now < 5_000_000_000L; now += 10_000_000) {
             Gate.Permit permit = authorize(gates, 4).tryAcquire(Gate.Lane.FIRST);

@@ -135,7 +135,8 @@ public final class Wishes {
             showDismissed(order, state, steps);
         });
         for (Step step : steps) {
-            // To shipping a dismissal means that the booking is gone, and it would have a confirmed order's stock released.
+            // To shipping a dismissal means that the booking is gone, and it would have a confirmed order's stock
+            // released.
             boolean ofDispatch = step == Step.SHIPPING && order.status() == Status.CONFIRMED;
             order.publish(new Replayed(
                     step, ofDispatch ? Replayed.Scope.FOLLOW_UPS : Replayed.Scope.DISMISS, OptionalLong.empty()));

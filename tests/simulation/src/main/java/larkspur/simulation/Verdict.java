@@ -61,7 +61,8 @@ final class Verdict {
         failures.addAll(new Dismissals(world.clients.dismissals(), calls).judge());
         checkChargesByKey(history, calls);
         calls.stream()
-                .filter(call -> call.getOperation().equals("book") && !call.getOnDispatch() && !world.beginsWithoutDispatch)
+                .filter(call ->
+                        call.getOperation().equals("book") && !call.getOnDispatch() && !world.beginsWithoutDispatch)
                 .findFirst()
                 .ifPresent(call -> failures.add(call.getKey() + " asked the warehouse to ship before the capture"));
         checkCrowding(kept);

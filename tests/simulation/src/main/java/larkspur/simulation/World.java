@@ -1,11 +1,11 @@
 package larkspur.simulation;
 
-import larkspur.platform.Feature;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
+import larkspur.platform.Feature;
 import larkspur.testkit.Simulation;
 import org.jspecify.annotations.Nullable;
 

@@ -68,7 +68,8 @@ class AbilitiesTest {
             SeenOrder order = shop.place(1).getFirst().getOrders(0);
             shop.idle(30);
             assertThat(shop.read(order).getStatus()).isEqualTo("stuck");
-            assertThat(shop.get("/v1/dead-letters").toString()).contains("the warehouse adapter does not declare dispatch");
+            assertThat(shop.get("/v1/dead-letters").toString())
+                    .contains("the warehouse adapter does not declare dispatch");
             assertThat(shop.executed()).containsExactly("authorize");
 
             world.providers.put(WAREHOUSE, "settings", "{'lacks':[]}");
@@ -94,6 +95,9 @@ class AbilitiesTest {
                 then -> fleet.cluster()
                         .process(0)
                         .loop()
-                        .execute(() -> fleet.node(0).cluster().settingsAccess().change(Map.of("cluster_version", "6"), then::accept)));
+                        .execute(() -> fleet.node(0)
+                                .cluster()
+                                .settingsAccess()
+                                .change(Map.of("cluster_version", "6"), then::accept)));
     }
 }

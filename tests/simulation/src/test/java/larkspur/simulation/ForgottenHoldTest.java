@@ -55,7 +55,8 @@ class ForgottenHoldTest {
             shop.idle(SETTLING_SECONDS);
 
             assertThat(shop.read(order).getCharge()).isEqualTo("charged");
-            assertThat(shop.executed()).containsExactly("authorize", "void", "authorize", "reserve", "book", "capture", "dispatch");
+            assertThat(shop.executed())
+                    .containsExactly("authorize", "void", "authorize", "reserve", "book", "capture", "dispatch");
         });
     }
 

@@ -29,7 +29,7 @@ class FreeOrdersTest {
             shop.awaitRest();
 
             assertThat(stateOf(shop.read(order))).containsExactly("confirmed", "none", "uncharged");
-            assertThat(shop.executed()).containsExactly("reserve", "book");
+            assertThat(shop.executed()).containsExactly("reserve", "book", "dispatch");
             shop.heal();
         });
     }
@@ -49,7 +49,7 @@ class FreeOrdersTest {
             assertThat(again.getId()).isEqualTo(placing.getOrders(0).getId());
             assertThat(again.getBasketLost()).isTrue();
             assertThat(stateOf(again)).containsExactly("confirmed", "none", "uncharged");
-            assertThat(shop.executed()).containsExactly("reserve", "book");
+            assertThat(shop.executed()).containsExactly("reserve", "book", "dispatch");
         });
     }
 

@@ -1,7 +1,5 @@
 package larkspur.simulation;
 
-import larkspur.simulators.v1.Call;
-import larkspur.simulators.Provider;
 import static larkspur.simulators.Provider.PAYMENT;
 import static larkspur.simulators.Provider.WAREHOUSE;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -15,14 +13,14 @@ import java.util.function.Consumer;
 import larkspur.load.v1.Exchange;
 import larkspur.load.v1.SeenOrder;
 import larkspur.platform.Loop;
-import larkspur.testkit.KnownFailure;
+import larkspur.simulators.Provider;
+import larkspur.simulators.v1.Call;
 import larkspur.transport.Headers;
 import larkspur.transport.HttpClient;
 import larkspur.transport.HttpRequest;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Holds last 8 s, which is far less than the retry budget. */
 class HoldExpiryTest {
@@ -152,7 +150,8 @@ class HoldExpiryTest {
             shop.idle(30);
             shop.post("/v1/replays", "{}");
             shop.idle(30);
-            assertThat(shop.executed()).containsExactly("authorize", "reserve", "book", "void", "authorize", "capture", "dispatch");
+            assertThat(shop.executed())
+                    .containsExactly("authorize", "reserve", "book", "void", "authorize", "capture", "dispatch");
         });
     }
 
@@ -244,13 +243,17 @@ class HoldExpiryTest {
         return BeyondARestoreTest.outcome(
                 Shop.small(Duration.ofMinutes(15), Duration.ofSeconds(10), ORDERS + 1), heedless, shop -> {
                     shop.world.providers.put(PAYMENT, "settings", "{'hold_lifetime_s':8}");
-                    shop.world.providers.put(Provider.WAREHOUSE, "settings", "{'awaits_dispatch':" + awaitsDispatch + "}");
+                    shop.world.providers.put(
+                            Provider.WAREHOUSE, "settings", "{'awaits_dispatch':" + awaitsDispatch + "}");
                     shop.fail(faults);
                     shop.place(ORDERS);
                     shop.idle(20);
                     return shop.world.providers.calls().stream()
                             .filter(Call::getExecuted)
-                            .map(call -> call.getOperation().equals("book") && call.getAwaits().isEmpty() ? "book and ship" : call.getOperation())
+                            .map(call -> call.getOperation().equals("book")
+                                            && call.getAwaits().isEmpty()
+                                    ? "book and ship"
+                                    : call.getOperation())
                             .toList();
                 });
     }

@@ -43,7 +43,7 @@ class OldStepTest {
             assertThat(List.of(finished, open, later))
                     .extracting(order -> shop.read(order).getCharge())
                     .containsOnly("charged");
-            assertThat(shop.executed()).hasSize(12);
+            assertThat(shop.executed()).hasSize(15);
             shop.cutPower(() -> {});
         });
     }
@@ -188,7 +188,7 @@ class OldStepTest {
             assertThat(List.of(open, lost, later))
                     .extracting(order -> shop.read(order).getCharge())
                     .containsOnly("charged");
-            assertThat(shop.executed()).hasSize(12);
+            assertThat(shop.executed()).hasSize(15);
             shop.cutPower(() -> {});
         });
     }

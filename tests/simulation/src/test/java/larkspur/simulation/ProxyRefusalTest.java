@@ -164,7 +164,8 @@ class ProxyRefusalTest {
                 long[] freeAt = {loop.nanoTime()};
                 return (request, timeout, callback) -> {
                     String path = request.path();
-                    boolean limited = !path.equals("/v1/reserve") && !path.equals("/v1/book");
+                    boolean limited =
+                            !List.of("/v1/reserve", "/v1/book", "/v1/dispatch").contains(path);
                     if (limited && loop.nanoTime() - freeAt[0] < 0) {
                         loop.execute(() -> callback.accept(bare(status)));
                     } else {

@@ -231,7 +231,8 @@ class RenewalTest {
             replay(shop, order);
 
             assertPaidOnce(shop, order);
-            assertThat(shop.executed()).containsExactly("authorize", "reserve", "book", "authorize", "capture", "dispatch");
+            assertThat(shop.executed())
+                    .containsExactly("authorize", "reserve", "book", "authorize", "capture", "dispatch");
         });
     }
 

@@ -179,7 +179,7 @@ class SameEndingTest {
                     .toList();
         });
 
-        assertThat(ending).containsExactly("authorize", "reserve", "book", "capture", "confirmed");
+        assertThat(ending).containsExactly("authorize", "reserve", "book", "capture", "dispatch", "confirmed");
     }
 
     @ParameterizedTest

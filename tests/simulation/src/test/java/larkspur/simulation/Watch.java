@@ -60,7 +60,6 @@ final class Watch {
         Shop.run(plan, Plant.NONE, shop -> {
             Watch watch = new Watch(shop);
             shop.world.providers.put(Provider.WAREHOUSE, "stock/" + Providers.SCARCE_SKU, "{'units':0}");
-            shop.world.providers.awaitDispatches();
             shop.world.fleet.judgeHealth();
             watch.awaitAllClear();
             script.accept(watch);
