@@ -26,7 +26,7 @@ tests:
       - {series: 'up{job="larkspur", instance="a"}', values: 1x80}
       - {series: 'larkspur_health_age_seconds{instance="a"}', values: 0.5x80}
       - {series: 'larkspur_health_judges_cluster{instance="a"}', values: 1x80}
-      - {series: 'larkspur_health_finding{instance="a", kind="provider_down", level="critical", subject="payment-r0 refund", provider="payment"}', values: 1x80}
+      - {series: 'larkspur_health_finding{instance="a", kind="provider_down", level="critical", subject="payment-r0", provider="payment"}', values: 1x80}
       - {series: 'larkspur_health_finding{instance="a", kind="provider_failing", level="critical", subject="payment-r0 void", provider="payment"}', values: 1x80}
       - {series: 'larkspur_health_finding{instance="a", kind="provider_throttles", level="warning", subject="warehouse", provider="warehouse"}', values: 1x80}
       - {series: 'larkspur_health_finding{instance="a", kind="work_late", level="critical", subject="refund"}', values: 1x80}

@@ -129,6 +129,17 @@ export class Cluster {
     return this.ask("/v1/cluster");
   }
 
+  async isAllClear() {
+    return (await this.ask("/v1/health")).status === "ok";
+  }
+
+  /** What `larkspur status` prints while something needs attention, which its exit code must say too. */
+  async statusInTrouble() {
+    const failure = await this.run("status").then(assert.fail, (ending) => ending);
+    assert.equal(failure.code, 3, failure.stderr);
+    return failure.stdout;
+  }
+
   /** Reads as an operator. */
   async ask(path) {
     const headers = { authorization: `Bearer ${this.file.operator_key}` };

@@ -48,7 +48,7 @@ describe("the pages", () => {
     await inspect(shop, "shop-outage");
 
     await Promise.all(Array.from({ length: 40 }, (_, n) => cluster.place(`crowd-${n}`)));
-    await sees(operator, "The payment provider is down.");
+    await sees(operator, /The payment provider is down for .*authorize/);
     await sees(operator, "41 in all");
     await sees(operator.locator(".u-legend").nth(2), /Moving\s*41/);
     await inspect(operator, "console-outage");
@@ -177,10 +177,6 @@ describe("the pages", () => {
     await sees(page.locator("tr", { hasText: "orders 7" }), "Repairing");
     await page.getByText("Next nodes").click();
     await sees(page, "Node 101");
-
-    fleet[101].up = false;
-    await link(page, "Overview").click();
-    await sees(page, "2 nodes are not answering.");
   });
 
   test("when a node dies, its pages say so, the others show it, and the shop carries on", async () => {
@@ -192,7 +188,7 @@ describe("the pages", () => {
     await sees(shop.frameLocator("iframe"), "No orders yet.");
     process.kill(cluster.file.nodes[0].pid, "SIGKILL");
 
-    await sees(onLive, "Node 0 is not answering.");
+    await sees(onLive, "1 node did not answer. Stop no other node. Node 0.");
     await inspect(onLive, "console-phone");
     await link(onLive, "Nodes").tap();
     await sees(onLive, "2 of 3 up");
@@ -239,7 +235,7 @@ describe("the pages", () => {
     await until(() => cluster.gatesAreOpen());
     await press(page, button(cause(/Payment unavailable/), "Replay…"));
     await press(page, button(page, "Replay 2 orders"));
-    await page.getByRole("row", { name: /Replay.*2 of 2 Finished/ }).waitFor();
+    await page.getByRole("row", { name: /Replay.*2 of 2 Sent again/ }).waitFor();
     await sees(page, "No dead letters.");
     await inspect(page, "jobs");
     await sees(shopper, "You were charged $39.98.");

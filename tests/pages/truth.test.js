@@ -44,9 +44,9 @@ describe("with a long retry budget", () => {
     await cluster.setFaults("payment", [{ fault: "refuse" }]);
     await Promise.all(Array.from({ length: 10 }, (_, n) => cluster.place(`few-${n}`)));
 
-    await sees(page, /The payment provider has failed \d+ of \d+ calls/);
+    await sees(page, /The payment provider is down for .*authorize/);
     assert.equal(await showing(page, ALL_CLEAR), 0);
-    assert.match(await cluster.run("status"), /\d+ of \d+ calls failed/);
+    assert.match(await cluster.statusInTrouble(), /The payment provider is down for .*authorize/);
     await inspect(page, "console-failing");
   });
 
@@ -249,11 +249,11 @@ describe("with a short retry budget", () => {
     for (const node of [0, 2]) {
       process.kill(cluster.file.nodes[node].pid, "SIGKILL");
     }
-    await sees(page, "3 shards did not answer.");
+    await sees(page, "2 nodes did not answer.");
     assert.match(await page.locator(".figures .card").last().textContent(), /^Backlog–Unknown/);
     await inspect(page, "console-no-shards");
     assert.equal((await backlog()).stuck, null);
-    assert.match(await cluster.run("status"), /Backlog: \? moving and \? stuck/);
+    assert.match(await cluster.statusInTrouble(), /Backlog: \? moving and \? stuck/);
   });
 });
 

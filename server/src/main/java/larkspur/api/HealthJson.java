@@ -34,6 +34,9 @@ final class HealthJson {
         Json.text(json, "subject", finding.getSubject());
         Json.text(json, "detail", finding.getDetail());
         Json.text(json, "provider", finding.getProvider());
+        json.writeArrayPropertyStart("operations");
+        finding.getOperationsList().forEach(json::writeString);
+        json.writeEndArray();
         Json.numbers(json, "nodes", finding.getNodesList());
         Json.numbers(json, "shards", finding.getShardsList());
     }

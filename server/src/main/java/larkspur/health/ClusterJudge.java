@@ -98,10 +98,10 @@ final class ClusterJudge {
                 .addAllFindings(findings)
                 .addAllWork(oldestWork())
                 .setShards(shards);
-        operations.forEach((subject, sum) -> report.addOperationsBuilder()
+        operations.values().forEach(sum -> report.addOperationsBuilder()
                 .setSum(sum)
                 .setSeverity(worstOf(
-                        findings.stream().filter(finding -> finding.getSubject().equals(subject)))));
+                        findings.stream().filter(finding -> OperationRules.isAbout(sum, finding)))));
         nodes.forEach((node, health) -> report.addNodesBuilder()
                 .setId(node)
                 .setReported(health.isPresent())

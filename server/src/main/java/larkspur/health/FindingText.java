@@ -1,5 +1,6 @@
 package larkspur.health;
 
+import java.util.regex.Matcher;
 import java.time.Duration;
 import java.util.Locale;
 import java.util.regex.Pattern;
@@ -7,10 +8,10 @@ import larkspur.api.v1.FindingOrBuilder;
 
 /**
  * Puts a merged finding's numbers into its summary. {@code {count}} and {@code {of}} give the number alone, {@code {count order}} gives
- * "1 order" or "2 orders", and {@code {age}} gives a time such as "40 s".
+ * "1 order" or "2 orders", {@code {age}} gives a time such as "40 s", and {@code {operations}} lists those.
  */
 final class FindingText {
-    private static final Pattern PLACEHOLDER = Pattern.compile("\\{(count|of|age)( [a-z ]+)?}");
+    private static final Pattern PLACEHOLDER = Pattern.compile("\\{(count|of|age|operations)( [a-z ]+)?}");
 
     private FindingText() {}
 
@@ -20,6 +21,7 @@ final class FindingText {
             return switch (found.group(1)) {
                 case "count" -> counted(finding.getCount(), noun);
                 case "of" -> counted(finding.getOf(), noun);
+                case "operations" -> Matcher.quoteReplacement(String.join(", ", finding.getOperationsList()));
                 default -> time(Duration.ofMillis(finding.getAgeMillis()));
             };
         });

@@ -1,5 +1,6 @@
 package larkspur.health;
 
+import java.util.stream.Stream;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -18,6 +19,7 @@ final class MergedFindings {
     private static final class Merged {
         final SortedSet<Integer> nodes = new TreeSet<>();
         final SortedSet<Integer> shards = new TreeSet<>();
+        final SortedSet<String> operations = new TreeSet<>();
         Finding worst;
         long count;
         long of;
@@ -27,7 +29,7 @@ final class MergedFindings {
         }
 
         Finding finding() {
-            Finding.Builder all = worst.toBuilder().setCount(count).setOf(of);
+            Finding.Builder all = worst.toBuilder().setCount(count).setOf(of).clearOperations().addAllOperations(operations);
             return all.setSummary(FindingText.summaryOf(all))
                     .setSeverity(
                             all.getSeverity() == Finding.Severity.UNRECOGNIZED
@@ -48,6 +50,7 @@ final class MergedFindings {
         all.worst = BY_GRAVITY.compare(finding, all.worst) > 0 ? finding : all.worst;
         all.count += finding.getCount();
         all.of += finding.getOf();
+        all.operations.addAll(finding.getOperationsList());
         all.nodes.addAll(finding.getNodesList());
         all.shards.addAll(finding.getShardsList());
     }
@@ -63,7 +66,7 @@ final class MergedFindings {
 
     /** The worst first, and causes before their effects, as {@link Alarm} lists them. */
     List<Finding> worstFirst() {
-        List<String> kinds = List.of(Alarm.values()).stream().map(Alarm::kind).toList();
+        List<String> kinds = Stream.of(Alarm.values()).map(Alarm::kind).toList();
         return merged.values().stream()
                 .map(Merged::finding)
                 .sorted(Comparator.comparing(Finding::getSeverity)

@@ -33,8 +33,9 @@ final class OperationRules {
             about(
                             operation,
                             findings.raise(
-                                    Alarm.PROVIDER_DOWN, title(operation) + " is down for " + name(operation) + "."))
-                    .setDetail("Its health check " + operation.getError() + ".");
+                                    Alarm.PROVIDER_DOWN, title(operation) + " is down for {operations}."))
+.setSubject(regionOf(operation))
+                    .setDetail("A health check " + operation.getError() + ".");
         } else if (operation.getFailures() >= FEWEST_CALLS && failsMostly(operation)) {
             raiseFailing(operation, findings);
         }
@@ -59,23 +60,26 @@ final class OperationRules {
             about(
                             sum,
                             findings.raise(
-                                    Alarm.NO_HEALTH_CHECK, title(sum) + " has no health check for {count operation}."))
+                                    Alarm.NO_HEALTH_CHECK, title(sum) + " has no health check for {operations}."))
                     .setSubject(regionOf(sum))
-                    .setCount(1)
                     .setDetail("Trouble there shows only once a call is made.");
         } else if (sum.getNeeded() && sum.getCalls() == 0 && sum.getProbe() == Probe.NONE_LATELY) {
             about(
                             sum,
                             findings.raise(
                                     Alarm.PROVIDER_UNKNOWN,
-                                    title(sum) + " has not lately been seen to serve {count operation}."))
-                    .setSubject(regionOf(sum))
-                    .setCount(1);
+                                    title(sum) + " has not lately been seen to serve {operations}."))
+                    .setSubject(regionOf(sum));
         }
     }
 
     static String subjectOf(OperationHealth operation) {
         return regionOf(operation) + " " + operation.getOperation();
+    }
+
+    static boolean isAbout(OperationHealth operation, Finding finding) {
+        return finding.getOperationsList().contains(operation.getOperation())
+                && (finding.getSubject() + " ").startsWith(regionOf(operation) + " ");
     }
 
     static String titleOf(String provider) {
@@ -120,7 +124,7 @@ final class OperationRules {
     }
 
     private static Finding.Builder about(OperationHealth operation, Finding.Builder finding) {
-        return finding.setProvider(operation.getProvider()).setSubject(subjectOf(operation));
+        return finding.setProvider(operation.getProvider()).setSubject(subjectOf(operation)).addOperations(operation.getOperation());
     }
 
     private static String regionOf(OperationHealth operation) {

@@ -185,7 +185,7 @@ function contact() {
   if (state.silence) {
     return badge("bad", "Offline");
   }
-  const [tone, word] = state.late ? ["warn", "Late"] : ["good", "Live"];
+  const [tone, word] = state.late || state.health.late ? ["warn", "Late"] : ["good", "Live"];
   return (
     state.cluster && badge(tone, html`${word}<span class="wide-only">from node ${state.cluster.answered_by}</span>`)
   );

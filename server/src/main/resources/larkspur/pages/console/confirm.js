@@ -101,6 +101,8 @@ export async function confirm(verb, title, prepare) {
       acted();
     });
     if (remark) {
+      // It has been carried out, so there is nothing left to press.
+      offer = { ...offer, act: null };
       return remark;
     }
     dialog.close();

@@ -1,5 +1,6 @@
 package larkspur.simulation;
 
+import static larkspur.simulation.Watch.blames;
 import static larkspur.simulation.Watch.kind;
 import static larkspur.simulation.Watch.subject;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -182,7 +183,7 @@ class HealthReportTest {
             watch.shop.idle(3);
             assertThat(watch.shop.backlog("dead_letters")).isZero();
             assertThat(watch.shop.backlog("replaying")).isEqualTo(50);
-            watch.holds(60, report -> Watch.findingsOf(report).stream().anyMatch(subject("warehouse-r0 reserve")));
+            watch.holds(60, report -> Watch.findingsOf(report).stream().anyMatch(blames("warehouse-r0", "reserve")));
 
             watch.shop.heal();
             watch.shop.post("/v1/replays", "{}");

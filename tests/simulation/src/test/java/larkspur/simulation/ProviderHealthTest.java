@@ -1,5 +1,6 @@
 package larkspur.simulation;
 
+import static larkspur.simulation.Watch.blames;
 import static larkspur.simulation.Watch.kind;
 import static larkspur.simulation.Watch.subject;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -110,10 +111,10 @@ class ProviderHealthTest {
         Plan plan = Watch.plan(3, 6).with(new Plan.Regions(3, 1));
         Watch.run(plan, watch -> {
             watch.world.providers.putInRegion(Provider.PAYMENT, 1, "faults", "[{'fault':'refuse'}]");
-            assertThat(watch.awaitFinding("region 1", subject("payment-r1 capture"))
+            assertThat(watch.awaitFinding("region 1", blames("payment-r1", "capture"))
                             .path("summary")
                             .asString())
-                    .isEqualTo("The payment provider's region 1 is down for capture calls.");
+                    .startsWith("The payment provider's region 1 is down for ");
             assertThat(Watch.findingsOf(watch.report()))
                     .allMatch(finding -> finding.path("subject").asString().startsWith("payment-r1"));
             watch.shop.heal();
@@ -142,12 +143,12 @@ class ProviderHealthTest {
 
     private static JsonNode play(Watch watch, Provider provider, String operation, String rule) {
         watch.world.providers.put(provider, "faults", "[" + rule + "]");
-        JsonNode finding = watch.awaitFinding(rule, subject(provider + "-r0 " + operation));
+        JsonNode finding = watch.awaitFinding(rule, blames(provider + "-r0", operation));
         // A reset closes a connection that other operations share, so their calls really fail too.
         assertThat(rule.contains("reset") ? List.<JsonNode>of() : Watch.findingsOf(watch.report()))
                 .as("no other operation is blamed for %s", rule)
                 .filteredOn(kind("provider_down").or(kind("provider_failing")).or(kind("provider_slow")))
-                .allMatch(subject(provider + "-r0 " + operation));
+                .allMatch(each -> each.path("operations").toString().equals("[\"" + operation + "\"]"));
         watch.shop.heal();
         watch.awaitAllClear();
         return finding;

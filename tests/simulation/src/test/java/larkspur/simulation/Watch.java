@@ -121,6 +121,12 @@ final class Watch {
         return finding -> finding.path("kind").asString().equals(kind);
     }
 
+    /** The region is one such as payment-r0. */
+    static Predicate<JsonNode> blames(String region, String operation) {
+        return finding -> finding.path("subject").asString("").startsWith(region)
+                && finding.path("operations").valueStream().anyMatch(each -> each.asString().equals(operation));
+    }
+
     static Predicate<JsonNode> subject(String subject) {
         return finding -> finding.path("subject").asString("").equals(subject);
     }
