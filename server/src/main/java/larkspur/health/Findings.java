@@ -44,7 +44,7 @@ public final class Findings {
         }
     }
 
-    List<Finding.Builder> found() {
+    public List<Finding.Builder> found() {
         return found;
     }
 
