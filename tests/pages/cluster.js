@@ -133,9 +133,9 @@ export class Cluster {
     return (await this.ask("/v1/health")).status === "ok";
   }
 
-  /** What `larkspur status` prints while something needs attention, which its exit code must say too. */
+  /** What `larkspur status --check` prints while something needs attention, which its exit code must say too. */
   async statusInTrouble() {
-    const failure = await this.run("status").then(assert.fail, (ending) => ending);
+    const failure = await this.run("status", "--check").then(assert.fail, (ending) => ending);
     assert.equal(failure.code, 3, failure.stderr);
     return failure.stdout;
   }

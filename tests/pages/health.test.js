@@ -22,6 +22,7 @@ afterEach(async () => {
     cluster.setFaults("payment", []),
     cluster.setFaults("warehouse", []),
   ]);
+  assert.deepEqual(browser.errors, []);
 });
 after(() => Promise.all([browser.stop(), cluster.remove()]));
 
@@ -146,6 +147,7 @@ test("a bulk replay during an outage does not read as finished with no dead lett
 test("a node of a release without the report gives no all-clear", async () => {
   const page = await openConsole(browser, cluster, 0, DESKTOP);
   await sees(page, ALL_CLEAR);
+  await until(() => cluster.run("status", "--check").catch(() => false));
   await page.route("**/v1/health", (route) => route.fulfill({ status: 404, json: { code: "not_found" } }));
   await sees(page, "The state of the cluster is unknown.");
   assert.equal(await showing(page, ALL_CLEAR), 0);
@@ -164,5 +166,3 @@ test("a refund that the provider turns down is shown as a failure, and can be fo
   await page.getByRole("row", { name: new RegExp(`${id}.*39.98`) }).waitFor();
   await inspect(page, "health-failed-refunds");
 });
-
-test("no page failed", () => assert.deepEqual(browser.errors, []));

@@ -253,7 +253,7 @@ describe("with a short retry budget", () => {
     assert.match(await page.locator(".figures .card").last().textContent(), /^Backlog–Unknown/);
     await inspect(page, "console-no-shards");
     assert.equal((await backlog()).stuck, null);
-    assert.match(await cluster.statusInTrouble(), /Backlog: \? moving and \? stuck/);
+    assert.match(await cluster.run("status"), /Backlog: \? moving and \? stuck/);
   });
 });
 

@@ -6,6 +6,7 @@ import java.util.Locale;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.NullNode;
 
 /**
  * Shows an answer of {@code /v1/health}, and judges nothing.
@@ -13,6 +14,10 @@ import tools.jackson.databind.JsonNode;
  * @param json null or missing if the node that answered has no such report
  */
 record HealthStatus(JsonNode json) {
+    static HealthStatus read(Api api) throws InterruptedException {
+        return new HealthStatus(api.find("/v1/health").orElse(NullNode.getInstance()));
+    }
+
     boolean isAllClear() {
         return json.path("status").asString("").equals("ok");
     }
@@ -25,19 +30,11 @@ record HealthStatus(JsonNode json) {
         if (isAllClear()) {
             out.println("Nothing needs attention.");
         }
-        findings().forEach(finding -> {
-            out.printf("%-9s %s%n", text(finding, "severity").toUpperCase(Locale.ROOT), text(finding, "summary"));
-            out.printf(
-                    "%-9s %s%n",
-                    "",
-                    Stream.of(
-                                    text(finding, "detail"),
-                                    named("Node", finding.path("nodes")),
-                                    named("Shard", finding.path("shards")),
-                                    "See " + text(finding, "runbook"))
-                            .filter(part -> !part.isEmpty())
-                            .collect(Collectors.joining(" ")));
-        });
+        findings().forEach(finding -> print(finding, out));
+    }
+
+    void printAboutProviders(PrintWriter out) {
+        findings().filter(finding -> finding.hasNonNull("provider")).forEach(finding -> print(finding, out));
     }
 
     /** The report's word on a provider, for one node's row of the table. */
@@ -58,6 +55,19 @@ record HealthStatus(JsonNode json) {
 
     private Stream<JsonNode> findings() {
         return json.path("findings").valueStream();
+    }
+
+    private static void print(JsonNode finding, PrintWriter out) {
+        String more = Stream.of(
+                        text(finding, "detail"),
+                        named("Node", finding.path("nodes")),
+                        named("Shard", finding.path("shards")),
+                        "See " + text(finding, "runbook"))
+                .filter(part -> !part.isEmpty())
+                .collect(Collectors.joining(" "));
+        out.printf(
+                "%-9s %s%n%-9s %s%n",
+                text(finding, "severity").toUpperCase(Locale.ROOT), text(finding, "summary"), "", more);
     }
 
     private static String named(String noun, JsonNode numbers) {

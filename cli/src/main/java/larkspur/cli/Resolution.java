@@ -202,6 +202,11 @@ abstract sealed class Resolution implements Callable<Integer> {
         }
         Job ended = job;
         operator.print(ended.json(), out -> out.println(ended.describe()));
+        if (jobs.equals(Job.REPLAYS)) {
+            aside.println(
+                    "The job has only set its orders going. Any whose provider still fails will be parked again.");
+            HealthStatus.read(api).printAboutProviders(aside);
+        }
         if (ended.refused() > 0) {
             aside.printf("The refused ones stay in `larkspur dead-letters list`: %s.%n", whyRefused);
         }

@@ -11,16 +11,13 @@ import java.util.function.UnaryOperator;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import tools.jackson.databind.JsonNode;
-import tools.jackson.databind.node.NullNode;
 import tools.jackson.databind.node.ObjectNode;
 
 @Command(
         name = "status",
-        description = {
-            "Show what needs attention, the nodes, the providers, the backlog and any moves.",
-            "The exit code is 0 if nothing needs attention, and 3 if something does or the health is unknown."
-        })
+        description = "Show what needs attention, the nodes, the providers, the backlog and any moves.")
 final class StatusCommand implements Callable<Integer> {
     private static final int NEEDS_ATTENTION = 3;
 
@@ -29,13 +26,16 @@ final class StatusCommand implements Callable<Integer> {
     @Mixin
     private OperatorOptions operator;
 
+    @Option(names = "--check", description = "Exit with 3 if anything needs attention, or if the health is unknown.")
+    private boolean check;
+
     @Override
     public Integer call() throws InterruptedException {
         Api api = operator.api();
         var cluster = (ObjectNode) read(api);
-        cluster.set("health", api.find("/v1/health").orElse(NullNode.getInstance()));
+        cluster.set("health", HealthStatus.read(api).json());
         operator.print(cluster, out -> describe(cluster, out));
-        return new HealthStatus(cluster.path("health")).isAllClear() ? ExitCode.OK : NEEDS_ATTENTION;
+        return !check || new HealthStatus(cluster.path("health")).isAllClear() ? ExitCode.OK : NEEDS_ATTENTION;
     }
 
     /** Every page, as one. */

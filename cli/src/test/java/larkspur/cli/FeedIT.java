@@ -56,7 +56,7 @@ class FeedIT {
             broker.start();
             String traced = placeTraced();
             await().atMost(Run.PATIENCE)
-                    .until(() -> cluster.run("status").answered().out().contains("Feed:    0 events to send"));
+                    .until(() -> cluster.run("status").succeeded().out().contains("Feed:    0 events to send"));
 
             var load = new FutureTask<>(() -> cluster.run("load", "--rate=" + RATE, "--duration=" + SECONDS + "s"));
             new Thread(load).start();

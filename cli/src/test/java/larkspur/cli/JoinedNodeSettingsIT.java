@@ -80,7 +80,7 @@ class JoinedNodeSettingsIT {
             cluster.startByHand(1, Map.of(), word -> word.replace("=9000000", "=400"));
             cluster.awaitReady(1);
 
-            assertThat(cluster.run("status").answered().out())
+            assertThat(cluster.run("status").succeeded().out())
                     .contains("a limit of 9,000,000", "Node 1 started with another --backlog-limit");
             assertThat(Path.of(cluster.node(1).path("log").asString()))
                     .content()

@@ -56,7 +56,7 @@ class LifecycleIT {
             assertThat(cluster.payment().executed(order)).containsExactly("authorize", "capture");
             assertThat(cluster.node(0).path("command").toString()).contains("--retry-budget=5m");
             assertThat(cluster.run("status", "--json")
-                            .answered()
+                            .succeeded()
                             .json()
                             .at("/backlog/limit")
                             .asLong())
@@ -70,7 +70,7 @@ class LifecycleIT {
             JsonNode order = cluster.storefront(0).place("alice", Basket.PLAIN);
 
             cluster.kill(0);
-            assertThat(cluster.run("status").answered().out()).containsPattern("0 +http\\S+ +down");
+            assertThat(cluster.run("status").succeeded().out()).containsPattern("0 +http\\S+ +down");
             Process byHand = cluster.startByHand(0);
             cluster.awaitReady(0);
             assertThat(cluster.run("up").succeeded().out()).doesNotContain("started");

@@ -67,7 +67,7 @@ class MembershipIT {
                     cluster,
                     status -> status.at("/nodes/1/holds").asInt() == 0
                             && status.at("/moves/groups").isEmpty());
-            assertThat(cluster.run("status").answered().out()).contains("down, lost");
+            assertThat(cluster.run("status").succeeded().out()).contains("down, lost");
             cluster.run("nodes", "drain", "2").failedWith("too few active nodes");
 
             assertThat(cluster.runTyping("y\n", "nodes", "gone", "1").err())
@@ -78,7 +78,7 @@ class MembershipIT {
             cluster.kill(2);
             orders.forEach(order -> cluster.storefront(0).awaitField(order, "charge", "charged"));
             awaitStatus(cluster, status -> status.at("/moves/degraded").asInt() == 5);
-            assertThat(cluster.run("status").answered().out()).contains("5 short of a copy");
+            assertThat(cluster.run("status").succeeded().out()).contains("5 short of a copy");
 
             cluster.run("down").succeeded();
             assertThat(cluster.run("up").succeeded().out()).contains("node-3").doesNotContain("node-1");
@@ -107,7 +107,7 @@ class MembershipIT {
             cluster.startByHand(0);
             await().atMost(Run.PATIENCE)
                     .untilAsserted(() -> assertThat(
-                                    cluster.run("status").answered().out())
+                                    cluster.run("status").succeeded().out())
                             .contains("The directory has no leader", "Node 0 waits for node 1, 2", "directory-0"));
 
             cluster.run("up").succeeded();

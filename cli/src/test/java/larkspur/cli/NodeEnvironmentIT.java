@@ -52,7 +52,7 @@ class NodeEnvironmentIT {
 
         Run.of(new ProcessBuilder("sh", "-c", "kill -HUP " + node.pid()), "").succeeded();
 
-        Run.of(Run.command("status", "--dir=" + cluster.dir()), "").answered();
+        Run.of(Run.command("status", "--dir=" + cluster.dir()), "").succeeded();
         assertThat(node.isAlive()).isTrue();
     }
 
@@ -77,7 +77,7 @@ class NodeEnvironmentIT {
         cluster.startByHand(0, Map.of("LARKSPUR_OPERATOR_KEY", "of-another-cluster"));
         cluster.awaitReady(0);
 
-        cluster.run("status").answered();
+        cluster.run("status").succeeded();
     }
 
     @Test

@@ -52,12 +52,6 @@ record Run(int exitCode, String out, String err) {
         return this;
     }
 
-    /** For {@code status}, which ends with 3 if it has something to report. */
-    Run answered() {
-        assertThat(exitCode).as("%s%s", out, err).isIn(0, 3);
-        return this;
-    }
-
     /** With one line that holds these words, and no stack trace. */
     void failedWith(String... words) {
         assertThat(exitCode).as("%s%s", out, err).isNotZero();

@@ -27,8 +27,8 @@ class UpSettingsIT {
             cluster.run("down").succeeded();
             cluster.run("up").succeeded();
 
-            cluster.run("status", "--operator-key=" + old).answered();
-            cluster.run("status", "--operator-key=a-new-operator-key").answered();
+            cluster.run("status", "--operator-key=" + old).succeeded();
+            cluster.run("status", "--operator-key=a-new-operator-key").succeeded();
 
             String secret = cluster.file().path("cluster_secret").asString();
             cluster.run("down").succeeded();

@@ -98,10 +98,12 @@ final class ClusterJudge {
                 .addAllFindings(findings)
                 .addAllWork(oldestWork())
                 .setShards(shards);
-        operations.values().forEach(sum -> report.addOperationsBuilder()
-                .setSum(sum)
-                .setSeverity(worstOf(
-                        findings.stream().filter(finding -> OperationRules.isAbout(sum, finding)))));
+        operations
+                .values()
+                .forEach(sum -> report.addOperationsBuilder()
+                        .setSum(sum)
+                        .setSeverity(
+                                worstOf(findings.stream().filter(finding -> OperationRules.isAbout(sum, finding)))));
         nodes.forEach((node, health) -> report.addNodesBuilder()
                 .setId(node)
                 .setReported(health.isPresent())

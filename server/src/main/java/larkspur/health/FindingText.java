@@ -1,8 +1,8 @@
 package larkspur.health;
 
-import java.util.regex.Matcher;
 import java.time.Duration;
 import java.util.Locale;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import larkspur.api.v1.FindingOrBuilder;
 

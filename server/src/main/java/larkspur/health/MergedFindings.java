@@ -1,12 +1,12 @@
 package larkspur.health;
 
-import java.util.stream.Stream;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import larkspur.api.v1.Finding;
 
 /** Joins the findings that have the same kind and subject, so that an outage is one finding however many nodes see it. */
@@ -29,7 +29,11 @@ final class MergedFindings {
         }
 
         Finding finding() {
-            Finding.Builder all = worst.toBuilder().setCount(count).setOf(of).clearOperations().addAllOperations(operations);
+            Finding.Builder all = worst.toBuilder()
+                    .setCount(count)
+                    .setOf(of)
+                    .clearOperations()
+                    .addAllOperations(operations);
             return all.setSummary(FindingText.summaryOf(all))
                     .setSeverity(
                             all.getSeverity() == Finding.Severity.UNRECOGNIZED

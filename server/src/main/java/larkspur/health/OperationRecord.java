@@ -46,6 +46,7 @@ final class OperationRecord {
         answeredNanos = nowNanos;
         hasBeenAnswered = true;
         failedProbes = 0;
+        probe = probe == Probe.FAILED ? Probe.NONE_LATELY : probe;
     }
 
     void failed(String cause, long nowNanos) {
@@ -58,10 +59,12 @@ final class OperationRecord {
     }
 
     void probed(Probe result, String cause, long nowNanos) {
-        failedProbes = result != Probe.FAILED ? 0 : isProbeFresh(nowNanos) ? failedProbes + 1 : 1;
+        failedProbes = result == Probe.FAILED ? Math.min(failedProbes + 1, FAILED_PROBES_OF_AN_OUTAGE) : 0;
         error = result == Probe.FAILED ? cause : error;
-        probe = result;
-        probedNanos = nowNanos;
+        if (!isSuspect()) {
+            probe = result;
+            probedNanos = nowNanos;
+        }
     }
 
     boolean wasAnsweredWithin(Duration time, long nowNanos) {
@@ -80,9 +83,7 @@ final class OperationRecord {
     OperationHealth.Builder report(long nowNanos) {
         long failures = failed.sum(nowNanos);
         long throttles = throttled.sum(nowNanos);
-        boolean unproven =
-                !isProbeFresh(nowNanos) || (probe == Probe.FAILED && failedProbes < FAILED_PROBES_OF_AN_OUTAGE);
-        Probe lately = unproven ? Probe.NONE_LATELY : probe;
+        Probe lately = nowNanos - probedNanos < PROBE_COUNTS_FOR.toNanos() ? probe : Probe.NONE_LATELY;
         return OperationHealth.newBuilder()
                 .setCalls(answered.count(nowNanos) + failures + throttles)
                 .setFailures(failures)
@@ -91,9 +92,5 @@ final class OperationRecord {
                 .setLatency(answered.encode(nowNanos))
                 .setProbe(lately)
                 .setError(failures > 0 || lately == Probe.FAILED ? error : "");
-    }
-
-    private boolean isProbeFresh(long nowNanos) {
-        return nowNanos - probedNanos < PROBE_COUNTS_FOR.toNanos();
     }
 }

@@ -30,11 +30,8 @@ final class OperationRules {
     /** One node's own figures. Among a thousand nodes some are always unlucky, so only grave trouble counts here. */
     static void judgeOnNode(OperationHealth operation, Findings findings) {
         if (operation.getProbe() == Probe.FAILED) {
-            about(
-                            operation,
-                            findings.raise(
-                                    Alarm.PROVIDER_DOWN, title(operation) + " is down for {operations}."))
-.setSubject(regionOf(operation))
+            about(operation, findings.raise(Alarm.PROVIDER_DOWN, title(operation) + " is down for {operations}."))
+                    .setSubject(regionOf(operation))
                     .setDetail("A health check " + operation.getError() + ".");
         } else if (operation.getFailures() >= FEWEST_CALLS && failsMostly(operation)) {
             raiseFailing(operation, findings);
@@ -57,10 +54,7 @@ final class OperationRules {
                     .setDetail(slowness(latency, sum.getHanging()));
         }
         if (sum.getNeeded() && sum.getCalls() == 0 && sum.getProbe() == Probe.NOT_OFFERED) {
-            about(
-                            sum,
-                            findings.raise(
-                                    Alarm.NO_HEALTH_CHECK, title(sum) + " has no health check for {operations}."))
+            about(sum, findings.raise(Alarm.NO_HEALTH_CHECK, title(sum) + " has no health check for {operations}."))
                     .setSubject(regionOf(sum))
                     .setDetail("Trouble there shows only once a call is made.");
         } else if (sum.getNeeded() && sum.getCalls() == 0 && sum.getProbe() == Probe.NONE_LATELY) {
@@ -124,7 +118,9 @@ final class OperationRules {
     }
 
     private static Finding.Builder about(OperationHealth operation, Finding.Builder finding) {
-        return finding.setProvider(operation.getProvider()).setSubject(subjectOf(operation)).addOperations(operation.getOperation());
+        return finding.setProvider(operation.getProvider())
+                .setSubject(subjectOf(operation))
+                .addOperations(operation.getOperation());
     }
 
     private static String regionOf(OperationHealth operation) {

@@ -29,30 +29,39 @@ class ChecksTest {
 
         assertThat(Files.readAllLines(Path.of("../docs", place[0])))
                 .filteredOn(line -> line.startsWith("#"))
-                .map(line -> line.replaceAll("^#+ |[^\\w -]", "").replace(' ', '-').toLowerCase(Locale.ROOT))
+                .map(line ->
+                        line.replaceAll("^#+ |[^\\w -]", "").replace(' ', '-').toLowerCase(Locale.ROOT))
                 .contains(place[1]);
     }
 
     @Test
     void eachTroubleOfANodeIsAFindingWithItsCause() {
         assertThat(ofNode(_ -> {})).isEmpty();
-        assertThat(ofNode(report -> report.getBackupBuilder().setTrouble("no folder"))).containsPattern("backup has failed.*no folder");
-        assertThat(ofNode(report -> report.getBackupBuilder().setLagMillis(45_000))).contains("45 s behind");
-        assertThat(ofNode(report -> report.getBackupBuilder().setGroupsWithoutBase(2))).contains("no current base of 2 groups");
+        assertThat(ofNode(report -> report.getBackupBuilder().setTrouble("no folder")))
+                .containsPattern("backup has failed.*no folder");
+        assertThat(ofNode(report -> report.getBackupBuilder().setLagMillis(45_000)))
+                .contains("45 s behind");
+        assertThat(ofNode(report -> report.getBackupBuilder().setGroupsWithoutBase(2)))
+                .contains("no current base of 2 groups");
         assertThat(ofNode(report -> report.setArchiveTrouble("its cause"))).contains("its cause");
         assertThat(ofNode(report -> report.setVersionMismatch("its cause"))).contains("its cause");
-        assertThat(ofNode(report -> report.addGatesBuilder().setProvider("payment").setCallsPerSecond(7)))
+        assertThat(ofNode(report ->
+                        report.addGatesBuilder().setProvider("payment").setCallsPerSecond(7)))
                 .contains("The payment provider gets only so many calls.");
         assertThat(found(findings -> NodeChecks.judgePurge(1.1, findings))).contains("erased data");
     }
 
     @Test
     void aReplicaIsDamagedWaitsCatchesUpOrHasNoLeader() {
-        assertThat(ofNode(report -> report.addReplicasBuilder().setDamaged(true))).contains("Damaged rows");
-        assertThat(ofNode(report -> report.addReplicasBuilder().addWaitingFor(4))).contains("waits for nodes [4]");
-        assertThat(ofNode(report -> report.addReplicasBuilder().addWaitingFor(4).setLeader(0))).contains("catch up");
+        assertThat(ofNode(report -> report.addReplicasBuilder().setDamaged(true)))
+                .contains("Damaged rows");
+        assertThat(ofNode(report -> report.addReplicasBuilder().addWaitingFor(4)))
+                .contains("waits for nodes [4]");
+        assertThat(ofNode(report -> report.addReplicasBuilder().addWaitingFor(4).setLeader(0)))
+                .contains("catch up");
         assertThat(ofNode(report -> report.addReplicasBuilder().setReady(true))).contains("No leader");
-        assertThat(ofNode(report -> report.addReplicasBuilder().setReady(true).setLedLately(true))).isEmpty();
+        assertThat(ofNode(report -> report.addReplicasBuilder().setReady(true).setLedLately(true)))
+                .isEmpty();
     }
 
     @Test
@@ -80,12 +89,20 @@ class ChecksTest {
     @Test
     void eachTroubleOfAShardIsAFinding() {
         assertThat(ofShard(false, _ -> {})).isEmpty();
-        assertThat(ofShard(false, reply -> reply.getFeedBacklogBuilder().setOn(true))).contains("no brokers");
-        assertThat(ofShard(false, reply -> reply.getFeedBacklogBuilder().setEvents(500).setLagMillis(90_000)))
+        assertThat(ofShard(false, reply -> reply.getFeedBacklogBuilder().setOn(true)))
+                .contains("no brokers");
+        assertThat(ofShard(
+                        false,
+                        reply -> reply.getFeedBacklogBuilder().setEvents(500).setLagMillis(90_000)))
                 .contains("The feed is 90 s behind, with 500 events to send.");
-        assertThat(ofShard(false, reply -> reply.getBacklogBuilder().setShardsBacklogFull(1))).contains("backlog_full");
-        assertThat(ofShard(false, reply -> reply.setOldestPendingMillis(20_000))).contains("pending order has waited 20 s");
-        assertThat(ofShard(false, reply -> reply.setOldestErasureMillis(Duration.ofHours(25).toMillis())))
+        assertThat(ofShard(false, reply -> reply.getBacklogBuilder().setShardsBacklogFull(1)))
+                .contains("backlog_full");
+        assertThat(ofShard(false, reply -> reply.setOldestPendingMillis(20_000)))
+                .contains("pending order has waited 20 s");
+        assertThat(ofShard(
+                        false,
+                        reply -> reply.setOldestErasureMillis(
+                                Duration.ofHours(25).toMillis())))
                 .contains("An erasure has waited 25 hours");
         assertThat(ofShard(false, reply -> reply.setLacksArchive(true))).contains("archive=PLACE");
         assertThat(ofShard(true, reply -> reply.setLacksArchive(true))).contains("Never give it");
@@ -94,14 +111,20 @@ class ChecksTest {
     @ParameterizedTest
     @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "UNRECOGNIZED")
     void aDeadLetterOfAnyReasonIsAFinding(Reason reason) {
-        assertThat(ofShard(false, reply -> reply.getLetterCausesBuilder().addCausesBuilder().setReason(reason).setCount(1)))
+        assertThat(ofShard(
+                        false,
+                        reply -> reply.getLetterCausesBuilder()
+                                .addCausesBuilder()
+                                .setReason(reason)
+                                .setCount(1)))
                 .contains("1 dead letter (" + reason.name().toLowerCase(Locale.ROOT));
     }
 
     @Test
     void onlyARefundMayStayPendingAtTheProvider() {
         List<OldestWork> work = Stream.of("refund", "capture")
-                .map(kind -> new OldestWork(kind, false, true, Duration.ofDays(3).toMillis(), ""))
+                .map(kind ->
+                        new OldestWork(kind, false, true, Duration.ofDays(3).toMillis(), ""))
                 .toList();
 
         assertThat(found(findings -> GroupChecks.judgeWork(work, findings)))
@@ -150,7 +173,8 @@ class ChecksTest {
     private static String ofShard(boolean detached, Consumer<Reply.Builder> change) {
         Reply.Builder reply = Reply.newBuilder();
         change.accept(reply);
-        return found(findings -> GroupChecks.judgeShard(reply.build(), healthy().build(), Duration.ofDays(1), detached, findings));
+        return found(findings ->
+                GroupChecks.judgeShard(reply.build(), healthy().build(), Duration.ofDays(1), detached, findings));
     }
 
     private static String found(Consumer<Findings> check) {
@@ -160,6 +184,8 @@ class ChecksTest {
         findings.found().forEach(finding -> merged.add(finding.build()));
         return String.join(
                 "\n",
-                merged.worstFirst().stream().map(finding -> (finding.getSummary() + " " + finding.getDetail()).strip()).toList());
+                merged.worstFirst().stream()
+                        .map(finding -> (finding.getSummary() + " " + finding.getDetail()).strip())
+                        .toList());
     }
 }

@@ -61,13 +61,15 @@ class ClusterJudgeTest {
 
     @Test
     void failuresThatAreTooFewOnAnyOneNodeAreFoundInTheSum() {
-        assertThat(summaries(judge((_, health) -> health.getOperationsBuilder(0).setCalls(2).setFailures(1))))
+        assertThat(summaries(judge((_, health) ->
+                        health.getOperationsBuilder(0).setCalls(2).setFailures(1))))
                 .containsExactly("The payment provider has failed 1,000 of 2,000 refund calls in the last 10 s.");
     }
 
     @Test
     void theOddDroppedCallIsNoFinding() {
-        assertThat(summaries(judge((node, health) -> health.getOperationsBuilder(0).setFailures(node % 30 == 0 ? 3 : 0))))
+        assertThat(summaries(
+                        judge((node, health) -> health.getOperationsBuilder(0).setFailures(node % 30 == 0 ? 3 : 0))))
                 .isEmpty();
     }
 
@@ -91,7 +93,9 @@ class ClusterJudgeTest {
                         .setBacklog(node < 100 ? 600 : 0)
                         .setBacklogLimit(100)
                         .setFeedOn(node > 0))))
-                .containsExactly("The backlog has 60,000 orders, and its limit is 100,000.", "The feed is off in 1 of 1,000 shards.");
+                .containsExactly(
+                        "The backlog has 60,000 orders, and its limit is 100,000.",
+                        "The feed is off in 1 of 1,000 shards.");
     }
 
     @Test
@@ -103,11 +107,16 @@ class ClusterJudgeTest {
 
     @Test
     void whatAnEarlierReleaseDoesReportIsStillJudgedAndADrainedNodeIsNotExpected() {
-        List<Topology.Node> nodes =
-                List.of(new Topology.Node(0, "", "", Topology.State.ACTIVE), new Topology.Node(1, "", "", Topology.State.DRAINED));
+        List<Topology.Node> nodes = List.of(
+                new Topology.Node(0, "", "", Topology.State.ACTIVE),
+                new Topology.Node(1, "", "", Topology.State.DRAINED));
         ClusterJudge judge = new ClusterJudge(new Topology(1, 0, nodes, List.of(group(0)), Topology.Splits.NONE), 1);
         NodeReport.Builder report = NodeReport.newBuilder().setArchiveTrouble("no folder");
-        report.addReplicasBuilder().setService("orders").setLeader(0).setReady(true).setClosedReason("its folders are old");
+        report.addReplicasBuilder()
+                .setService("orders")
+                .setLeader(0)
+                .setReady(true)
+                .setClosedReason("its folders are old");
 
         assertThat(judge.expectedNodes()).containsExactly(0);
         judge.take(0, Optional.of(report.build()));
@@ -120,14 +129,20 @@ class ClusterJudgeTest {
         List<Topology.Node> nodes = IntStream.range(0, NODES)
                 .mapToObj(id -> new Topology.Node(id, "", "", Topology.State.ACTIVE))
                 .toList();
-        List<Topology.Group> groups = IntStream.range(0, NODES).mapToObj(ClusterJudgeTest::group).toList();
+        List<Topology.Group> groups =
+                IntStream.range(0, NODES).mapToObj(ClusterJudgeTest::group).toList();
         ClusterJudge judge = new ClusterJudge(new Topology(1, 0, nodes, groups, Topology.Splits.NONE), NODES);
         for (int node : judge.expectedNodes()) {
             NodeHealth.Builder health = NodeHealth.newBuilder();
             health.addGroupsBuilder().setService("orders").setShard(node);
-            health.addOperationsBuilder().setProvider("payment").setOperation("refund").setNeeded(true).setCalls(100);
+            health.addOperationsBuilder()
+                    .setProvider("payment")
+                    .setOperation("refund")
+                    .setNeeded(true)
+                    .setCalls(100);
             change.accept(node, health);
-            judge.take(node, Optional.of(NodeReport.newBuilder().setHealth(health).build()));
+            judge.take(
+                    node, Optional.of(NodeReport.newBuilder().setHealth(health).build()));
         }
         return judge.conclude();
     }

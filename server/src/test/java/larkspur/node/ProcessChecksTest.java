@@ -24,8 +24,10 @@ class ProcessChecksTest {
 
     @Test
     void aHeapThatStaysFullIsCritical() {
-        assertThat(severities(findings -> ProcessChecks.judgeHeap(GIB, 2 * GIB, findings))).isEmpty();
-        assertThat(severities(findings -> ProcessChecks.judgeHeap(8 * GIB, 10 * GIB, findings))).containsExactly(CRITICAL);
+        assertThat(severities(findings -> ProcessChecks.judgeHeap(GIB, 2 * GIB, findings)))
+                .isEmpty();
+        assertThat(severities(findings -> ProcessChecks.judgeHeap(8 * GIB, 10 * GIB, findings)))
+                .containsExactly(CRITICAL);
     }
 
     @Test
@@ -44,12 +46,15 @@ class ProcessChecksTest {
     }
 
     private static List<Finding.Severity> ofDisk(long totalGib, long freeGib) {
-        return severities(findings -> ProcessChecks.judgeDisk(new DiskRoom.Space(totalGib * GIB, freeGib * GIB), findings));
+        return severities(
+                findings -> ProcessChecks.judgeDisk(new DiskRoom.Space(totalGib * GIB, freeGib * GIB), findings));
     }
 
     private static List<Finding.Severity> ofCertificates(int ownDays, int providersDays) {
         CertificateCheck check = new CertificateCheck(
-                InstantSource.fixed(NOW), Optional.of(endIn(ownDays)), () -> Map.of("payment:443", endIn(providersDays)));
+                InstantSource.fixed(NOW),
+                Optional.of(endIn(ownDays)),
+                () -> Map.of("payment:443", endIn(providersDays)));
         return severities(findings -> check.look(NodeReport.getDefaultInstance(), findings));
     }
 

@@ -29,7 +29,9 @@ class ChainEndTest {
     @ParameterizedTest
     @CsvSource({"1, 400, 400, leaf", "400, 1, 400, intermediate", "400, 400, 1, root"})
     void anyLinkMayEndTheChain(int leafDays, int intermediateDays, int rootDays, String first) throws Exception {
-        Certificate[] presented = {issue("leaf", "intermediate", leafDays), issue("intermediate", "root", intermediateDays)};
+        Certificate[] presented = {
+            issue("leaf", "intermediate", leafDays), issue("intermediate", "root", intermediateDays)
+        };
 
         assertThat(ChainEnd.of(presented, List.of(issue("root", "root", rootDays))))
                 .isEqualTo(new ChainEnd(NOW.plus(Duration.ofDays(1)), "CN=" + first));
@@ -50,7 +52,8 @@ class ChainEndTest {
         X509Certificate signer = issue("root", "root", 3);
         keys.remove("root");
 
-        assertThat(ChainEnd.of(presented, List.of(signer, issue("root", "root", 4000))).at())
+        assertThat(ChainEnd.of(presented, List.of(signer, issue("root", "root", 4000)))
+                        .at())
                 .isEqualTo(NOW.plus(Duration.ofDays(3)));
     }
 
@@ -64,7 +67,8 @@ class ChainEndTest {
                 new X500Name("CN=" + name),
                 keysOf(name).getPublic());
         return new JcaX509CertificateConverter()
-                .getCertificate(draft.build(new JcaContentSignerBuilder("SHA256withECDSA").build(keysOf(issuer).getPrivate())));
+                .getCertificate(draft.build(new JcaContentSignerBuilder("SHA256withECDSA")
+                        .build(keysOf(issuer).getPrivate())));
     }
 
     private KeyPair keysOf(String name) throws Exception {

@@ -30,8 +30,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -177,6 +179,28 @@ class TlsTest {
         assertThat(identity("pasted").rehearse(HOST).at()).isAfter(Instant.now());
         Files.writeString(pasted.resolve("key.pem"), "");
         assertThatThrownBy(() -> identity("pasted")).hasMessageContainingAll(pasted.toString(), "valid private key");
+    }
+
+    @Test
+    void aPresentedChainIsKnownWhileItsClientIsOpenAndARenewalShowsOnRefresh() throws IOException {
+        Instant later = Instant.now().plus(Duration.ofDays(100)).truncatedTo(ChronoUnit.SECONDS);
+        Files.move(
+                new Authority(dir).issue(List.of(HOST, "renewed.test"), Instant.now(), later), dir.resolve("renewed"));
+        HttpServer server = serve("good");
+        InetSocketAddress address = server.address();
+        Trust trust = trust();
+        try (Http2Client client = new Http2Client(rig.loop, url(server), trust)) {
+            assertThat(rig.send(client, GET, Rig.PATIENCE).join()).isInstanceOf(HttpResponse.class);
+            assertThat(trust.presented().ends())
+                    .containsExactly(Map.entry(
+                            url(server).getAuthority(), identity("good").rehearse(HOST)));
+
+            server.close();
+            HttpServer.start(rig.loop, address, identity("renewed"), Rig.MAX_BODY_BYTES, Rig::echo);
+            trust.presented().refresh();
+            assertThat(trust.presented().ends().values()).map(ChainEnd::at).containsExactly(later);
+        }
+        assertThat(trust.presented().ends()).isEmpty();
     }
 
     @Test

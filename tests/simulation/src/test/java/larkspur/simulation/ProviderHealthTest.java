@@ -106,6 +106,33 @@ class ProviderHealthTest {
         });
     }
 
+    /** Nodes read the fences every few seconds, for the provider's time of day. */
+    @ParameterizedTest
+    @MethodSource("faults")
+    void aFaultOfTheListOfFencesIsNamed(String fault) {
+        Watch.run(watch -> {
+            watch.sell();
+            watch.shop.idle(13);
+            play(watch, Provider.PAYMENT, "fences", rule(fault, "fences", ""));
+        });
+    }
+
+    /** Only a recovery lists calls. */
+    @ParameterizedTest
+    @MethodSource("faults")
+    void aFaultOfTheListOfCallsIsNamedInARecovery(String fault) {
+        Watch.run(watch -> {
+            watch.shop.place(6);
+            watch.shop.awaitRest();
+            watch.world.backups.restore(watch.world.backups.take(), () -> watch.shop.fail(fault + " calls"));
+            watch.shop.awaitNodes();
+            watch.awaitFinding(fault, blames("payment-r0", "calls"));
+            watch.shop.heal();
+            watch.shop.awaitRecovery();
+            watch.awaitAllClear();
+        });
+    }
+
     @Test
     void oneRegionsOutageNamesThatRegion() {
         Plan plan = Watch.plan(3, 6).with(new Plan.Regions(3, 1));

@@ -124,7 +124,10 @@ final class Watch {
     /** The region is one such as payment-r0. */
     static Predicate<JsonNode> blames(String region, String operation) {
         return finding -> finding.path("subject").asString("").startsWith(region)
-                && finding.path("operations").valueStream().anyMatch(each -> each.asString().equals(operation));
+                && !kind("provider_unknown").test(finding)
+                && finding.path("operations")
+                        .valueStream()
+                        .anyMatch(each -> each.asString().equals(operation));
     }
 
     static Predicate<JsonNode> subject(String subject) {
