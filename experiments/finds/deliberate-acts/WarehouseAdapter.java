@@ -87,6 +87,11 @@ public record WarehouseAdapter(URI url, HttpClient http) implements Backend {
 
     record Cancel(WarehouseAdapter warehouse) implements Action {
         @Override
+        public List<Attempt> standingAtProvider(Call call) {
+            return List.of();
+        }
+
+        @Override
         public Prepared prepare(Call call, List<Attempt> earlier) {
             return earlier.stream()
                     .filter(made -> made.key().equals(call.text("of")) && (made.ended("reserved") || made.ended("booked")))

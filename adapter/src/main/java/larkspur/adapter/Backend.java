@@ -11,6 +11,7 @@ public interface Backend {
         void add(String order, @Nullable String customer, String refund);
     }
 
+    /** A warehouse that can't keep booked goods leaves out the dispatch. The adapter then keeps each booking until its dispatch. */
     Map<Operation, Action> actions();
 
     /** A cheap read with no effect. */

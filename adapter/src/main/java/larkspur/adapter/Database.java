@@ -56,6 +56,11 @@ public final class Database implements AutoCloseable {
                 customer text NOT NULL,
                 refund text NOT NULL,
                 UNIQUE (order_id, refund));
+            CREATE TABLE IF NOT EXISTS jobs (
+                key text PRIMARY KEY,
+                order_id text NOT NULL,
+                body text NOT NULL,
+                UNIQUE (order_id, key));
             CREATE TABLE IF NOT EXISTS identity (
                 single boolean PRIMARY KEY DEFAULT true CHECK (single),
                 id text NOT NULL DEFAULT gen_random_uuid(),

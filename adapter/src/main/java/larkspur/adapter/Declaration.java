@@ -31,9 +31,9 @@ public record Declaration(Database database) {
                 .getFirst();
     }
 
-    ObjectNode of(Backend backend) {
+    ObjectNode of(Set<Operation> operations) {
         Set<String> abilities = new TreeSet<>(ABILITIES);
-        if (backend.actions().containsKey(Operation.DISPATCH)) {
+        if (operations.contains(Operation.DISPATCH)) {
             abilities.add("dispatch");
         }
         return database.query(

@@ -12,15 +12,23 @@ public record Plan(Map<String, String> fields) implements Action.Prepared {
     private static final String EXECUTE_BEFORE = "larkspur_execute_before";
 
     Plan withDeadline(Instant deadline) {
-        Map<String, String> more = new HashMap<>(fields);
-        more.put(EXECUTE_BEFORE, deadline.toString());
-        return new Plan(Map.copyOf(more));
+        return with(EXECUTE_BEFORE, deadline.toString());
     }
 
     /** As its action made it. */
     Plan withoutDeadline() {
+        return without(EXECUTE_BEFORE);
+    }
+
+    Plan with(String name, String value) {
+        Map<String, String> more = new HashMap<>(fields);
+        more.put(name, value);
+        return new Plan(Map.copyOf(more));
+    }
+
+    Plan without(String name) {
         Map<String, String> own = new HashMap<>(fields);
-        return own.remove(EXECUTE_BEFORE) == null ? this : new Plan(own);
+        return own.remove(name) == null ? this : new Plan(own);
     }
 
     Optional<Instant> deadline() {

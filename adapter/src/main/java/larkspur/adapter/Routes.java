@@ -31,19 +31,20 @@ final class Routes {
         fences = new FenceTable(database);
         calls = new CallTable(database);
         keys = new KeyTable(database);
-        protocol = new KeyProtocol(keys, backend.actions(), InstantSource.system());
+        Map<Operation, Action> actions = KeptJobs.addTo(backend.actions(), database);
+        protocol = new KeyProtocol(keys, actions, InstantSource.system());
         Health checks = new Health(backend, database);
         Route health = _ -> {
             checks.check();
             return Answers.json(200, Map.of("status", "ok"));
         };
-        for (Operation operation : backend.actions().keySet()) {
+        for (Operation operation : actions.keySet()) {
             routes.put("POST /v1/" + operation.word(), request -> call(operation, request));
             routes.put("GET /v1/" + operation.word(), health);
         }
         routes.put("POST /v1/lookup", this::lookUp);
         routes.put("GET /v1/lookup", health);
-        routes.put("GET /v1/adapter", _ -> Answers.json(200, new Declaration(database).of(backend)));
+        routes.put("GET /v1/adapter", _ -> Answers.json(200, new Declaration(database).of(actions.keySet())));
         routes.put("POST /v1/fence", this::install);
         routes.put(
                 "GET /v1/fences",

@@ -19,6 +19,11 @@ public record Verdict(Map<String, String> fields) implements Action.Prepared {
         return new Verdict(Map.copyOf(more));
     }
 
+    /** For a booking whose goods stay at the warehouse until its dispatch. */
+    public Verdict awaitingDispatch() {
+        return with("awaits", "dispatch");
+    }
+
     public String result() {
         return requireNonNull(fields.get("result"));
     }

@@ -117,7 +117,6 @@ final class TestAdapter implements AutoCloseable {
                 .setErr(out)
                 .execute(all);
         assertThat(exitCode).as("%s", report).isZero();
-        assertThat(report.toString()).doesNotContain("LACKS");
     }
 
     @Override

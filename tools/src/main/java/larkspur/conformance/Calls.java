@@ -33,6 +33,11 @@ record Calls(Role role, SampleOrder sample) {
         return call(Operation.CAPTURE, hold.order()).with("of", hold.key());
     }
 
+    /** A call of the same order. */
+    Call after(Call earlier, Operation operation) {
+        return call(operation, earlier.order());
+    }
+
     Call refund(String order, long amount) {
         Call refund = call(Operation.REFUND, order);
         refund.body().put("refund", "ref_" + randomHex()).put("amount", amount);
@@ -55,6 +60,7 @@ record Calls(Role role, SampleOrder sample) {
             calls.add(refund(first(Operation.AUTHORIZE).order(), sample.amount));
         } else {
             calls.add(first(Operation.CHECK));
+            calls.add(after(first(Operation.BOOK), Operation.DISPATCH));
         }
         return calls;
     }

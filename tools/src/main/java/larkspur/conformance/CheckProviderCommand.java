@@ -95,15 +95,10 @@ public final class CheckProviderCommand implements Callable<Integer> {
                 .filter(rule -> rule.appliesTo(role, !key.isEmpty()))
                 .toList();
         int broken = 0;
-        int lacking = 0;
         for (Rule rule : rules) {
             List<String> violations = rule.violations(adapter, new Calls(role, sample));
             if (violations.isEmpty()) {
                 out.println("ok      " + rule.text);
-            } else if (rule.riskIfLacking().isPresent()) {
-                out.println("LACKS   " + rule.text);
-                out.println("          " + rule.riskIfLacking().get());
-                lacking++;
             } else {
                 out.println("FAILED  " + rule.text);
                 broken++;
@@ -115,10 +110,6 @@ public final class CheckProviderCommand implements Callable<Integer> {
         }
         if (broken > 0) {
             out.println("%d of %d rules failed. docs/providers.md describes them.".formatted(broken, rules.size()));
-        } else if (lacking > 0) {
-            out.println(
-                    "The adapter works, but lacks %d of %d rules. docs/providers.md describes them under \"The last guard\"."
-                            .formatted(lacking, rules.size()));
         } else {
             out.println("All %d rules hold.".formatted(rules.size()));
         }

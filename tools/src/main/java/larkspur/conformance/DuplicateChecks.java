@@ -36,6 +36,16 @@ final class DuplicateChecks {
         }
     }
 
+    static void releasedGoods(Caller caller) {
+        Call reservation = caller.calls.first(Operation.RESERVE);
+        caller.succeed(reservation);
+        Call release = caller.calls.undo(reservation);
+        String position = caller.nextPosition();
+        Reply released = caller.send(release, position);
+        require(released.result().equals(Operation.RELEASE.success), "%s got %s", release, released);
+        requireBlocked(caller, caller.calls.after(reservation, Operation.BOOK), release, position);
+    }
+
     static void successors(Caller caller) {
         Calls calls = caller.calls;
         for (Operation operation : calls.role().undoable()) {

@@ -15,6 +15,7 @@ final class ListChecks {
     private static final int MANY_CALLS = 600;
 
     private static final int LONGEST_KEY = 255;
+    private static final int LONGEST_MEMO = 4096;
     private static final List<String> KEPT_FIELDS =
             List.of("order", "customer", "amount", "currency", "client_key_digest", "reason");
 
@@ -63,6 +64,34 @@ final class ListChecks {
         caller.send(blocked, blockedAt);
         JsonNode row = rowAt(caller, closedAt, blockedAt, "a call with no verdict");
         require(blocked.matches(row), "%s is listed as %s", blocked, row);
+    }
+
+    static void memos(Caller caller) {
+        String memo = ("-_" + Calls.randomHex()).repeat(LONGEST_MEMO).substring(0, LONGEST_MEMO);
+        Call blocked = caller.calls.note("cancelled").with("memo", memo);
+        caller.close(blocked);
+        List<Call> answered = List.of(
+                caller.calls.note("cancelled").with("memo", memo),
+                caller.calls.first(caller.calls.role().undoable().getFirst()).with("memo", memo));
+        for (Call call : answered) {
+            Reply reply = caller.send(call);
+            require(reply.hasVerdict(), "%s with a memo of %d characters got %s", call, LONGEST_MEMO, reply);
+            requireMemo(caller.lookUp(call.order()).verdicts(), call, "a look-up's verdicts");
+        }
+        caller.send(blocked);
+        requireMemo(caller.lookUp(blocked.order()).reply().list("unanswered", "a look-up"), blocked, "'unanswered'");
+        List<JsonNode> rows = caller.listedCalls("");
+        Stream.concat(answered.stream(), Stream.of(blocked)).forEach(call -> requireMemo(rows, call, "GET /v1/calls"));
+    }
+
+    private static void requireMemo(List<JsonNode> entries, Call call, String where) {
+        require(
+                entries.stream()
+                        .anyMatch(entry -> call.matches(entry)
+                                && entry.path("memo").equals(call.body().path("memo"))),
+                "the memo of %s is lost or changed in %s",
+                call,
+                where);
     }
 
     /** All calls share a position, so a cursor that is only a position skips some or never ends. */

@@ -11,7 +11,7 @@ import tools.jackson.databind.node.MissingNode;
 /** The answer to a look-up. */
 record LookUp(Reply reply) {
     private static final List<String> VERDICT_FIELDS =
-            List.of("result", "expires_at", "tracking_number", "payment_reference", "decline_code");
+            List.of("result", "expires_at", "tracking_number", "payment_reference", "decline_code", "awaits");
 
     /** Just the verdict, from an answer or a list's entry. */
     static Map<String, String> verdictIn(JsonNode entry) {

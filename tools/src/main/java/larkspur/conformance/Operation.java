@@ -12,7 +12,8 @@ enum Operation {
     RESERVE("reserved"),
     RELEASE("released"),
     BOOK("booked"),
-    UNBOOK("unbooked");
+    UNBOOK("unbooked"),
+    DISPATCH("dispatched");
 
     final String success;
 

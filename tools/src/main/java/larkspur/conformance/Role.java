@@ -11,7 +11,18 @@ enum Role {
     List<Operation> operations() {
         return this == PAYMENT
                 ? List.of(Operation.AUTHORIZE, Operation.CAPTURE, Operation.VOID, Operation.REFUND)
-                : List.of(Operation.CHECK, Operation.RESERVE, Operation.RELEASE, Operation.BOOK, Operation.UNBOOK);
+                : List.of(
+                        Operation.CHECK,
+                        Operation.RESERVE,
+                        Operation.RELEASE,
+                        Operation.BOOK,
+                        Operation.UNBOOK,
+                        Operation.DISPATCH);
+    }
+
+    /** Those that a cluster at the newest version requires. */
+    List<String> abilities() {
+        return this == PAYMENT ? List.of("last_guard", "memo") : List.of("dispatch", "last_guard", "memo");
     }
 
     /** The operations that have an undo. */

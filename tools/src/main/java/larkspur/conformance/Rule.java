@@ -2,13 +2,14 @@ package larkspur.conformance;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.function.Consumer;
 
 /** What the promises need from an adapter, and the check of each. A check starts with a new caller that has a fence and has sent nothing. */
 @SuppressWarnings("ImmutableEnumChecker")
 enum Rule {
     HEALTH("Health checks are answered", ServiceChecks::health),
+    DECLARATION(
+            "The adapter declares a lasting id and the abilities that a cluster requires", ServiceChecks::declaration),
     DATE("Answers tell the time", ServiceChecks::date),
     CREDENTIAL("Requests without the key are refused", ServiceChecks::credential),
     EARLIER_RELEASES(
@@ -18,6 +19,8 @@ enum Rule {
     CAPTURES("A hold is either captured or voided", OperationChecks::captures),
     REFUNDS("Only a charge is refunded, and once for each key", OperationChecks::refunds),
     EXECUTE_BEFORE("Nothing is reserved or booked after Execute-Before", OperationChecks::executeBefore),
+    DISPATCH("Booked goods wait for their dispatch", DispatchChecks::waiting),
+    IMMEDIATE_BOOKINGS("A booking from a cluster at version 5 waits for nothing", DispatchChecks::atVersion5),
     NOTES("A note is kept with its reason", OperationChecks::notes),
     REPEATS("A repeated call gets the same verdict", KeyChecks::repeats),
     REFUSALS("not_executed is never said of a key that has executed", KeyChecks::refusals),
@@ -25,6 +28,7 @@ enum Rule {
     OVERTAKING_UNDOS("A call that arrives after its undo is blocked", KeyChecks::overtakingUndos),
     UNANSWERED("A look-up lists the calls that have no verdict", KeyChecks::unanswered),
     DUPLICATES("A second effect for one order or client key is blocked", DuplicateChecks::duplicates),
+    RELEASED_GOODS("Goods that have been released are not booked", DuplicateChecks::releasedGoods),
     SUCCESSORS("What has been undone can be made again", DuplicateChecks::successors),
     LOST_ANSWERS("A look-up tells the truth about a call whose answer was lost", DoubtChecks::lostAnswers),
     RACING_LOOK_UPS("A call and two look-ups that race agree on its outcome", DoubtChecks::racingLookUps),
@@ -34,6 +38,7 @@ enum Rule {
     RACING_FENCES("Of fences that race, only one is installed", FenceChecks::racingFences),
     LOST_ROWS("An adapter that has lost an answered call drops the fence", FenceChecks::lostRows),
     ROWS("The list of calls has every request that passed the fence", ListChecks::rows),
+    MEMOS("A memo comes back in look-ups and in the list of calls", ListChecks::memos),
     PAGES("A long list comes in pages that leave nothing out", ListChecks::pages);
 
     final String text;
@@ -48,17 +53,8 @@ enum Rule {
         return switch (this) {
             case CREDENTIAL -> hasKey;
             case HOLDS, CAPTURES, REFUNDS -> role == Role.PAYMENT;
-            case EXECUTE_BEFORE -> role == Role.WAREHOUSE;
+            case EXECUTE_BEFORE, DISPATCH, IMMEDIATE_BOOKINGS, RELEASED_GOODS -> role == Role.WAREHOUSE;
             default -> true;
-        };
-    }
-
-    /** What an adapter risks without this rule, if it is one that release 0.4.0 did not have. Such an adapter still works. */
-    Optional<String> riskIfLacking() {
-        return switch (this) {
-            case DUPLICATES -> Optional.of("A key that the nodes have forgotten can be charged or shipped twice.");
-            case LOST_ROWS -> Optional.of("Calls can be made twice if its database is restored with its fences.");
-            default -> Optional.empty();
         };
     }
 

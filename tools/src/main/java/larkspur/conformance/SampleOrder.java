@@ -67,8 +67,8 @@ final class SampleOrder {
             case CAPTURE, REFUND -> addMoney(body);
             case CHECK -> addLines(addMoney(body));
             case RESERVE -> addLines(body);
-            case BOOK -> addLines(body).putPOJO("ship_to", shipTo);
-            case VOID, RELEASE, UNBOOK -> {}
+            case BOOK -> addLines(body).putPOJO("dispatch_to", shipTo);
+            case VOID, RELEASE, UNBOOK, DISPATCH -> {}
         }
         return body;
     }

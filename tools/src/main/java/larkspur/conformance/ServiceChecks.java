@@ -28,6 +28,27 @@ final class ServiceChecks {
                 });
     }
 
+    static void declaration(Caller caller) {
+        Reply reply = caller.adapter.get("/v1/adapter");
+        List<String> declared = reply.list("abilities", "GET /v1/adapter").stream()
+                .map(name -> name.asString(""))
+                .toList();
+        List<String> missing = caller.calls.role().abilities().stream()
+                .filter(name -> !declared.contains(name))
+                .toList();
+        require(missing.isEmpty(), "it does not declare %s, so a cluster at version 6 sends it no call", missing);
+        String id = reply.field("id");
+        require(
+                id.matches("[A-Za-z0-9_-]{1,64}"),
+                "its id must be 1 to 64 letters, digits, hyphens or underscores: %s",
+                reply);
+        require(
+                caller.adapter.get("/v1/adapter").field("id").equals(id)
+                        && caller.askForFences(caller.name).field("adapter_id").equals(id),
+                "its id %s must be in every answer to GET /v1/adapter, and as adapter_id in GET /v1/fences",
+                id);
+    }
+
     static void date(Caller caller) {
         Duration skew = Duration.between(adaptersTime(caller), Instant.now()).abs();
         require(
@@ -51,6 +72,7 @@ final class ServiceChecks {
             Call note = caller.calls.note("cancelled");
             Map<String, Reply> replies = new LinkedHashMap<>();
             replies.put("fence", stranger.install(stranger.drawFence(), List.of(""), ""));
+            replies.put("adapter", stranger.adapter.get("/v1/adapter"));
             replies.put("fences", stranger.adapter.get("/v1/fences?prefix=none"));
             replies.put("calls", stranger.page("", ""));
             replies.put("lookup", stranger.lookUp(note.order()).reply());

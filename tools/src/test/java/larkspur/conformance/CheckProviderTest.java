@@ -37,7 +37,7 @@ class CheckProviderTest {
 
     @ParameterizedTest
     @CsvSource({"PAYMENT, true", "WAREHOUSE, true", "PAYMENT, false", "WAREHOUSE, false"})
-    void eachSimulatorPassesAndIsToldIfItLacksTheGuard(Provider provider, boolean guard, @TempDir Path dir)
+    void eachSimulatorPassesUnlessItLacksTheGuard(Provider provider, boolean guard, @TempDir Path dir)
             throws IOException, InterruptedException {
         try (var simulator = SimulatorServer.start(
                 provider,
@@ -58,8 +58,8 @@ class CheckProviderTest {
                                     .build(),
                             HttpResponse.BodyHandlers.discarding());
             Outcome outcome = check(provider.toString(), "--url=" + url, WITH_KEY);
-            assertThat(outcome.exitCode).as(outcome.text).isZero();
-            assertThat(outcome.text.contains("LACKS   " + Rule.DUPLICATES.text))
+            assertThat(outcome.exitCode).as(outcome.text).isEqualTo(guard ? 0 : 1);
+            assertThat(outcome.text.contains("FAILED  " + Rule.DUPLICATES.text))
                     .as(outcome.text)
                     .isEqualTo(!guard);
             assertThat(outcome.text.contains("rules hold")).as(outcome.text).isEqualTo(guard);

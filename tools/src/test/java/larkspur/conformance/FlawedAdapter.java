@@ -12,6 +12,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -28,6 +29,7 @@ import tools.jackson.databind.node.ObjectNode;
 /** An adapter in memory, for both providers, that is right but for at most one flaw. */
 final class FlawedAdapter implements AutoCloseable {
     static final String KEY = "the-adapters-key";
+    private static final String ID = "flawed";
     private static final int PAGE_ROWS = 100;
 
     private final @Nullable Flaw flaw;
@@ -40,6 +42,8 @@ final class FlawedAdapter implements AutoCloseable {
     private final Set<String> running = new HashSet<>();
     /** The keys whose holds, reservations or bookings stand. */
     private final Set<String> standing = new HashSet<>();
+    /** The keys whose holds have been captured. */
+    private final Set<String> captured = new HashSet<>();
     /** By order, what has been charged and not refunded. */
     private final Map<String, Long> charged = new HashMap<>();
 
@@ -98,10 +102,22 @@ final class FlawedAdapter implements AutoCloseable {
         Function<String, String> query = name ->
                 new QueryStringDecoder(request.target()).parameters().get(name).getFirst();
         return switch (route) {
+            case "adapter" ->
+                json(
+                        200,
+                        Map.of(
+                                "id",
+                                flaw == Flaw.DRAWS_A_NEW_ID_EACH_TIME ? Calls.randomHex() : ID,
+                                "abilities",
+                                Role.WAREHOUSE.abilities().stream()
+                                        .filter(name -> flaw != Flaw.DECLARES_NO_GUARD || !name.equals("last_guard"))
+                                        .toList()));
             case "fences" ->
                 json(
                         200,
                         Map.of(
+                                "adapter_id",
+                                ID,
                                 "fences",
                                 fences.keySet().stream()
                                         .filter(caller -> caller.startsWith(query.apply("prefix")))
@@ -150,6 +166,13 @@ final class FlawedAdapter implements AutoCloseable {
                     412,
                     fenceOf(caller).put("not_executed", flaw == Flaw.EVERY_REFUSAL_SAYS_NOT_EXECUTED ? key : null));
         }
+        String answered = headers.get("answered");
+        if (answered != null
+                && flaw != Flaw.IGNORES_ANSWERED
+                && rowsOf(caller).noneMatch(row -> text(row, "position").equals(answered))) {
+            fences.remove(caller);
+            return json(412, fenceOf(caller));
+        }
         if (flaw == Flaw.CALL_TAKES_NO_LOCK) {
             letOthersRun();
         }
@@ -160,6 +183,9 @@ final class FlawedAdapter implements AutoCloseable {
                 .put("position", headers.get("position"));
         if (flaw == Flaw.DROPS_THE_REASON || flaw == Flaw.DROPS_THE_DIGEST) {
             row.remove(flaw == Flaw.DROPS_THE_REASON ? "reason" : "client_key_digest");
+        }
+        if (flaw == Flaw.CUTS_MEMOS_SHORT && row.has("memo")) {
+            row.put("memo", text(row, "memo").substring(0, 255));
         }
         if (!lookUp || flaw != Flaw.STORES_NO_LOOK_UPS) {
             rows.add(row);
@@ -189,9 +215,15 @@ final class FlawedAdapter implements AutoCloseable {
         if (late || closed.contains(key)) {
             return json(200, result("blocked"));
         }
-        if (!running.add(key)) {
+        if (running.contains(key)) {
             return json(409, object());
         }
+        Optional<ObjectNode> other = inTheWayOf(operation, body);
+        if (other.isPresent() && !verdicts.containsKey(key)) {
+            closed.add(key);
+            return json(200, result("blocked").set("duplicate_of", other.get()));
+        }
+        running.add(key);
         if (Set.of("authorize", "capture", "book").contains(operation)) {
             letOthersRun();
         }
@@ -208,13 +240,49 @@ final class FlawedAdapter implements AutoCloseable {
                 flaw == Flaw.LOSER_OF_A_RACE_ANSWERS_ITS_VERDICT ? execute(operation, key, body) : result("blocked"));
     }
 
+    /** The row of a call that this one would duplicate, or of the release of the goods that it would book. */
+    private Optional<ObjectNode> inTheWayOf(String operation, ObjectNode body) {
+        if (!Set.of("authorize", "reserve", "book").contains(operation) || flaw == Flaw.BLOCKS_NO_DUPLICATE) {
+            return Optional.empty();
+        }
+        Set<String> orders = new HashSet<>(Set.of(text(body, "order")));
+        rows.stream()
+                .filter(row -> body.has("client_key_digest")
+                        && body.get("client_key_digest").equals(row.get("client_key_digest")))
+                .forEach(row -> orders.add(text(row, "order")));
+        return rows.stream()
+                .filter(row -> orders.contains(text(row, "order")))
+                .filter(row -> text(row, "operation").equals(operation)
+                        ? Stream.of(standing, running, captured).anyMatch(keys -> keys.contains(text(row, "key")))
+                        : operation.equals("book") && flaw != Flaw.BOOKS_RELEASED_GOODS && hasResult(row, "released"))
+                .findFirst();
+    }
+
+    private boolean hasResult(ObjectNode row, String result) {
+        return text(verdicts.getOrDefault(text(row, "key"), object()), "result").equals(result);
+    }
+
     private ObjectNode execute(String operation, String key, ObjectNode body) {
         String order = text(body, "order");
         String of = text(body, "of");
         ObjectNode success = result(Operation.valueOf(operation.toUpperCase(Locale.ROOT)).success);
         switch (operation) {
             case "check" -> {}
-            case "reserve", "book" -> standing.add(key);
+            case "reserve" -> standing.add(key);
+            case "book" -> {
+                standing.add(key);
+                if (body.has("dispatch_to") ? flaw != Flaw.SHIPS_WITH_THE_BOOKING : flaw == Flaw.EVERY_BOOKING_WAITS) {
+                    success.put("awaits", "dispatch");
+                }
+            }
+            case "dispatch" -> {
+                if (rows.stream()
+                        .filter(row -> text(row, "order").equals(order) && hasResult(row, "booked"))
+                        .noneMatch(row ->
+                                standing.contains(text(row, "key")) || flaw == Flaw.DISPATCHES_WHAT_WAS_UNBOOKED)) {
+                    return result("nothing");
+                }
+            }
             case "authorize" -> {
                 if (text(body, "payment_token").equals("tok_decline")) {
                     return result("declined");
@@ -228,6 +296,7 @@ final class FlawedAdapter implements AutoCloseable {
                 if (!standing.remove(of) && !(flaw == Flaw.CAPTURES_A_VOIDED_HOLD && verdicts.containsKey(of))) {
                     return result("no_hold");
                 }
+                captured.add(of);
                 charged.put(order, body.path("amount").asLong());
             }
             case "refund" -> {
@@ -256,7 +325,8 @@ final class FlawedAdapter implements AutoCloseable {
             String key = text(row, "key");
             if (text(row, "order").equals(order) && !text(row, "operation").equals("lookup") && seen.add(key)) {
                 if (verdicts.containsKey(key)) {
-                    decided.add(row.deepCopy().setAll(verdicts.get(key)));
+                    ObjectNode entry = row.deepCopy().setAll(verdicts.get(key));
+                    decided.add(flaw == Flaw.LOOK_UP_HIDES_THE_WAIT ? entry.without("awaits") : entry);
                 } else if (flaw != Flaw.HIDES_UNANSWERED_CALLS) {
                     unanswered.add(row);
                 }

@@ -133,6 +133,11 @@ record RefundAction(
     }
 
     @Override
+    public List<Attempt> standingAtProvider(Call call) {
+        throw new UnsupportedOperationException("A refund looks for its own id instead");
+    }
+
+    @Override
     public Verdict execute(Plan plan) throws ProviderFailure {
         if (ALREADY_MADE.equals(plan.fields().get(GUARD))) {
             return verdictOf(plan, list(plan).refund().orElseThrow(() -> undecided(plan, "Stripe no longer lists it")));

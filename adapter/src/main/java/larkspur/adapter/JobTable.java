@@ -1,0 +1,55 @@
+package larkspur.adapter;
+
+import java.util.Optional;
+import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ObjectNode;
+
+/** The bookings that {@link KeptJobs} has yet to pass on, by their keys. A row has an address, so it is deleted as soon as it can be. */
+record JobTable(Database database) {
+    void put(Call booking) {
+        run(
+                "INSERT INTO jobs VALUES (?, ?, ?) ON CONFLICT (key) DO UPDATE SET order_id = excluded.order_id, body = excluded.body",
+                booking.key(),
+                booking.order(),
+                booking.body().toString());
+    }
+
+    Optional<ObjectNode> find(String key) {
+        return database
+                .query(
+                        "SELECT body FROM jobs WHERE key = ?",
+                        row -> (ObjectNode) JsonMapper.shared().readTree(row.getString(1)),
+                        key)
+                .stream()
+                .findFirst();
+    }
+
+    /**
+     * Deletes the job, unless a dispatch of its order has executed or may yet. A dispatch is admitted under the same lock and looks for its
+     * job afterwards, so exactly one of the two wins.
+     */
+    boolean cancel(String order, String key) {
+        return database.transact(tx -> {
+            Standing.lockOrder(tx, order);
+            boolean undispatched = tx.query("""
+                            SELECT FROM keys WHERE order_id = ? AND operation = 'dispatch'
+                                AND (state IN ('sent', 'settling', 'closing') OR verdict ->> 'result' = 'dispatched')""", _ -> true, order).isEmpty();
+            if (undispatched) {
+                tx.run("DELETE FROM jobs WHERE key = ?", key);
+            }
+            return undispatched;
+        });
+    }
+
+    void delete(String key) {
+        run("DELETE FROM jobs WHERE key = ?", key);
+    }
+
+    void deleteAllOf(String order) {
+        run("DELETE FROM jobs WHERE order_id = ?", order);
+    }
+
+    private void run(String sql, Object... values) {
+        var _ = database.query(sql, _ -> true, values);
+    }
+}

@@ -1,0 +1,117 @@
+package larkspur.adapter;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.time.Instant;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** The adapter keeps bookings for a warehouse that ships whatever it books. */
+class KeptJobsTest {
+    private static final String BOOKING =
+            "'lines':[{'sku':'TEAPOT-1','quantity':1}],'dispatch_to':{'postal_code':'%s'}";
+    private static final String NO_FIELDS = "'memo':null";
+
+    private final ExampleWarehouse warehouse = new ExampleWarehouse();
+    private final Postgres postgres = new Postgres();
+    private final String url = postgres.createDatabase();
+    private final TestAdapter adapter = new TestAdapter(warehouse, url);
+
+    KeptJobsTest() throws IOException {}
+
+    @AfterEach
+    void stop() throws IOException {
+        adapter.close();
+        postgres.close();
+    }
+
+    @Test
+    void theWarehouseGetsTheJobOnceWithItsDispatchAndTheAdapterForgetsTheAddress() throws IOException {
+        assertThat(book().field("awaits")).isEqualTo("dispatch");
+        assertThat(shipped()).isEmpty();
+        assertThat(postgres.dump(url)).contains("SW1A");
+
+        TestAdapter.Reply dispatched = adapter.post("dispatch", "first", NO_FIELDS);
+        assertThat(dispatched.summary()).isEqualTo("dispatched");
+        assertThat(dispatched.field("tracking_number")).isEqualTo("T-first");
+        assertThat(adapter.post("dispatch", "second", NO_FIELDS).body()).isEqualTo(dispatched.body());
+        assertThat(shipped()).containsExactly("first");
+        assertThat(postgres.dump(url)).doesNotContain("SW1A");
+    }
+
+    @Test
+    void anAddressThatTheWarehouseTurnsDownIsFoundAtTheBooking() {
+        assertThat(adapter.post("book", "parcel", BOOKING.formatted("00000")).summary())
+                .isEqualTo("undeliverable");
+        assertThat(adapter.post("dispatch", "first", NO_FIELDS).summary()).isEqualTo("nothing");
+    }
+
+    @Test
+    void aDispatchThatWasCalledOffIsMadeAgainAndOneWhoseAnswerWasLostIsNot() {
+        book();
+        warehouse.startsFail = Optional.of(ProviderFailure.Kind.UNAVAILABLE);
+        assertThat(adapter.post("dispatch", "first", NO_FIELDS).summary()).isEqualTo("500");
+        assertThat(adapter.post("dispatch", "rival", NO_FIELDS).summary()).isEqualTo("blocked");
+        assertThat(adapter.post("unbook", "early", "'of':'parcel'").summary()).isEqualTo("500");
+        assertThat(adapter.closeKey("early")).isEqualTo("closed");
+        assertThat(adapter.closeKey("first")).isEqualTo("closed");
+
+        warehouse.startsFail = Optional.empty();
+        warehouse.losesAnswersAt = Optional.of(Instant.EPOCH);
+        assertThat(adapter.post("dispatch", "second", NO_FIELDS).summary()).isEqualTo("500");
+        assertThat(adapter.closeKey("second")).isEqualTo("dispatched");
+        assertThat(shipped()).containsExactly("second");
+    }
+
+    @Test
+    void aDatabaseThatHasLostTheDispatchShipsNothingAgain() throws IOException {
+        book();
+        postgres.dump(url);
+        adapter.post("dispatch", "first", NO_FIELDS);
+        postgres.restore(url);
+
+        assertThat(adapter.post("dispatch", "second", NO_FIELDS).summary()).isEqualTo("dispatched");
+        assertThat(shipped()).containsExactly("first");
+    }
+
+    @Test
+    void anErasureRemovesAJobThatWasNeverDispatchedAndOtherNotesDoNot() throws IOException {
+        book();
+        adapter.post("unbook", "shipment", "'of':'unused','reason':'shipment'");
+        assertThat(postgres.dump(url)).contains("SW1A");
+
+        assertThat(adapter.post("unbook", "erasure", "'of':'unused','reason':'erased'")
+                        .summary())
+                .isEqualTo("nothing");
+        assertThat(postgres.dump(url)).doesNotContain("SW1A");
+    }
+
+    @Test
+    void noGoodsLeaveForAnOrderWhoseUndoHasWonTheRace() {
+        for (int round = 0; round < 30; round++) {
+            String order = "ord_race" + round;
+            adapter.post(order, "book", order + "-book", BOOKING.formatted("SW1A"));
+            var undo = CompletableFuture.supplyAsync(
+                    () -> adapter.post(order, "unbook", order + "-unbook", "'of':'" + order + "-book'"));
+            String dispatch = adapter.post(order, "dispatch", order, NO_FIELDS).summary();
+
+            boolean undone = undo.join().summary().equals("unbooked");
+            assertThat(dispatch).isIn("dispatched", "nothing");
+            assertThat(shipped().contains(order)).as(order).isEqualTo(dispatch.equals("dispatched") && !undone);
+        }
+    }
+
+    private TestAdapter.Reply book() {
+        return adapter.post("book", "parcel", BOOKING.formatted("SW1A"));
+    }
+
+    private List<String> shipped() {
+        return warehouse.jobs.keySet().stream()
+                .filter(job -> warehouse.jobs.get(job).equals("started"))
+                .toList();
+    }
+}
