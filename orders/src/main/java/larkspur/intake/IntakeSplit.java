@@ -9,6 +9,7 @@ import java.util.Set;
 import java.util.stream.Stream;
 import larkspur.events.OrderRef;
 import larkspur.intake.backlog.Backlogs;
+import larkspur.intake.backlog.Loans;
 import larkspur.intake.feed.FeedOutbox;
 import larkspur.intake.operator.ActionLog;
 import larkspur.intake.operator.BulkJobs;
@@ -21,7 +22,6 @@ import larkspur.intake.recovery.UndecidedOrders;
 import larkspur.intake.tables.Tables;
 import larkspur.intake.v1.Backlog;
 import larkspur.intake.v1.DeadLetterFilter;
-import larkspur.intake.v1.LoanBook;
 import larkspur.spi.Half;
 import larkspur.spi.RecoveryRow;
 import larkspur.spi.Rows;
@@ -102,7 +102,7 @@ final class IntakeSplit {
             RefusalFence.leapAhead(tx);
             Tables.REFUND_FAILURES.delete(tx, ByteString.EMPTY);
             ActionLog.leaveToParent(tx);
-            Tables.LOAN_BOOK.set(tx, LoanBook.getDefaultInstance());
+            Loans.leaveToParent(tx);
             RecoveryRow.change(tx, row -> row.getReportBuilder().clearFindings());
         }
     }

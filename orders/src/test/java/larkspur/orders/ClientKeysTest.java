@@ -227,7 +227,7 @@ class ClientKeysTest {
         archive(finish(key));
         passDays(3);
 
-        bench.intakeRules.setLimits(10_000, Duration.ofDays(30));
+        bench.intakeRules.setKeyWindow(Duration.ofDays(30));
 
         for (int day = 0; day < 70; day++) {
             assertThat(bench.place("ada", key, "tok").getRefusal()).isEqualTo(Refusal.KEY_EXPIRED);
@@ -324,7 +324,7 @@ class ClientKeysTest {
                         .clearDroppedAgeMillis()
                         .build());
 
-        bench.intakeRules.setLimits(10_000, Duration.ofDays(30));
+        bench.intakeRules.setKeyWindow(Duration.ofDays(30));
 
         for (int day = 0; day < 70; day++) {
             assertThat(bench.place("ada", key, "tok").getRefusal()).isEqualTo(Refusal.KEY_EXPIRED);
@@ -433,7 +433,7 @@ class ClientKeysTest {
     @Test
     void aKeyFromAFastClockMakesOneOrderUnderAShortWindow() {
         Duration window = Duration.ofMinutes(1);
-        bench.intakeRules.setLimits(10_000, window);
+        bench.intakeRules.setKeyWindow(window);
         String key = datedKey(bench.wallMillis + Duration.ofMinutes(10).toMillis(), 1);
         archive(finish(key));
 

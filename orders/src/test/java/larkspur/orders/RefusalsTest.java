@@ -69,7 +69,7 @@ class RefusalsTest {
     @Test
     void noTokenOfALostTimelinePassesForALaterOne() {
         RulesBench restored = new RulesBench(1, 1000);
-        restored.timeline = 1;
+        restored.recoverInto(1);
         refuse("key");
         long lost = bench.ask(plain("key")).getFencingToken();
 
@@ -88,9 +88,10 @@ class RefusalsTest {
     void noTokenOfAnotherShardOverridesARefusal(int other, int timeline) {
         RulesBench sibling = new RulesBench(1, 1000);
         sibling.shards = bench.shards = 4;
-        sibling.timeline = bench.timeline = timeline;
         sibling.shard = other;
         bench.shard = 2;
+        sibling.recoverInto(timeline);
+        bench.recoverInto(timeline);
         long foreign = tokenAfterARefusal(sibling);
         long current = tokenAfterARefusal(bench);
 

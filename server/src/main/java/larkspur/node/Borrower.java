@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Fetches backlog allowance for the shards that this node leads and that run short. A shard asks those that lie 1, 2, 4, 8 …
  * after it, in turn. They run short in their turn, so allowance flows from any shard to any other in a few steps. One that
- * owes a part of a lowered limit, or has no allowance, asks every shard, since it needs what those would keep from each other.
+ * is in debt to an audit, or has no allowance, asks every shard, since it needs what those would keep from each other.
  */
 final class Borrower {
     /** After a limit is lowered, many shards in a row may have nothing to lend. An order waits for room through only a few prompts. */
@@ -48,28 +48,11 @@ final class Borrower {
     /** One shard's. It has one question at most with each lender, so one that is down holds up no other. */
     private final class Rounds {
         private final BitSet asked = new BitSet();
-        private final BitSet askedInVain = new BitSet();
         private int turn;
         private int lastDistance;
 
         void begin(Shortage shortage) {
-            shortage.getUncheckedList().stream()
-                    .filter(lender -> !asked.get(lender))
-                    .forEach(lender -> check(shortage, lender));
             askNext(shortage, shortage.getOwed() > 0 ? ASKED_IN_VAIN_WHILE_OWING : 1);
-        }
-
-        private void check(Shortage shortage, int lender) {
-            if (lender < shardCount.getAsInt()) {
-                borrow(shortage, lender, 0);
-            } else {
-                take(
-                        shortage.getShard(),
-                        Loan.newBuilder()
-                                .setLender(lender)
-                                .setLenderIsGone(true)
-                                .build());
-            }
         }
 
         private void askNext(Shortage shortage, int asksLeft) {
@@ -106,32 +89,12 @@ final class Borrower {
                     .setShare(shortage.getShare())
                     .setBorrowed(borrowed);
             ask(lender, lender, Request.newBuilder().setBorrow(borrow), lent -> {
-                long total = lent.getLoan().getTotal();
-                if (lent.hasLoan() && total == borrowed && shortage.getOwed() > 0) {
-                    noteVainQuestion(shard, lent.getLoan());
-                } else {
-                    askedInVain.clear();
-                }
-                if (total > borrowed
-                        || (total == borrowed && shortage.getUncheckedList().contains(lender))) {
+                if (lent.getLoan().getTotal() > borrowed) {
                     take(shard, lent.getLoan());
                 } else if (asksLeft > 0) {
                     askNext(shortage, asksLeft);
                 }
             });
-        }
-
-        /** Only a whole round tells a shard with few orders that the others have filled the limit. */
-        private void noteVainQuestion(int shard, Loan answer) {
-            askedInVain.set(answer.getLender());
-            if (askedInVain.cardinality() >= shardCount.getAsInt() - 1) {
-                askedInVain.clear();
-                ask(
-                        shard,
-                        shard,
-                        Request.newBuilder().setTakeLoan(answer.toBuilder().setNoShardHasAny(true)),
-                        _ -> {});
-            }
         }
 
         private void take(int shard, Loan loan) {

@@ -1,42 +1,36 @@
 package larkspur.node;
 
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
-import java.util.function.IntSupplier;
-import larkspur.api.Round;
-import larkspur.engine.routing.Requests;
+import larkspur.intake.v1.AuditStep;
 import larkspur.intake.v1.Backlog;
-import larkspur.intake.v1.Reply;
-import larkspur.intake.v1.Request;
 import larkspur.platform.Loop;
 
-/** Finds out when a lower backlog limit holds. Until then a shard with few orders may take more, though the others have filled the limit. */
-record LoweredLimit(Loop loop, IntSupplier shardCount, Requests<Request, Reply> intake) {
+/** What the command that lowers the backlog limit asks the shards, before and after the change. */
+record LoweredLimit(Loop loop, BacklogSurvey survey) {
     private static final Duration PATIENCE = Duration.ofSeconds(5);
     private static final Duration PAUSE = Duration.ofMillis(200);
-    private static final Request READ =
-            Request.newBuilder().setReadBacklog(true).build();
 
-    /** Calls back with whether it was seen to hold in time. */
+    /** Calls back with why the limit must not be lowered now. The audit that follows needs every shard. */
+    void probe(Consumer<Optional<String>> then) {
+        survey.askAll(
+                AuditStep.getDefaultInstance(),
+                answers -> then.accept(answers.silent().stream()
+                        .findFirst()
+                        .map(
+                                ("shard %d does not answer, and under a lower limit no shard would take orders until it does")
+                                        ::formatted)));
+    }
+
+    /** Calls back with whether every shard was seen in time to keep to the limit. */
     void await(long limit, Consumer<Boolean> then) {
         poll(limit, loop.nanoTime() + PATIENCE.toNanos(), then);
     }
 
     private void poll(long limit, long deadlineNanos, Consumer<Boolean> then) {
-        List<Backlog> shards = new ArrayList<>();
-        Round.Question question = (shard, ended) -> intake.ask(
-                shard,
-                READ,
-                Duration.ZERO,
-                reply -> {
-                    shards.add(reply.getBacklog());
-                    ended.run();
-                },
-                _ -> ended.run());
-        Round.run(loop, shardCount.getAsInt(), question, () -> {}, () -> {
-            boolean holds = shards.size() == shardCount.getAsInt() && holds(limit, shards);
+        survey.askAll(AuditStep.getDefaultInstance(), answers -> {
+            boolean holds = holds(limit, answers);
             if (holds || loop.nanoTime() - deadlineNanos >= 0) {
                 then.accept(holds);
             } else {
@@ -45,10 +39,16 @@ record LoweredLimit(Loop loop, IntSupplier shardCount, Requests<Request, Reply> 
         });
     }
 
-    /** A backlog that is past the limit keeps the shares in force above it, and then no shard may have room. */
-    private static boolean holds(long limit, List<Backlog> shards) {
-        return shards.stream().mapToLong(Backlog::getConfiguredLimit).sum() <= limit
-                && (shards.stream().mapToLong(Backlog::getLimit).sum() <= limit
-                        || shards.stream().allMatch(shard -> shard.getShardsBacklogFull() > 0));
+    /**
+     * A shard that has stored the limit keeps to it. One under a leader of 0.5.0 does not wait for an audit, so it must have no room while
+     * any shard is in debt.
+     */
+    private static boolean holds(long limit, BacklogSurvey.Answers answers) {
+        return answers.silent().isEmpty()
+                && answers.sum(Backlog::getConfiguredLimit) == limit
+                && (answers.sum(Backlog::getLimit) == limit
+                        || answers.replies().values().stream()
+                                .allMatch(reply ->
+                                        reply.hasAudit() || reply.getBacklog().getShardsBacklogFull() > 0));
     }
 }

@@ -194,6 +194,9 @@ record SettingsEditor(
             }
         });
         List<Probe> probes = new ArrayList<>();
+        if (next.backlogLimit() < live.tuning().backlogLimit()) {
+            probes.add(new Probe(BACKLOG_LIMIT, loweredLimit::probe));
+        }
         if (next.backup().isOn() && !next.backup().store().equals(live.backup().store())) {
             List<Integer> nodes = directory.clusterMap().seats().stream()
                     .filter(seat -> seat.getState() != NodeRecord.State.GONE)

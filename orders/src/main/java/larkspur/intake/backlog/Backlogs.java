@@ -15,8 +15,8 @@ import larkspur.spi.Half;
 import larkspur.spi.Transaction;
 
 /**
- * Counts a shard's unfinished orders, and holds them to its allowance: its even share of the limit, after {@link Loans}. When the limit is
- * lowered, a shard hands back only allowance that it isn't using, and borrows the rest. So the shares in force always cover the backlog.
+ * Counts a shard's unfinished orders, and holds them to its allowance: its even share of the limit, after {@link Loans}. The {@link
+ * LimitAudit} says which limit that is, and whether the allowance may be used.
  */
 public final class Backlogs {
     /** A job has at most this many orders on their way in a shard, so that new orders never queue behind a million. */
@@ -42,43 +42,20 @@ public final class Backlogs {
     /** Every commit of an order writes these, so it keeps only as many as a shard has replicas. */
     private static final int EARLIER_TAKERS = 3;
 
-    final OthersDebts othersDebts = new OthersDebts();
-    private long clusterLimit;
+    public final LimitAudit audit;
 
     public Backlogs(long clusterLimit) {
-        this.clusterLimit = clusterLimit;
+        this.audit = new LimitAudit(clusterLimit);
     }
 
-    public void setLimit(long clusterLimit) {
-        this.clusterLimit = clusterLimit;
-    }
-
-    /** The room that it is about to hand back, for itself or for another shard, is not for new orders. */
+    /** Whether new orders are refused. While an audit is due, only the audit can tell whether the cluster's backlog is at its limit. */
     public boolean isFull(Transaction tx) {
-        long used = used(tx);
-        return (used >= allowance(tx) && used >= stillKept(tx)) || othersDebts.claimItsRoom(tx);
+        return audit.isDue(tx) ? audit.hasFoundBacklogFull(tx) : unused(tx) <= 0;
     }
 
-    /**
-     * Takes the share in force as far towards the even one as the shard's orders allow. It goes on keeping a part meanwhile, since it
-     * may have lent more than the whole of its new share.
-     */
-    public void handBack(Transaction tx) {
-        handBack(tx, kept(tx));
-    }
-
-    void handBack(Transaction tx, long kept) {
-        Totals totals = totals(tx);
-        long needed = Math.max(used(tx), kept) - totals.getNetBorrowed();
-        long share = Math.max(share(tx), totals.hasShare() ? Math.min(totals.getShare(), needed) : needed);
-        if (share != totals.getShare()) {
-            Tables.TOTALS.set(tx, totals.toBuilder().setShare(share).build());
-        }
-    }
-
-    /** What it has yet to hand back of a limit that was lowered. */
+    /** The allowance that the shard must borrow before an audit can pass. */
     long owed(Transaction tx) {
-        return shareInForce(tx, totals(tx)) - share(tx);
+        return audit.isDue(tx) ? Math.max(0, -unused(tx)) : 0;
     }
 
     /** The allowance that no order takes up, the kept part included. */
@@ -88,12 +65,6 @@ public final class Backlogs {
 
     private long kept(Transaction tx) {
         return Math.ceilDiv(share(tx), KEPT_PART);
-    }
-
-    /** As much of its kept part as is in force. */
-    long stillKept(Transaction tx) {
-        Totals totals = totals(tx);
-        return Math.min(kept(tx), shareInForce(tx, totals) + totals.getNetBorrowed());
     }
 
     /** The allowance that it could lend. */
@@ -127,11 +98,8 @@ public final class Backlogs {
     }
 
     /** Stuck orders count only while their provider is down. Captures and releases that are owed have a bound of their own. */
-    private static long used(Transaction tx) {
-        return used(tx, totals(tx));
-    }
-
-    private static long used(Transaction tx, Totals totals) {
+    static long used(Transaction tx) {
+        Totals totals = totals(tx);
         long unsettled = moving(totals)
                 + whileDown(tx, Step.PAYMENT, totals.getStuckAtPayment())
                 + whileDown(tx, Step.STOCK, totals.getStuckAtStock())
@@ -156,7 +124,7 @@ public final class Backlogs {
                 .setReplaying(totals.getReplaying())
                 .setStuck(stuck)
                 .setFinishing(totals.getFinishing())
-                .setLimit(shareInForce(tx, totals))
+                .setLimit(share(tx) + owed(tx))
                 .setConfiguredLimit(share(tx))
                 .setAccepted(totals.getAccepted())
                 .setSettled(totals.getAccepted() - moving(totals) - stuck);
@@ -244,14 +212,15 @@ public final class Backlogs {
         parent.setAccepted(whole.getAccepted() - child.getAccepted());
         PendingAges.move(parent, child, pendingStamps);
 
-        long share = Math.max(half.whole().partOf(clusterLimit), whole.getShare());
-        child.setShare(share / 2);
-        parent.setShare(share - share / 2);
+        long limit = audit.current(tx).getLimit();
+        long parentsShare = half.whole().lowerHalf().partOf(limit);
+        long childsShare = half.whole().upperHalf().partOf(limit);
         // The half that has more pending orders than its share borrows from the other. No other orders count here,
         // since they may be past the allowance, and would get one half more than the whole had.
-        long parentsSpare = parent.getShare() + whole.getNetBorrowed() - parent.getPending();
-        child.setNetBorrowed(Math.max(child.getPending() - child.getShare(), Math.min(0, parentsSpare)));
+        long parentsSpare = parentsShare + whole.getNetBorrowed() - parent.getPending();
+        child.setNetBorrowed(Math.max(child.getPending() - childsShare, Math.min(0, parentsSpare)));
         parent.setNetBorrowed(whole.getNetBorrowed() - child.getNetBorrowed());
+        parent.clearShare();
         Tables.TOTALS.set(tx, (half.isChild() ? child : parent).build());
     }
 
@@ -259,17 +228,12 @@ public final class Backlogs {
         return tally == Tally.FINISHING || tally == Tally.FINISHED;
     }
 
-    private long shareInForce(Transaction tx, Totals totals) {
-        return Math.max(share(tx), totals.getShare());
-    }
-
-    /** By the limit that is set, whatever is still in force. */
     long allowance(Transaction tx) {
         return share(tx) + totals(tx).getNetBorrowed();
     }
 
     long share(Transaction tx) {
-        return tx.range().partOf(clusterLimit);
+        return tx.range().partOf(audit.current(tx).getLimit());
     }
 
     private static Totals.Builder add(Totals.Builder totals, Tally tally, int delta) {

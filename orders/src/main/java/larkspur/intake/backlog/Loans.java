@@ -1,12 +1,16 @@
 package larkspur.intake.backlog;
 
+import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
-import java.util.TreeSet;
+import java.util.function.IntConsumer;
 import larkspur.intake.tables.Tables;
+import larkspur.intake.v1.AuditAnswer;
+import larkspur.intake.v1.AuditStep;
+import larkspur.intake.v1.AuditWanted;
 import larkspur.intake.v1.Borrow;
 import larkspur.intake.v1.Loan;
 import larkspur.intake.v1.LoanBook;
+import larkspur.intake.v1.LoanRepair;
 import larkspur.intake.v1.Shortage;
 import larkspur.spi.Transaction;
 
@@ -15,8 +19,8 @@ import larkspur.spi.Transaction;
  * lender commits a higher total first, and the borrower only ever copies it. So whatever is lost, repeated or late, the
  * allowances never add up to more than the limit. Nothing is paid back: a lender borrows in its turn, until it has its share again.
  *
- * <p>A restore brings shards back from different moments. So a recovered shard asks each shard in its book once, and a lender that has
- * forgotten a loan takes the borrower's word for it.
+ * <p>A restore brings shards back from different moments, so one side of a loan may have forgotten it. The higher total is then the true
+ * one. A recovered shard lends nothing until every shard has been told what the others remember.
  */
 public final class Loans {
 
@@ -29,59 +33,39 @@ public final class Loans {
         this.backlogs = backlogs;
     }
 
-    /** Call it several times a second. */
-    public void noteRecovery(Transaction tx) {
-        LoanBook book = Tables.LOAN_BOOK.get(tx);
-        if (book.getTimeline() != tx.timeline()) {
-            Set<Integer> others = new TreeSet<>(book.getLentMap().keySet());
-            others.addAll(book.getBorrowedMap().keySet());
-            Tables.LOAN_BOOK.set(
-                    tx,
-                    book.toBuilder()
-                            .setTimeline(tx.timeline())
-                            .clearUnchecked()
-                            .addAllUnchecked(others)
-                            .build());
-        }
-    }
-
-    /** Nothing unless the shard should borrow, or check its loans. */
+    /** Nothing unless the shard should borrow, or wants an audit. */
     public Optional<Shortage> shortage(Transaction tx) {
-        LoanBook book = Tables.LOAN_BOOK.get(tx);
-        return backlogs.isShort(tx)
-                        || backlogs.lacksItsShare(tx)
-                        || backlogs.owed(tx) > 0
-                        || book.getUncheckedCount() > 0
-                ? Optional.of(Shortage.newBuilder()
-                        .setShard(tx.shard())
-                        .setSpare(backlogs.spare(tx))
-                        .setOwed(backlogs.owed(tx))
-                        .setShare(backlogs.share(tx))
-                        .setWithoutAllowance(backlogs.allowance(tx) <= 0)
-                        .putAllBorrowed(book.getBorrowedMap())
-                        .addAllUnchecked(book.getUncheckedList())
-                        .build())
-                : Optional.empty();
+        Optional<AuditWanted> audit = backlogs.audit.wanted(tx);
+        if (!backlogs.isShort(tx) && !backlogs.lacksItsShare(tx) && audit.isEmpty()) {
+            return Optional.empty();
+        }
+        Shortage.Builder shortage = Shortage.newBuilder()
+                .setShard(tx.shard())
+                .setSpare(backlogs.spare(tx))
+                .setOwed(backlogs.owed(tx))
+                .setShare(backlogs.share(tx))
+                .setWithoutAllowance(backlogs.allowance(tx) <= 0)
+                .putAllBorrowed(Tables.LOAN_BOOK.get(tx).getBorrowedMap());
+        audit.ifPresent(shortage::setAudit);
+        return Optional.of(shortage.build());
     }
 
     /** Evens out what the two can spare. A borrower that has missed the last loan only hears of that one. */
     public Loan lend(Transaction tx, Borrow request) {
-        LoanBook book = Tables.LOAN_BOOK.get(tx);
-        long total = book.getLentOrDefault(request.getBorrower(), 0);
-        long more = total == request.getBorrowed() ? offer(tx, request) : request.getBorrowed() - total;
-        if (more > 0) {
-            total += more;
-            Tables.LOAN_BOOK.set(
-                    tx, book.toBuilder().putLent(request.getBorrower(), total).build());
-            Backlogs.changeAllowance(tx, -more);
+        backlogs.audit.follow(tx);
+        int borrower = request.getBorrower();
+        if (request.getBorrowed() > lentTo(tx, borrower)) {
+            rememberLent(tx, borrower, request.getBorrowed());
+        } else if (request.getBorrowed() == lentTo(tx, borrower) && !LimitAudit.doubtsLoans(tx)) {
+            raiseLent(tx, borrower, request.getBorrowed() + offer(tx, request));
         }
-        if (request.getOwed() > Math.max(0, more)) {
-            backlogs.othersDebts.noteUnpaid(tx, request.getBorrower());
-        }
-        return Loan.newBuilder().setLender(tx.shard()).setTotal(total).build();
+        return Loan.newBuilder()
+                .setLender(tx.shard())
+                .setTotal(lentTo(tx, borrower))
+                .build();
     }
 
-    /** A lender with nothing to spare gives up even its kept part for a lowered limit, or the backlog could grow past that. */
+    /** A lender with nothing to spare gives up even its kept part to a debtor, or an audit could fail although the backlog fits the limit. */
     private long offer(Transaction tx, Borrow request) {
         // The borrower is judged as if its share were as large as the lender's.
         long share = backlogs.share(tx);
@@ -100,33 +84,98 @@ public final class Loans {
         return half < spare / SMALLEST_PART ? 0 : half;
     }
 
-    /** A shard that owes a part of a lowered limit hands the loan back, and gains no room by it. */
     public void take(Transaction tx, Loan loan) {
-        if (loan.getNoShardHasAny()) {
-            backlogs.handBack(tx, 0);
-            return;
+        raiseBorrowed(tx, loan.getLender(), loan.getTotal());
+    }
+
+    public AuditAnswer answer(Transaction tx, AuditStep step) {
+        backlogs.audit.follow(tx);
+        switch (step.getKindCase()) {
+            case REPAIR -> repair(tx, step.getRepair());
+            case VERDICT -> backlogs.audit.take(tx, step.getVerdict());
+            case RESET -> backlogs.audit.take(tx, step.getReset());
+            case READ_LOANS, KIND_NOT_SET -> {}
         }
+        AuditAnswer.Builder answer =
+                AuditAnswer.newBuilder().setLimit(backlogs.audit.current(tx)).setUsed(Backlogs.used(tx));
+        if (step.hasReadLoans()) {
+            LoanBook book = Tables.LOAN_BOOK.get(tx);
+            answer.putAllLent(book.getLentMap()).putAllBorrowed(book.getBorrowedMap());
+        }
+        return answer.build();
+    }
+
+    /** The child of a split begins without loans, and with its parent's limit and any audit that is due. */
+    public static void leaveToParent(Transaction tx) {
+        Tables.LOAN_BOOK.set(
+                tx,
+                Tables.LOAN_BOOK.get(tx).toBuilder().clearLent().clearBorrowed().build());
+    }
+
+    private void repair(Transaction tx, LoanRepair repair) {
+        repair.getLentMap().forEach((borrower, total) -> rememberLent(tx, borrower, total));
+        repair.getBorrowedMap().forEach((lender, total) -> raiseBorrowed(tx, lender, total));
+
+        boolean endsDoubt =
+                repair.hasEndsDoubtIn() && repair.getEndsDoubtIn() == tx.timeline() && LimitAudit.doubtsLoans(tx);
         LoanBook before = Tables.LOAN_BOOK.get(tx);
         LoanBook.Builder book = before.toBuilder();
-        int lender = loan.getLender();
-        long more = loan.getTotal() - before.getBorrowedOrDefault(lender, 0);
-        if (loan.getLenderIsGone()) {
-            more += before.getLentOrDefault(lender, 0);
-            book.removeBorrowed(lender).removeLent(lender);
-        } else if (more > 0) {
-            book.putBorrowed(lender, loan.getTotal());
-        } else if (more < 0) {
-            return;
+        long change = -removeGone(before.getBorrowedMap(), repair.getShards(), book::removeBorrowed);
+        if (endsDoubt) {
+            // Any other shard may have lent to one that split off after the auditor counted, and must not take that
+            // loan back.
+            change += removeGone(before.getLentMap(), repair.getShards(), book::removeLent);
+            book.setTimeline(tx.timeline()).clearUnchecked();
         }
-        book.clearUnchecked()
-                .addAllUnchecked(before.getUncheckedList().stream()
-                        .filter(shard -> shard != lender)
-                        .toList());
         if (!book.build().equals(before)) {
             Tables.LOAN_BOOK.set(tx, book.build());
-            long kept = backlogs.stillKept(tx);
+            Backlogs.changeAllowance(tx, change);
+            backlogs.audit.demand(tx);
+        }
+    }
+
+    /** Returns the sum of the totals with shards that don't exist. */
+    private static long removeGone(Map<Integer, Long> totals, int shards, IntConsumer remove) {
+        long sum = 0;
+        for (Map.Entry<Integer, Long> total : totals.entrySet()) {
+            if (total.getKey() >= shards) {
+                remove.accept(total.getKey());
+                sum += total.getValue();
+            }
+        }
+        return sum;
+    }
+
+    /** The shard may have used a loan that it had forgotten, and so be in debt now. */
+    private void rememberLent(Transaction tx, int borrower, long total) {
+        if (total > lentTo(tx, borrower)) {
+            raiseLent(tx, borrower, total);
+            backlogs.audit.demand(tx);
+        }
+    }
+
+    private static long lentTo(Transaction tx, int borrower) {
+        return Tables.LOAN_BOOK.get(tx).getLentOrDefault(borrower, 0);
+    }
+
+    private static void raiseLent(Transaction tx, int borrower, long total) {
+        long more = total - lentTo(tx, borrower);
+        if (more > 0) {
+            Tables.LOAN_BOOK.set(
+                    tx,
+                    Tables.LOAN_BOOK.get(tx).toBuilder()
+                            .putLent(borrower, total)
+                            .build());
+            Backlogs.changeAllowance(tx, -more);
+        }
+    }
+
+    private static void raiseBorrowed(Transaction tx, int lender, long total) {
+        LoanBook book = Tables.LOAN_BOOK.get(tx);
+        long more = total - book.getBorrowedOrDefault(lender, 0);
+        if (more > 0) {
+            Tables.LOAN_BOOK.set(tx, book.toBuilder().putBorrowed(lender, total).build());
             Backlogs.changeAllowance(tx, more);
-            backlogs.handBack(tx, kept);
         }
     }
 }

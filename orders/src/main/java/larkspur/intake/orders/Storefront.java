@@ -10,6 +10,7 @@ import larkspur.events.OrderEvent.OrderPlaced;
 import larkspur.events.OrderRef;
 import larkspur.events.PackedBasket;
 import larkspur.intake.backlog.Backlogs;
+import larkspur.intake.backlog.LimitAudit;
 import larkspur.intake.feed.FeedMode;
 import larkspur.intake.feed.FeedOutbox;
 import larkspur.intake.recovery.UndecidedOrders;
@@ -71,9 +72,14 @@ public final class Storefront {
             return refuse(Refusal.KEY_EXPIRED);
         }
 
+        backlogs.audit.follow(tx);
         boolean storageFull = shortOfDisk.test(tx.shard());
         if (storageFull || backlogs.isFull(tx)) {
             return refuse(storageFull ? Refusal.STORAGE_FULL : Refusal.BACKLOG_FULL);
+        }
+        if (backlogs.audit.isDue(tx)) {
+            LimitAudit.awaitVerdict(tx);
+            return refuse(Refusal.NOT_RECONCILED).setAwaitsAudit(true);
         }
         Optional<Reply.Builder> stale = RefusalFence.challenge(tx, whole);
         if (stale.isPresent()) {

@@ -11,6 +11,7 @@ import larkspur.intake.backlog.Backlogs.Tally;
 import larkspur.intake.v1.Totals;
 import larkspur.platform.ShardRange;
 import larkspur.spi.Half;
+import larkspur.spi.Table;
 import larkspur.spi.Transaction;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -61,11 +62,13 @@ class BacklogDivisionTest {
                 new Class<?>[] {Transaction.class},
                 (_, method, args) -> switch (method.getName()) {
                     case "range" -> isChild ? range.upperHalf() : range.lowerHalf();
-                    case "get" -> totals.get();
+                    case "get" -> ((Table<?>) args[0]).name() == 't' ? totals.get() : null;
+                    case "timeline" -> 0;
                     case "put" -> totals.getAndSet((Totals) args[2]);
                     default -> throw new UnsupportedOperationException(method.getName());
                 });
         new Backlogs(4).divide((Transaction) tx, new Half(range, isChild), childs);
-        return totals.get().getShare() + totals.get().getNetBorrowed();
+        return (isChild ? range.upperHalf() : range.lowerHalf()).partOf(4)
+                + totals.get().getNetBorrowed();
     }
 }

@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import larkspur.api.Topology;
@@ -22,6 +23,7 @@ import larkspur.directory.Directory;
 import larkspur.directory.GroupPlacements;
 import larkspur.load.v1.Exchange;
 import larkspur.platform.Buckets;
+import larkspur.replication.Limits;
 import larkspur.testkit.KnownFailure;
 import larkspur.testkit.SimulatedNetwork.Conditions;
 import org.junit.jupiter.api.Test;
@@ -263,17 +265,50 @@ class BacklogLimitTest {
     }
 
     @Test
-    @ExpectedToFail(value = "A new leader has heard of no debt", withExceptions = KnownFailure.class)
     void noOrderIsAcceptedIfLeadersChangeWhileABacklogDrainsTowardsALowerLimit() {
-        // About half of all seeds show it.
-        boolean accepted = LongStream.rangeClosed(1, 10).anyMatch(BacklogLimitTest::acceptsWhileLeadersChange);
-
-        KnownFailure.of(() -> assertThat(accepted).isFalse());
+        // About half of all seeds showed it while leaders kept the others' debts in memory.
+        assertThat(LongStream.rangeClosed(1, 10)).noneMatch(seed -> acceptsWhileLeadersChange(seed, 9));
     }
 
-    private static boolean acceptsWhileLeadersChange(long seed) {
+    /** A debtor once kept only about 30 other shards closed. */
+    @Test
+    void noOrderIsAcceptedWhileManyShardsDrainTowardsALowerLimit() {
+        assertThat(LongStream.rangeClosed(1, 2)).noneMatch(seed -> acceptsWhileLeadersChange(seed, 120));
+    }
+
+    @Test
+    void aShardThatIsDownForbidsALowerLimitAndNotAHigherOne() {
+        run(6, world -> {
+            Shop shop = new Shop(world);
+            List<Integer> directory =
+                    GroupPlacements.nodesOf(world.fleet.newestMap().groupPlacement(Directory.GROUP));
+            List<Integer> down = IntStream.range(0, SHARDS)
+                    .mapToObj(shard ->
+                            GroupPlacements.nodesOf(
+                                            world.fleet.newestMap().groupPlacement(world.plan.groupOf("intake", shard)))
+                                    .stream()
+                                    .filter(node -> node != 0 && !directory.contains(node))
+                                    .toList())
+                    .filter(nodes -> nodes.size() >= 2)
+                    .findFirst()
+                    .orElseThrow();
+            down.forEach(world.fleet.cluster()::kill);
+            shop.idle(3);
+
+            assertThat(FeedTest.change(shop, Map.of("backlog_limit", "2000")).toString())
+                    .contains("backlog_limit is refused: shard", "does not answer");
+            assertThat(FeedTest.change(shop, Map.of("backlog_limit", "3000"))).isEqualTo(new Topology.Done());
+            shop.idle(1);
+            List<Exchange> placings = sell(world, 2, 0);
+            shop.idle(5);
+            assertThat(placings).extracting(Exchange::getHttpStatus).contains(202);
+            down.forEach(world.fleet::startIfDead);
+        });
+    }
+
+    private static boolean acceptsWhileLeadersChange(long seed, int shards) {
         int lower = 3 * ORDERS_A_SECOND;
-        return BeyondARestoreTest.outcome(seed, plan(3, 9, LIMIT), Plant.NONE, shop -> {
+        return BeyondARestoreTest.outcome(seed, plan(3, shards, LIMIT), Plant.NONE, shop -> {
             World world = shop.world;
             shop.takeDown(PAYMENT);
             sell(world, 10, 0.7);
@@ -355,9 +390,6 @@ class BacklogLimitTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "Only the borrower knows of the loan, and it is closed",
-            withExceptions = KnownFailure.class)
     void lendersThatAreRecoveredBeforeTheirBorrowerUseNoLoanThatTheyHaveForgotten() {
         int limit = 2 * ORDERS_A_SECOND;
         long backlog = BeyondARestoreTest.outcome(plan(3, limit), Plant.NONE, shop -> {
@@ -369,13 +401,13 @@ class BacklogLimitTest {
             restoreOnly(shop, file -> before.contains(file) || file.contains("/orders-" + borrower + "/"));
             shop.idle(20);
 
-            sell(world, 2, 0);
+            assertThat(sell(world, 2, 0)).extracting(Exchange::getHttpStatus).contains(202);
             world.recoveries.leaveClosed(Set.of());
             shop.awaitRecovery();
             return moving(world);
         });
 
-        KnownFailure.of(() -> assertThat(backlog).isLessThanOrEqualTo(limit));
+        assertThat(backlog).isLessThanOrEqualTo(limit);
     }
 
     @Test
@@ -420,7 +452,7 @@ class BacklogLimitTest {
         shop.idle(3);
         world.backupStore.files().keySet().removeIf(shipped.negate());
         // A segment that was never shipped was never noted either.
-        world.backupStore.files().keySet().removeIf(file -> file.endsWith("/end/note"));
+        world.backupStore.files().keySet().removeIf(file -> file.contains("/end/note"));
         world.backups.restoreFromStore(Restore.Choice.LATEST);
     }
 
@@ -439,7 +471,8 @@ class BacklogLimitTest {
                 limit,
                 Duration.ofMinutes(15),
                 Duration.ofSeconds(1),
-                Plan.SMALL_LOG,
+                // So many groups would fill a small log before any checkpoint.
+                shards > SHARDS ? Limits.PRODUCTION : Plan.SMALL_LOG,
                 500);
     }
 
