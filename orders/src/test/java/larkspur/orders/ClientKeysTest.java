@@ -6,6 +6,8 @@ import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.stream.IntStream;
 import larkspur.events.OrderEvent.FollowUpParked;
@@ -20,6 +22,8 @@ import larkspur.intake.v1.Copy;
 import larkspur.intake.v1.Gather;
 import larkspur.intake.v1.Gathered;
 import larkspur.intake.v1.KeyEpoch;
+import larkspur.intake.v1.KeySearch;
+import larkspur.intake.v1.Lookup;
 import larkspur.intake.v1.Order;
 import larkspur.intake.v1.OrderRow;
 import larkspur.intake.v1.PlaceOrder;
@@ -32,11 +36,10 @@ import larkspur.spi.Bytes;
 import larkspur.spi.Cell;
 import larkspur.spi.Message;
 import larkspur.spi.Table;
-import larkspur.testkit.KnownFailure;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** How long a client's idempotency key lasts. */
 class ClientKeysTest {
@@ -45,7 +48,11 @@ class ClientKeysTest {
     /** Enough upkeep to check an epoch against every bucket. */
     private static final int BEATS = 300;
 
+    /** The first half of the SHA-256 of "basket-21473". */
+    private static final String HASH = "01393d2d-1bdf-7baf-b4c3-56af7cf303ac";
+
     private final RulesBench bench = new RulesBench(1, 10_000);
+    private final NavigableMap<ByteString, Copy> archived = new TreeMap<>(Bytes::compare);
 
     @Test
     void aKeyLastsWhileItsOrderIsOnTheNodes() {
@@ -143,47 +150,118 @@ class ClientKeysTest {
         assertThat(rowsOf('f')).isZero();
     }
 
+    /** The manual states this limit: bounded records can't tell a forgotten key that has no date from a new one. */
     @Test
-    @ExpectedToFail(
-            value = "A key is forgotten a window after its order was archived",
-            withExceptions = KnownFailure.class)
-    void aKeyLastsForAsLongAsItsOrderCanBeRead() {
-        Order order = finish("key");
+    void onlyAKeyWithoutADateMakesASecondOrderOnceItIsForgotten() {
+        String dated = datedKey(bench.wallMillis, 1);
+        Order order = finish("undated");
         archive(order);
-        assertLeadsToArchive("key", order);
-        passWindows(3);
-
-        KnownFailure.of(() -> assertLeadsToArchive("key", order));
-    }
-
-    @Test
-    @ExpectedToFail(value = "The shard has no record of its earlier keys' times", withExceptions = KnownFailure.class)
-    void aShardWithOrdersOfAnEarlierVersionTakesAHashThatLooksLikeAnOldDatedKey() {
-        Order old = finish("dropped");
-        EPOCH.set(
-                bench.intake,
-                EPOCH.get(bench.intake).toBuilder().clearNotesHours().build());
-        archive(old);
+        archive(finish(dated));
+        assertLeadsToArchive("undated", order);
         passDays(3);
 
-        Reply reply = bench.place("ada", "01393d2d-1bdf-7baf-b4c3-56af7cf303ac", "tok");
-
-        KnownFailure.of(() -> assertThat(reply.getRefusal()).isNotEqualTo(Refusal.KEY_EXPIRED));
+        assertThat(send(dated).getRefusal()).isEqualTo(Refusal.KEY_EXPIRED);
+        assertThat(send("undated").getOrder().getId()).isNotEmpty().isNotEqualTo(order.getId());
     }
 
     @Test
-    @ExpectedToFail(value = "By that clock the key is new", withExceptions = KnownFailure.class)
-    void aForgottenDatedKeyIsRefusedThoughTheClockFallsBehind() {
+    void aShardWithOrdersOfAnEarlierVersionTakesAHashThatLooksLikeAnOldDatedKey() {
+        bench.clusterVersion = 5;
+        archive(finish("dropped"));
+        archived.replaceAll((_, copy) -> withDigestCutTo(3, copy));
+        passDays(3);
+
+        assertThat(bench.place("ada", HASH, "tok").hasKeySearch()).isTrue();
+        assertThat(send(HASH).hasOrder()).isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 3})
+    void aKeyThatAnEarlierReleaseArchivedWithLessOfItsDigestMakesNoSecondOrder(int bytes) {
+        String key = datedKey(bench.wallMillis, 1);
+        archive(finish(key));
+        archived.replaceAll((_, copy) -> withDigestCutTo(bytes, copy));
+        passDays(3);
+
+        assertThat(send(key).getRefusal()).isEqualTo(Refusal.KEY_EXPIRED);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {5, 6})
+    void aForgottenDatedKeyIsRefusedThoughTheClockFallsBehind(int clusterVersion) {
+        bench.clusterVersion = clusterVersion;
         long madeMillis = bench.wallMillis;
         archive(finish(datedKey(madeMillis, 1)));
         passDays(3);
-        assertThat(bench.place("ada", datedKey(madeMillis, 1), "tok").getRefusal())
-                .isEqualTo(Refusal.KEY_EXPIRED);
+        assertThat(send(datedKey(madeMillis, 1)).getRefusal()).isEqualTo(Refusal.KEY_EXPIRED);
 
         bench.wallMillis = madeMillis;
-        Reply reply = bench.place("ada", datedKey(madeMillis, 1), "tok");
 
-        KnownFailure.of(() -> assertThat(reply.getRefusal()).isEqualTo(Refusal.KEY_EXPIRED));
+        assertThat(send(datedKey(madeMillis, 1)).getRefusal()).isEqualTo(Refusal.KEY_EXPIRED);
+        assertThat(send(datedKey(madeMillis, 2)).hasOrder()).isTrue();
+    }
+
+    @Test
+    void aKeyThatWasAcceptedByAClockDaysBehindMakesNoSecondOrder() {
+        String key = datedKey(bench.wallMillis + Duration.ofDays(10).toMillis(), 1);
+        archive(finish(key));
+        passDays(11);
+        passDays(3);
+
+        assertThat(rowsOf('k') + rowsOf('f')).isZero();
+        assertThat(send(key).getRefusal()).isEqualTo(Refusal.KEY_EXPIRED);
+    }
+
+    @Test
+    void aHashThatIsDatedInTheFarFutureIsDroppedAndCostsNewKeysNoSearch() {
+        archive(finish(datedKey(bench.wallMillis + Duration.ofDays(400).toMillis(), 1)));
+        passDays(3);
+
+        assertThat(rowsOf('k') + rowsOf('f')).isZero();
+        assertThat(bench.place(datedKey(bench.wallMillis, 2)).getId()).isNotEmpty();
+    }
+
+    @Test
+    void aSearchGoesThroughEveryPageOfTheCustomersOrders() {
+        long startMillis = bench.wallMillis;
+        IntStream.range(0, 250).forEach(serial -> archive(finish(datedKey(startMillis, serial))));
+        passDays(3);
+
+        for (int serial : List.of(0, 47, 48, 49, 148, 149, 150, 249)) {
+            assertThat(send(datedKey(startMillis, serial)).getRefusal()).isEqualTo(Refusal.KEY_EXPIRED);
+        }
+        assertThat(send(datedKey(startMillis, 250)).hasOrder()).isTrue();
+    }
+
+    @Test
+    void aSearchThatFoundNothingCountsOnlyUntilMoreKeysAreDropped() {
+        String key = datedKey(bench.wallMillis, 1);
+        archive(finish(datedKey(bench.wallMillis, 2)));
+        passDays(3);
+        KeySearch.Builder nothing =
+                bench.place("ada", key, "tok").getKeySearch().toBuilder().setFoundNothing(true);
+        Request.Builder late = RulesBench.placing("ada", key, "tok").setKeySearch(nothing);
+        Order order = bench.ask(late).getOrder();
+        bench.payment.answer("declined");
+        archive(order);
+        passDays(3);
+
+        assertThat(complete(late).getRefusal()).isEqualTo(Refusal.KEY_EXPIRED);
+    }
+
+    @Test
+    void anOrderThatComesBackAfterItsKeyExpiredKeepsItsDigest() {
+        Order order = finish(datedKey(bench.wallMillis, 1));
+        Copy copy = archive(order);
+        passDays(3);
+        bench.stock.publish(new Message(
+                bench.stock.subject(keyOf(order)), 0, new FollowUpParked(Step.STOCK, Reason.PROVIDER_REFUSED, "400")));
+        bench.deliverAll();
+
+        archiveRequest(ArchiveRequest.newBuilder()
+                .setRestore(Restore.newBuilder().setEdition(1).setCopy(copy)));
+
+        assertThat(ORDERS.get(bench.intake, keyOf(order)).getKeyDigest().size()).isEqualTo(14);
     }
 
     @Test
@@ -191,16 +269,15 @@ class ClientKeysTest {
         archive(finish(datedKey(60_000, 1)));
         passDays(3);
 
-        assertThat(bench.place("ada", datedKey(60_000, 1), "tok").getRefusal()).isEqualTo(Refusal.KEY_EXPIRED);
+        assertThat(send(datedKey(60_000, 1)).getRefusal()).isEqualTo(Refusal.KEY_EXPIRED);
     }
 
     @Test
     void aNewKeyIsTakenThoughItIsAHashThatLooksLikeAnOldDatedKey() {
-        archive(finish("dropped"));
+        archive(finish(datedKey(bench.wallMillis, 1)));
         passDays(3);
 
-        // The first half of the SHA-256 of "basket-21473".
-        Reply reply = bench.place("ada", "01393d2d-1bdf-7baf-b4c3-56af7cf303ac", "tok");
+        Reply reply = send(HASH);
 
         assertThat(reply.getRefusal()).isNotEqualTo(Refusal.KEY_EXPIRED);
         assertThat(reply.hasOrder()).isTrue();
@@ -216,9 +293,8 @@ class ClientKeysTest {
 
         assertThat(rowsOf('k') + rowsOf('f')).isZero();
         bench.shortOfDisk = true;
-        assertThat(bench.place("ada", key, "tok").getRefusal()).isEqualTo(Refusal.KEY_EXPIRED);
-        assertThat(bench.place("ada", ahead.toUpperCase(Locale.ROOT), "tok").getRefusal())
-                .isEqualTo(Refusal.KEY_EXPIRED);
+        assertThat(send(key).getRefusal()).isEqualTo(Refusal.KEY_EXPIRED);
+        assertThat(send(ahead.toUpperCase(Locale.ROOT)).getRefusal()).isEqualTo(Refusal.KEY_EXPIRED);
     }
 
     @Test
@@ -230,13 +306,13 @@ class ClientKeysTest {
         bench.intakeRules.setKeyWindow(Duration.ofDays(30));
 
         for (int day = 0; day < 70; day++) {
-            assertThat(bench.place("ada", key, "tok").getRefusal()).isEqualTo(Refusal.KEY_EXPIRED);
+            assertThat(send(key).getRefusal()).isEqualTo(Refusal.KEY_EXPIRED);
             passDays(1);
         }
     }
 
     @Test
-    void anOldDatedKeyIsTakenUnlessOneAsYoungHasBeenDropped() {
+    void anOldDatedKeyIsTakenUnlessItHasHadAnOrder() {
         long startMillis = bench.wallMillis;
         Order kept = finish(datedKey(startMillis, 1));
         passDays(3);
@@ -244,12 +320,12 @@ class ClientKeysTest {
         bench.payment.answer("declined");
 
         long droppedMillis = bench.wallMillis;
-        archive(finish("dropped"));
+        archive(finish(datedKey(droppedMillis, 5)));
         passDays(3);
 
         assertThat(bench.place(datedKey(startMillis, 1)).getId()).isEqualTo(kept.getId());
-        assertThat(bench.place("ada", datedKey(startMillis, 3), "tok").getRefusal())
-                .isEqualTo(Refusal.KEY_EXPIRED);
+        assertThat(send(datedKey(droppedMillis, 5)).getRefusal()).isEqualTo(Refusal.KEY_EXPIRED);
+        assertThat(send(datedKey(startMillis, 3)).hasOrder()).isTrue();
         assertThat(bench.place(datedKey(droppedMillis + Duration.ofHours(2).toMillis(), 4))
                         .getId())
                 .isNotEmpty();
@@ -284,14 +360,14 @@ class ClientKeysTest {
         passDays(9);
         assertLeadsToArchive(key, order);
         passDays(5);
-        assertThat(bench.place("ada", key, "tok").getRefusal()).isEqualTo(Refusal.KEY_EXPIRED);
+        assertThat(send(key).getRefusal()).isEqualTo(Refusal.KEY_EXPIRED);
     }
 
     @Test
     void aClockThatWasOnceFarAheadRefusesNoNewDatedKey() {
         long yearMillis = Duration.ofDays(365).toMillis();
         bench.wallMillis += yearMillis;
-        archive(finish("key"));
+        archive(finish(datedKey(bench.wallMillis - yearMillis, 2)));
         bench.wallMillis -= yearMillis;
         passDays(3);
 
@@ -305,11 +381,14 @@ class ClientKeysTest {
         passDays(3);
         EPOCH.set(
                 bench.intake,
-                EPOCH.get(bench.intake).toBuilder().clearDroppedStamp().build());
+                EPOCH.get(bench.intake).toBuilder()
+                        .clearDroppedStamp()
+                        .clearDroppedDate()
+                        .build());
 
-        assertThat(bench.place("ada", key, "tok").getRefusal()).isEqualTo(Refusal.KEY_EXPIRED);
+        assertThat(send(key).getRefusal()).isEqualTo(Refusal.KEY_EXPIRED);
         passDays(2);
-        assertThat(bench.place("ada", key, "tok").getRefusal()).isEqualTo(Refusal.KEY_EXPIRED);
+        assertThat(send(key).getRefusal()).isEqualTo(Refusal.KEY_EXPIRED);
     }
 
     @Test
@@ -321,13 +400,14 @@ class ClientKeysTest {
                 bench.intake,
                 EPOCH.get(bench.intake).toBuilder()
                         .clearDroppedStamp()
+                        .clearDroppedDate()
                         .clearDroppedAgeMillis()
                         .build());
 
         bench.intakeRules.setKeyWindow(Duration.ofDays(30));
 
         for (int day = 0; day < 70; day++) {
-            assertThat(bench.place("ada", key, "tok").getRefusal()).isEqualTo(Refusal.KEY_EXPIRED);
+            assertThat(send(key).getRefusal()).isEqualTo(Refusal.KEY_EXPIRED);
             passDays(1);
             archive(finish(datedKey(bench.wallMillis, 2)));
         }
@@ -353,15 +433,12 @@ class ClientKeysTest {
         Order first = finish("key");
         OrderRow withDigest = ORDERS.get(bench.intake, keyOf(first));
         OrderRow copy = Bytes.decode(OrderRow.parser(), archive(first).getRow());
-        assertThat(copy)
-                .isEqualTo(withDigest.toBuilder()
-                        .setKeyDigest(withDigest.getKeyDigest().substring(0, 3))
-                        .build());
+        assertThat(copy).isEqualTo(withDigest);
         passWindows(2);
         Order second = finish("key");
 
         // The newer order keeps the key whether or not the restored row still names it.
-        for (OrderRow restored : List.of(copy, withDigest)) {
+        for (OrderRow restored : List.of(copy.toBuilder().clearKeyDigest().build(), withDigest)) {
             ORDERS.put(bench.intake, keyOf(first), restored);
             archive(first);
             passWindows(3);
@@ -440,10 +517,10 @@ class ClientKeysTest {
         for (int windows = 0; windows < 15; windows++) {
             bench.wallMillis += window.toMillis();
             passMillis(window.toMillis());
-            assertThat(bench.place("ada", key, "tok").hasOrder()).isFalse();
+            assertThat(send(key).hasOrder()).isFalse();
         }
 
-        assertThat(bench.place("ada", key, "tok").getRefusal()).isEqualTo(Refusal.KEY_EXPIRED);
+        assertThat(send(key).getRefusal()).isEqualTo(Refusal.KEY_EXPIRED);
         assertThat(bench.place(datedKey(bench.wallMillis, 2)).getId()).isNotEmpty();
     }
 
@@ -463,7 +540,7 @@ class ClientKeysTest {
     }
 
     private Order finish(String key) {
-        Order order = bench.place(key);
+        Order order = send(key).getOrder();
         bench.payment.answer("declined");
         return order;
     }
@@ -482,7 +559,35 @@ class ClientKeysTest {
                 .setRelease(
                         Copies.newBuilder().addCopies(gathered.getCopies(0)).setUsualAgeMillis(usualAge.toMillis())));
         assertThat(ORDERS.get(bench.intake, keyOf(order))).isNull();
+        archived.put(keyOf(order), gathered.getCopies(0));
         return gathered.getCopies(0);
+    }
+
+    private Reply send(String key) {
+        return complete(RulesBench.placing("ada", key, "tok"));
+    }
+
+    /** Asks as a node does, which searches the archive for a key that may have been dropped. */
+    private Reply complete(Request.Builder request) {
+        Reply reply = bench.ask(request);
+        if (reply.hasKeySearch() && reply.hasLookup()) {
+            Lookup lookup = reply.getLookup();
+            List<Copy> page = archived.subMap(lookup.getFrom(), lookup.getTo()).values().stream()
+                    .limit(lookup.getLimit())
+                    .toList();
+            reply = Recalled.complete(request.build(), reply, page);
+        }
+        return reply.hasKeySearch() ? complete(request.setKeySearch(reply.getKeySearch())) : reply;
+    }
+
+    private static Copy withDigestCutTo(int bytes, Copy copy) {
+        OrderRow row = Bytes.decode(OrderRow.parser(), copy.getRow());
+        return copy.toBuilder()
+                .setRow(row.toBuilder()
+                        .setKeyDigest(row.getKeyDigest().substring(0, bytes))
+                        .build()
+                        .toByteString())
+                .build();
     }
 
     private ArchiveResult archiveRequest(ArchiveRequest.Builder archiveRequest) {

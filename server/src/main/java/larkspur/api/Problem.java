@@ -112,7 +112,7 @@ final class Problem extends RuntimeException {
                 new Problem(
                                 422,
                                 "key_expired",
-                                "This Idempotency-Key is so old that it may have been forgotten. Look for its order in the customer's list before you use a new key.")
+                                "This Idempotency-Key has expired, and one of the customer's archived orders was, or may have been, placed under it. Look for that order in the customer's list before you use a new key.")
                         .in(IdempotencyKey.NAME);
             case BACKLOG_FULL -> refused("backlog_full", "Too many orders are waiting to settle.");
             case STORAGE_FULL -> refused("storage_full", "There is no room to store the order.");

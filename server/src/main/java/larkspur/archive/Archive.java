@@ -249,7 +249,9 @@ public final class Archive {
         String customer = Recalled.customerOf(request);
         // What the archive will return is unknown, so the most that it can is set aside.
         int mostBytes = reply.getSerializedSize()
-                + (reply.hasOrders() || reply.hasErasing() ? PageRoom.MOST_PAGE_BYTES : PageRoom.MOST_ORDER_BYTES);
+                + (reply.hasOrders() || reply.hasErasing() || reply.hasKeySearch()
+                        ? PageRoom.MOST_PAGE_BYTES
+                        : PageRoom.MOST_ORDER_BYTES);
         if (!rate.allows(customer)) {
             then.accept(UNAVAILABLE);
             return;

@@ -6,6 +6,7 @@ import larkspur.api.Cluster.Answered;
 import larkspur.api.Cluster.Undecided;
 import larkspur.engine.routing.Asker;
 import larkspur.engine.routing.Requests;
+import larkspur.intake.v1.KeySearch;
 import larkspur.intake.v1.Reply;
 import larkspur.intake.v1.Request;
 
@@ -50,12 +51,19 @@ final class IntakeRequest implements Asker<Reply> {
 
     @Override
     public void answered(Reply reply) {
+        if (reply.hasKeySearch() && !reply.hasLookup()) {
+            KeySearch search = cluster.keySearches().furthest(request.getPlace(), reply.getKeySearch());
+            cluster.intake().ask(shard, request.toBuilder().setKeySearch(search).build(), wait, this);
+            return;
+        }
         if (!reply.hasLookup()) {
             callback.accept(new Answered(reply));
             return;
         }
         cluster.archive().complete(shard, request, reply, whole -> {
-            if (whole.hasRecalled() && ++recalls > MOST_RECALLS) {
+            if (whole.hasKeySearch()) {
+                answered(whole);
+            } else if (whole.hasRecalled() && ++recalls > MOST_RECALLS) {
                 callback.accept(Undecided.UNAVAILABLE);
             } else if (whole.hasRecalled()) {
                 Request withOrder =

@@ -195,7 +195,7 @@ record SettingsEditor(
         });
         List<Probe> probes = new ArrayList<>();
         if (next.backlogLimit() < live.tuning().backlogLimit()) {
-            probes.add(new Probe(BACKLOG_LIMIT, loweredLimit::probe));
+            probes.add(new Probe(BACKLOG_LIMIT.flag, loweredLimit::probe));
         }
         if (next.backup().isOn() && !next.backup().store().equals(live.backup().store())) {
             List<Integer> nodes = directory.clusterMap().seats().stream()

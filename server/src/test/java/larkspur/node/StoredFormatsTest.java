@@ -234,7 +234,7 @@ class StoredFormatsTest {
                         .sorted()
                         .collect(Collectors.joining()))
                 .as("the tables that have a row")
-                .isEqualTo("CFGHLPTabdejknopqst");
+                .isEqualTo("CFGHLPTabdejknopqstw");
         calls.clear();
         troubles.clear();
         // The first replay found nothing parked, which this release does not log.

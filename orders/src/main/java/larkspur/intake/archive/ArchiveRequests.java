@@ -113,11 +113,8 @@ public final class ArchiveRequests {
                 return false;
             }
             if (StoredOrder.isAsOldAs(tx, new OrderRef(key), row, request.getAgeMillis()) && mayLeave(tx, key, row)) {
-                ByteString copy = row.toBuilder()
-                        .setKeyDigest(ClientKeys.hintOf(row.getKeyDigest()))
-                        .build()
-                        .toByteString();
-                gathered.addCopies(Copy.newBuilder().setKey(key).setRow(copy).setVersion(row.getVersion()));
+                gathered.addCopies(
+                        Copy.newBuilder().setKey(key).setRow(row.toByteString()).setVersion(row.getVersion()));
                 work.bytes += row.getSerializedSize();
             }
             return true;

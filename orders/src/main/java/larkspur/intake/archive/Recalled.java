@@ -5,6 +5,7 @@ import java.util.Map;
 import java.util.Optional;
 import larkspur.events.OrderRef;
 import larkspur.events.v1.Refund;
+import larkspur.intake.orders.KeySearches;
 import larkspur.intake.orders.OrderSearches;
 import larkspur.intake.orders.PageRoom;
 import larkspur.intake.orders.Refunds;
@@ -49,6 +50,9 @@ public final class Recalled {
             // An erasure goes on until the archive has nothing more.
             return Optional.of(complete(request, reply, first));
         }
+        if (reply.hasKeySearch() && !first.isEmpty()) {
+            return Optional.of(KeySearches.afterPage(request.getPlace(), reply, first, false));
+        }
         if (!request.hasList()) {
             return Optional.empty();
         }
@@ -70,6 +74,9 @@ public final class Recalled {
 
     /** Takes all that the archive holds for the reply's lookup. */
     public static Reply complete(Request request, Reply reply, List<Copy> found) {
+        if (reply.hasKeySearch()) {
+            return KeySearches.afterPage(request.getPlace(), reply, found, true);
+        }
         if (request.hasErase()) {
             return Reply.newBuilder()
                     .setErasing(reply.getErasing().toBuilder()

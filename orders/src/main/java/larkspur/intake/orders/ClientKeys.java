@@ -24,8 +24,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ClientKeys {
     private static final int DIGEST_BYTES = 14;
-    /** Enough to find a key among those of its bucket, and too little to tell what it was. */
-    private static final int HINT_BYTES = 3;
     /** Reused, since getting an instance costs more than computing a digest. */
     private static final ThreadLocal<MessageDigest> SHA_256 = ThreadLocal.withInitial(ClientKeys::sha256);
 
@@ -73,7 +71,7 @@ public final class ClientKeys {
 
     /** Gives a key back to the order that a restore had lost, whichever order has it now. */
     static void takeBack(Transaction tx, OrderRef order, ByteString digest) {
-        DatedKeys.noteTakenBack(tx, order.stamp());
+        DatedKeys.dropListOfHours(tx);
         Tables.CLIENT_KEYS.put(
                 tx,
                 nameOf(order.key(), digest),
@@ -96,16 +94,13 @@ public final class ClientKeys {
         }
     }
 
-    /** A key that is dated ahead is kept that much longer, so that it looks old by the time that it is dropped. */
-    static void open(Transaction tx, Key key, long stamp, long leadMillis) {
-        Tables.CLIENT_KEYS.insert(
-                tx,
-                key.row(),
-                KeyRow.newBuilder()
-                        .setStamp(stamp)
-                        .setTokenDigest(key.tokenDigest())
-                        .setAcceptedElapsedMillis(tx.elapsedMillis() + leadMillis)
-                        .build());
+    /** @param text the key as its client sent it */
+    static void open(Transaction tx, Key key, long stamp, String text) {
+        KeyRow.Builder row = KeyRow.newBuilder()
+                .setStamp(stamp)
+                .setTokenDigest(key.tokenDigest())
+                .setAcceptedElapsedMillis(tx.elapsedMillis());
+        Tables.CLIENT_KEYS.insert(tx, key.row(), DatedKeys.withDate(row, text).build());
     }
 
     /** What an order keeps of its key's name. The rest is the bucket, with which the order's own name begins. */
@@ -126,11 +121,6 @@ public final class ClientKeys {
         return order.substring(0, Short.BYTES).concat(digest);
     }
 
-    /** What the archive keeps of a digest. */
-    public static ByteString hintOf(ByteString digest) {
-        return digest.substring(0, Math.min(HINT_BYTES, digest.size()));
-    }
-
     /**
      * Files the key of an order that is leaving the nodes. Its window starts once the order is of the usual age, so that neither a
      * filling disk nor a clock that is ahead shortens it. The key may belong to a newer order by now, if this one came back late.
@@ -141,11 +131,6 @@ public final class ClientKeys {
         if (row != null && row.getStamp() == order.stamp()) {
             Tables.CLIENT_KEYS.delete(tx, name);
             long accepted = row.getAcceptedElapsedMillis() == 0 ? tx.elapsedMillis() : row.getAcceptedElapsedMillis();
-            long aheadMillis = StoredOrder.acceptedAt(order, stored.getStampAheadMillis()) - tx.wallMillis();
-            if (aheadMillis > 0) {
-                // The same fast clock may have dated the key, which must look old by the time that it is dropped.
-                accepted = Math.max(accepted, tx.elapsedMillis()) + aheadMillis;
-            }
             KeyEpochs.add(
                     tx,
                     name,
@@ -155,10 +140,29 @@ public final class ClientKeys {
         }
     }
 
-    /** Takes back the key of an order that is returning from the archive. Returns its digest, or nothing if it has expired. */
-    public static ByteString recall(Transaction tx, OrderRef order, ByteString hint) {
-        ByteString name = KeyEpochs.nameOf(tx, nameOf(order.key(), hint), order.stamp());
-        return name != null && keepAgain(tx, name) ? digestOf(name) : ByteString.EMPTY;
+    /**
+     * Takes back the key of an order that is returning from the archive, unless it has expired.
+     *
+     * @param archived the key's digest, of which earlier releases archived only the start, or nothing
+     * @return the whole digest, or nothing if that is lost
+     */
+    public static ByteString recall(Transaction tx, OrderRef order, ByteString archived) {
+        ByteString name = KeyEpochs.nameOf(tx, nameOf(order.key(), archived), order.stamp());
+        if (name != null && keepAgain(tx, name)) {
+            return digestOf(name);
+        }
+        return archived.size() == DIGEST_BYTES ? archived : ByteString.EMPTY;
+    }
+
+    /** The same for an order that a restore had lost with its key. The key stays with any other order that has it now. */
+    static ByteString recallLost(Transaction tx, OrderRef order, ByteString archived) {
+        if (archived.size() != DIGEST_BYTES) {
+            return ByteString.EMPTY;
+        }
+        if (holderOf(tx, order, archived).isEmpty()) {
+            takeBack(tx, order, archived);
+        }
+        return archived;
     }
 
     /** Takes a key back from its epoch, since its order is on the nodes. */

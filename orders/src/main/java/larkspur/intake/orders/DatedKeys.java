@@ -1,77 +1,77 @@
 package larkspur.intake.orders;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.UInt64Value;
 import java.time.Duration;
 import java.util.regex.Pattern;
-import larkspur.intake.backlog.Backlogs;
 import larkspur.intake.tables.Tables;
-import larkspur.spi.Bytes;
+import larkspur.intake.v1.KeyEpoch;
+import larkspur.intake.v1.KeyRow;
 import larkspur.spi.Transaction;
 
-/** Idempotency keys that hold the time of their making, as a UUIDv7 does. That time tells a forgotten key from a new one. */
+/**
+ * Idempotency keys that hold the time of their making, as a UUIDv7 does. A shard remembers the latest date of any key that it has dropped.
+ * An unknown key with a later date is certainly new, and any other needs a {@linkplain KeySearches search of the archive}. No clock takes
+ * part in that, so a wrong one can't make a forgotten key look new. See journal/searching-for-a-dropped-key.md.
+ */
 final class DatedKeys {
+    /** Below every date. */
+    static final long NO_DATE = -1;
+
     private static final Pattern UUID_V7 =
             Pattern.compile("\\p{XDigit}{8}-\\p{XDigit}{4}-7\\p{XDigit}{3}-[89abAB]\\p{XDigit}{3}-\\p{XDigit}{12}");
-    /** How far the clock that dated a key may have been ahead of the leader's that accepted it. */
+
+    /** Where a key's date is not known: how far the clock that made it may have been ahead of its order's stamp. */
     private static final Duration CLOCK_LEAD = Duration.ofHours(1);
 
-    /** Nearly all hashes that look dated lie beyond this, and would each take a row. */
-    private static final Duration FURTHEST_NOTED = Duration.ofDays(366);
+    /** A key is kept until its date. Nearly all hashes that look dated lie further ahead than this, and so count as undated. */
+    private static final Duration FURTHEST_AHEAD = Duration.ofDays(366);
 
     private DatedKeys() {}
 
+    /** Whether a key that the shard doesn't know is dated no later than one that it has dropped. */
+    static boolean mayBeDropped(Transaction tx, String key) {
+        long droppedDate = KeyEpochs.droppedDate(tx);
+        return droppedDate != NO_DATE && isDated(key) && millisOf(key) <= droppedDate;
+    }
+
+    /** Adds the key's date to its new row, which has its stamp. */
+    static KeyRow.Builder withDate(KeyRow.Builder row, String key) {
+        long aheadMillis = isDated(key) ? millisOf(key) - Stamps.millis(row.getStamp()) : Long.MAX_VALUE;
+        return aheadMillis > FURTHEST_AHEAD.toMillis() ? row.setUndated(true) : row.setDateFromStampMillis(aheadMillis);
+    }
+
+    /** The latest date that the key can have. */
+    static long dateOf(KeyRow row) {
+        return switch (row.getDateCase()) {
+            case UNDATED -> NO_DATE;
+            case DATE_FROM_STAMP_MILLIS -> Stamps.millis(row.getStamp()) + row.getDateFromStampMillis();
+            case DATE_NOT_SET -> latestDateAt(row.getStamp());
+        };
+    }
+
+    /** The latest date that the keys of orders up to this stamp are taken to have, where that is not stored. Stamp 0 stands for no order. */
+    static long latestDateAt(long stamp) {
+        return stamp == 0 ? NO_DATE : Stamps.millis(stamp) + CLOCK_LEAD.toMillis();
+    }
+
     /**
-     * Whether a key that the shard doesn't know is no younger than one that it has dropped. It must also be older than the window of
-     * that drop, or stamps from a clock that was once far ahead would make every new key look forgotten.
+     * Whether the key is dated in the future. Dropping it would have every new key searched for until then.
+     *
+     * @param byItsDate whether the drop goes by keys' dates, and not by their orders' stamps
      */
-    static boolean mayBeForgotten(Transaction tx, String key) {
-        long droppedStamp = KeyEpochs.droppedStamp(tx);
-        if (droppedStamp == 0) {
-            return false;
+    static boolean isAhead(Transaction tx, KeyRow row, boolean byItsDate) {
+        boolean known = row.getDateCase() != KeyRow.DateCase.DATE_NOT_SET;
+        return (known && dateOf(row) > tx.wallMillis())
+                || (!(known && byItsDate) && Stamps.millis(row.getStamp()) > tx.wallMillis());
+    }
+
+    /** A leader of 0.5.0 would take its list of hours for complete, and so accept a dropped key that this leader has not added to it. */
+    static void dropListOfHours(Transaction tx) {
+        KeyEpoch epoch = Tables.KEY_EPOCH.get(tx);
+        if (epoch.getNotesHours()) {
+            Tables.KEY_EPOCH.set(tx, epoch.toBuilder().clearNotesHours().build());
+            Tables.KEY_HOURS.deleteAll(tx, ByteString.EMPTY);
         }
-        long newestMillis = Math.min(
-                Stamps.millis(droppedStamp) + CLOCK_LEAD.toMillis(), tx.wallMillis() - KeyEpochs.droppedAgeMillis(tx));
-        return isDated(key)
-                && millisOf(key) <= newestMillis
-                && (!notesHours(tx) || Tables.KEY_HOURS.get(tx, hourOf(millisOf(key))) != null);
-    }
-
-    /** A hash can look like a dated key, and only the hours of the keys that were accepted show that it is none of them. */
-    static void noteAccepted(Transaction tx, String key) {
-        if (Backlogs.lastStamp(tx) == 0) {
-            Tables.KEY_EPOCH.set(
-                    tx, Tables.KEY_EPOCH.get(tx).toBuilder().setNotesHours(true).build());
-        }
-        if (isDated(key) && millisOf(key) - tx.wallMillis() < FURTHEST_NOTED.toMillis()) {
-            noteHour(tx, millisOf(key));
-        }
-    }
-
-    /** Only the digest of a lost order's key is known, so it may be dated in any hour of the day before that order. */
-    static void noteTakenBack(Transaction tx, long stamp) {
-        for (long hours = -24; hours <= CLOCK_LEAD.toHours(); hours++) {
-            noteHour(tx, Stamps.millis(stamp) + Duration.ofHours(hours).toMillis());
-        }
-    }
-
-    private static void noteHour(Transaction tx, long millis) {
-        if (notesHours(tx) && Tables.KEY_HOURS.get(tx, hourOf(millis)) == null) {
-            Tables.KEY_HOURS.put(tx, hourOf(millis), UInt64Value.getDefaultInstance());
-        }
-    }
-
-    private static boolean notesHours(Transaction tx) {
-        return Tables.KEY_EPOCH.get(tx).getNotesHours();
-    }
-
-    private static ByteString hourOf(long millis) {
-        return Bytes.of(Duration.ofMillis(millis).toHours());
-    }
-
-    /** How far the key is dated ahead of this leader's clock, up to the allowed lead. */
-    static long leadMillis(Transaction tx, String key) {
-        return isDated(key) ? Math.clamp(millisOf(key) - tx.wallMillis(), 0, CLOCK_LEAD.toMillis()) : 0;
     }
 
     /** Every order passes here, and the version's digit spares most other keys the pattern. */

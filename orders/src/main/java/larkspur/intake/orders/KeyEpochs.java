@@ -91,6 +91,11 @@ public final class KeyEpochs {
                             .setBeganElapsedMillis(tx.elapsedMillis())
                             .setDroppedStamp(Math.max(droppedStamp(tx), epoch.getDroppingStamp()))
                             .setNotesHours(epoch.getNotesHours())
+                            .setDroppedDate(Math.max(
+                                    droppedDate(tx),
+                                    epoch.hasDroppingDate()
+                                            ? epoch.getDroppingDate()
+                                            : DatedKeys.latestDateAt(epoch.getDroppingStamp())))
                             .setDroppedAgeMillis(window.toMillis())
                             .build());
         }
@@ -104,12 +109,10 @@ public final class KeyEpochs {
                 : Tables.CATALOG.get(tx).getNewestStamp();
     }
 
-    /** No key that has been dropped is younger. An earlier release did not record its window, so only the time since its last drop counts. */
-    static long droppedAgeMillis(Transaction tx) {
+    /** No key that has been dropped is dated later. */
+    static long droppedDate(Transaction tx) {
         KeyEpoch epoch = Tables.KEY_EPOCH.get(tx);
-        return epoch.hasDroppedAgeMillis()
-                ? epoch.getDroppedAgeMillis()
-                : tx.elapsedMillis() - epoch.getBeganElapsedMillis();
+        return epoch.hasDroppedDate() ? epoch.getDroppedDate() : DatedKeys.latestDateAt(droppedStamp(tx));
     }
 
     public static void divide(Transaction tx, Half half) {

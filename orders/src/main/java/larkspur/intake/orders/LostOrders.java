@@ -145,11 +145,15 @@ public final class LostOrders {
         return lacksBasket;
     }
 
-    /** No provider has listed this order, as when they have deleted its calls. The archive keeps too little of its key to restore that. */
+    /** No provider has listed this order, as when they have deleted its calls. */
     public static void bringBack(Transaction tx, OrderRef order, OrderRow archived) {
         Subject subject = new Subject(order.key());
         Tables.ORDERS.insert(
-                tx, order.key(), archived.toBuilder().clearKeyDigest().build());
+                tx,
+                order.key(),
+                archived.toBuilder()
+                        .setKeyDigest(ClientKeys.recallLost(tx, order, archived.getKeyDigest()))
+                        .build());
         Backlogs.countAccepted(tx, Math.max(Backlogs.lastStamp(tx), order.stamp()));
         Backlogs.recount(
                 tx,

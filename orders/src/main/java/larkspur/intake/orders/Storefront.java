@@ -68,8 +68,10 @@ public final class Storefront {
         if (request.getRepeatOnly()) {
             return refuse(Refusal.NOT_A_REPEAT);
         }
-        if (DatedKeys.mayBeForgotten(tx, request.getIdempotencyKey())) {
-            return refuse(Refusal.KEY_EXPIRED);
+        // This comes before the limits too, since their refusals say that no order exists under the key.
+        Optional<Reply.Builder> search = KeySearches.next(tx, whole);
+        if (search.isPresent()) {
+            return search.get();
         }
 
         backlogs.audit.follow(tx);
@@ -86,12 +88,12 @@ public final class Storefront {
             return stale.get();
         }
         boolean fed = turnFeed(tx);
-        DatedKeys.noteAccepted(tx, request.getIdempotencyKey());
+        DatedKeys.dropListOfHours(tx);
         HistoryGaps.noteStart(tx);
         long stamp = Stamps.next(Backlogs.lastStamp(tx), tx.wallMillis(), tx.random());
         Backlogs.countAccepted(tx, stamp);
         OrderRef ref = OrderRef.of(request.getCustomer(), stamp);
-        ClientKeys.open(tx, key, ref.stamp(), DatedKeys.leadMillis(tx, request.getIdempotencyKey()));
+        ClientKeys.open(tx, key, ref.stamp(), request.getIdempotencyKey());
         PackedBasket basket = baskets.read(request.getBasket());
         StoredOrder order = StoredOrder.create(tx, ref, request, basket, ClientKeys.digestOf(key.row()), fed);
         Order view = order.show(request.getCustomer(), ref.id());

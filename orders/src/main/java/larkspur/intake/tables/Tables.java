@@ -58,7 +58,7 @@ public final class Tables {
 
     public static final Cell<KeyEpoch> KEY_EPOCH = new Cell<>('e', KeyEpoch.getDefaultInstance());
 
-    /** Has an empty row for each hour that an accepted key was dated in. */
+    /** Only leaders of 0.5.0 write it: an empty row for each hour that an accepted key was dated in. */
     public static final Table<UInt64Value> KEY_HOURS =
             new Table<>('e', UInt64Value.getDefaultInstance()).inSection('h');
 

@@ -19,6 +19,8 @@ public enum Feature {
     NAMED_DEAD_LETTERS(6),
     /** Each shard lists its refunds that wait or have failed. */
     REFUND_LISTS(6),
+    /** A shard goes by the dates of the idempotency keys that it has dropped, and not by their orders' times. */
+    KEY_DATES(6),
     ;
 
     private final int firstVersion;

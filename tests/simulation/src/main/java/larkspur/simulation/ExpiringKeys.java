@@ -44,14 +44,10 @@ final class ExpiringKeys {
         return failures;
     }
 
-    /** No clock is stepped, since one that falls behind takes a forgotten key, which is a known issue. */
     private void storm() {
         Duration time = dice.millis(5000, 20_000);
         shop(time);
-        Plan plan = world.plan.withOnly(world.plan.faults().stream()
-                .filter(fault -> fault != Fault.CLOCK_STEP)
-                .toList());
-        Run.storm(world, new FaultSchedule(world, plan, LostDisks.none(world.fleet)), time);
+        Run.storm(world, new FaultSchedule(world, world.plan, LostDisks.none(world.fleet)), time);
         world.simulation.runFor(dice.millis(1000, 20_000));
     }
 
