@@ -65,7 +65,7 @@ class Cluster:
         await self._larkspur("settings", assignment)
 
     async def recover(self) -> dict[str, Any]:
-        return json.loads(await self._larkspur("recover", "--json"))
+        return json.loads(await self._larkspur("recover", "--no-replay", "--json"))
 
     async def _larkspur(self, command: str, *options: str) -> str:
         arguments = [self._launcher, command, "--dir", self.folder, *options]

@@ -96,6 +96,7 @@ class View(NamedTuple):
     shipments: tuple[str, ...] = ()  # each is its carrier, a space and its tracking number
     erased: bool = False
     awaits_dispatch: bool | None = None  # None if it was not recorded
+    uncounted: bool = False  # its `replays` was null, and here is its `recorded_replays`. A null `attempt` is 0
 
     @classmethod
     def of(cls, order: dict[str, Any]) -> Self:
@@ -105,6 +106,9 @@ class View(NamedTuple):
         order["shipments"] = tuple(f"{each['carrier']} {each['tracking_number']}" for each in order["shipments"])
         order["erased"] = bool(order["lines"]) and not order["ship_to"]
         order.setdefault("awaits_dispatch", False)
+        order["uncounted"] = order["replays"] is None
+        if order["uncounted"]:
+            order |= {"replays": order["recorded_replays"], "attempt": order["attempt"] or 0}
         return cls(*(order[name] for name in cls._fields))
 
 

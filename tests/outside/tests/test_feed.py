@@ -21,9 +21,7 @@ def topic(**courses: list[str]) -> list[Event]:
     data = {"customer": "ada", "lines": intent(0).body["lines"], "total": 5, "currency": "USD", "step": "payment"}
 
     def event(order: str, number: int, kind: str) -> Event:
-        name = number if kind == "order.replayed" else kind.replace(".", "_")
-        if kind == "order.stuck":
-            name += ".0.0.0" if number == 2 else ".1.2000.0"
+        name = number if kind in ("order.stuck", "order.replayed") else kind.replace(".", "_")
         head = {"id": f"{order}.{name}", "subject": order, "ordersequence": number, "type": f"larkspur.{kind}.v1"}
         head["time"] = f"2027-01-15T08:00:{number:02}.000Z"
         return Event(0, order, json.dumps(head | {"data": data | {"version": number, "reason": "undeliverable"}}))
@@ -41,12 +39,12 @@ class FeedTest(unittest.TestCase):
     def test_an_honest_topic_passes_with_late_repeats(self) -> None:
         self.assertEqual(0, broken(topic() + topic()[:2]))
 
-    def test_each_number_in_the_id_of_a_stuck_order_is_judged(self) -> None:
+    def test_the_id_of_a_stuck_order_is_judged(self) -> None:
         events = topic(slow=[*COURSES["slow"][:3], "order.stuck", *COURSES["slow"][3:]])
         self.assertEqual(0, broken(events))
-        for wrong in ("order_stuck.0.2000.0", "order_stuck.1.2001.0", "order_stuck.1.2000.1", "order_stuck.x", "4"):
+        for wrong in ("slow.order_stuck", "slow.2", "slow.5"):
             with self.subTest(wrong):
-                doctored = [each._replace(value=each.value.replace("order_stuck.1.2000.0", wrong)) for each in events]
+                doctored = [each._replace(value=each.value.replace("slow.4", wrong)) for each in events]
                 self.assertEqual(1, broken(doctored))
 
     def test_doctored_topics_are_caught(self) -> None:

@@ -13,7 +13,7 @@ from outside.record import NO_INTENT, Call, Entry, Fault, Intent, Record, Refund
 from .story import CONFIRMED, REJECTED, STUCK, call, entry, honest_record, intent, read, view
 from .test_judge import judge
 
-RETRACED = CONFIRMED | {"version": 11, "replays": 1}
+RETRACED = CONFIRMED | {"version": (1 << 42) + 11, "replays": 0, "uncounted": True}
 
 
 def restored_record() -> Record:
@@ -90,11 +90,18 @@ class RestoreTest(unittest.TestCase):
     def test_a_recovered_order_shows_what_the_providers_did(self) -> None:
         self.assertEqual(set(), broken(restored_record()))
 
-    def test_a_forgotten_replay_is_counted_again_when_its_order_leaves_stuck(self) -> None:
+    def test_a_forgotten_replay_may_be_missing_only_from_a_count_that_reads_null(self) -> None:
         record = restored_record()
         audit = next(each for each in record.calls if each.kind == "audit")
-        audit.views[0] = audit.views[0]._replace(replays=0)
+        audit.views[0] = audit.views[0]._replace(uncounted=False)
         self.assertIn("P6", broken(record))
+
+    def test_a_charge_after_a_restore_needs_a_replay_after_it(self) -> None:
+        for replays, expected in (([], True), ([call("replay_all", 51)], False)):
+            record = restored_record()
+            record.ledger.append(entry("slow", "capture", 51.5))
+            record.calls += replays
+            self.assertEqual(expected, "P13" in broken(record))
 
     def test_a_forgotten_answer_had_to_be_true(self) -> None:
         for charge, expected in (("charged", set()), ("uncharged", {"P6", "P15"})):

@@ -8,8 +8,9 @@ from collections.abc import Iterable
 from itertools import pairwise
 
 from ..record import FINAL, Call, View, digest, total
-from .evidence import DECIDING_RESULTS, WAREHOUSE_CALLS, Evidence, Order, Sighting, group
+from .evidence import WAREHOUSE_CALLS, Evidence, Order, Sighting, group
 from .limits import NOTE_WAIT_S, RETURN_S, STALL_LIMIT_S, STATUS_LAG_S
+from .restores import goes_forward, recovered_between
 from .verdicts import Verdicts
 
 STEPS = {"payment": 0, "stock": 1, "shipping": 2, "done": 3}
@@ -76,16 +77,19 @@ def _may_follow(a: View, b: View, failed_charges: int) -> bool:
     charged_again = (a.charge, b.charge) == ("failed", "charging") and b.replays > a.replays
     if b.version < a.version or not (charged_again or CHARGES.get(a.charge, 0) <= CHARGES.get(b.charge, 0)):
         return False
-    if (b.replays, STEPS[b.step], b.attempt) < (a.replays, STEPS[a.step], a.attempt) or STEPS[b.step] < STEPS[a.step]:
+    if not goes_forward(a, b):
         return False
     if a.status in FINAL:
         may_have_failed = a.charge == "failed" or (a.charge != "charged" and b.version > a.version + 1)
         unasked = min(failed_charges, a.charge == "charging")
         most_replays = failed_charges if a.status == "confirmed" and may_have_failed else unasked
-        return (b.status, b.reason) == (a.status, a.reason) and b.replays - a.replays <= most_replays
+        # Recovery parks a capture, and the order then says so until one more replay.
+        parked = a.status == "confirmed" and a.charge != "charged" and b.uncounted
+        same_reason = b.reason == a.reason or (parked and {a.reason, b.reason} == {"restored", None})
+        return b.status == a.status and same_reason and b.replays - a.replays <= most_replays + parked
     if a.status == "stuck" and b.status not in ("stuck", "cancelled"):
-        return b.status != "pending" and b.replays > a.replays
-    return b.status != "pending" or a.status == "pending"
+        return b.replays > a.replays or (b.status in FINAL and recovered_between(a, b))
+    return True
 
 
 def lists_are_whole(evidence: Evidence, verdicts: Verdicts) -> None:
@@ -219,7 +223,7 @@ def operators_are_obeyed(evidence: Evidence, verdicts: Verdicts) -> None:
                 verdicts.expect("P13", end.status != "stuck", "stuck at the end", end)
             asked = evidence.replays_asked(order)
             for seen in order.sightings:
-                replays = seen.view.replays - _ended_by_a_recovery(evidence, order, seen) - order.own_replays(seen.end)
+                replays = seen.view.replays - order.own_replays(seen.end)
                 if replays > 1:
                     most = sum(call.start < seen.end for call in asked)
                     verdicts.expect("P13", replays <= most, "more replays than were asked for", most, seen)
@@ -229,10 +233,17 @@ def operators_are_obeyed(evidence: Evidence, verdicts: Verdicts) -> None:
                         verdicts.expect("P13", evidence.asked(verb, order) < seen.end, f"nobody asked to {verb}", seen)
 
 
-def _ended_by_a_recovery(evidence: Evidence, order: Order, seen: Sighting) -> bool:
-    """Recovery ends a stuck order whose call in doubt had decided it, and counts that as a replay."""
-    decided = order.first(*DECIDING_RESULTS)
-    return seen.view.status in FINAL and any(decided < r.recovering_at < seen.end for r in evidence.record.restores)
+def restores_charge_nobody_unasked(evidence: Evidence, verdicts: Verdicts) -> None:
+    for restore in evidence.record.restores:
+        for order in evidence.orders.values():
+            known = [seen.end for seen in order.sightings] + [entry.received for entry in order.entries]
+            if min(known, default=math.inf) > restore.restored_at:
+                continue
+            asked = [call.start for call in evidence.replays_asked(order) if call.end > restore.restored_at]
+            for entry in order.entries:
+                if entry.executed and entry.operation in ("authorize", "capture") and entry.at > restore.recovering_at:
+                    replayed = min(asked, default=math.inf) < entry.at
+                    verdicts.expect("P13", replayed, "charged after a restore, with no replay", entry)
 
 
 def restored_shards_stay_closed(evidence: Evidence, verdicts: Verdicts) -> None:
@@ -341,6 +352,7 @@ CHECKS = (
     orders_are_as_sent,
     operators_are_obeyed,
     restored_shards_stay_closed,
+    restores_charge_nobody_unasked,
     letters_are_needed,
     waits_end_in_time,
     answers_are_documented,

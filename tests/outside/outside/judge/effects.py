@@ -51,7 +51,7 @@ def nothing_happens_twice(evidence: Evidence, verdicts: Verdicts) -> None:
 
 
 def _replays(evidence: Evidence, order: Order) -> int:
-    if order.audited:
+    if order.audited and not order.audited.uncounted:
         return order.audited.replays
     asked = sum((call.status or 202) in (202, 503) for call in evidence.replays_asked(order))
     return asked + order.own_replays(math.inf)
@@ -122,7 +122,7 @@ def _false_denials(evidence: Evidence, order: Order, seen: Sighting) -> Iterator
         yield "that a stuck order is uncharged"
     if view.hold == "none":
         replayed_since = order.audited and order.audited.replays > view.replays
-        if not order.audited:
+        if not order.audited or order.audited.uncounted:
             replayed_since = any(call.end > seen.start for call in evidence.replays_asked(order))
         at_rest = view.status in ("stuck", *FINAL) and not replayed_since
         for hold in order.effects["authorize"]:

@@ -2,11 +2,9 @@
 
 import json
 import math
-from datetime import datetime
 from typing import Any
 
 from ..record import Event, View, details, total
-from .answers import STEPS as STEP_NUMBERS
 from .evidence import Evidence, Order, group
 from .verdicts import Verdicts
 
@@ -44,28 +42,13 @@ def _type(event: dict[str, Any]) -> str:
     return str(event["type"]).removeprefix("larkspur.").removesuffix(".v1")
 
 
-def _id(order: str, event: dict[str, Any], earlier: list[dict[str, Any]]) -> str:
+def _id(order: str, event: dict[str, Any]) -> str:
     if "refund" in event["data"]:
         return f"{order}.{_type(event).replace('.', '_')}.{event['data']['refund']}"
     if "carrier" in event["data"]:
         return f"{order}.shipment_added.{event['id'].rpartition('.')[2]}"
-    if _type(event) in ("order.stuck", "payment.capture_failed"):
-        return f"{order}.{_occasion(event, earlier)}"
-    return f"{order}.{event['ordersequence'] if _type(event) == 'order.replayed' else _type(event).replace('.', '_')}"
-
-
-def _occasion(event: dict[str, Any], earlier: list[dict[str, Any]]) -> str:
-    """The count of replays, the order's age when its last round began, and the step. A tie in time tells none apart."""
-    rounds = [at for at, each in enumerate(earlier) if _type(each) in ("order.replayed", "payment.capture_failed")]
-    ages = [round(1000 * (_time(each) - _time(earlier[0]))) for each in earlier]
-    if rounds and ages[rounds[-1]] == ages[rounds[-1] - 1]:
-        return str(event["ordersequence"])
-    step = STEP_NUMBERS[event["data"].get("step", "done")]
-    return f"{_type(event).replace('.', '_')}.{len(rounds)}.{ages[rounds[-1]] if rounds else 0}.{step}"
-
-
-def _time(event: dict[str, Any]) -> float:
-    return datetime.fromisoformat(event["time"]).timestamp()
+    recurs = _type(event) in (*PAUSES, "payment.capture_failed")
+    return f"{order}.{event['ordersequence'] if recurs else _type(event).replace('.', '_')}"
 
 
 def _flaws_of_delivery(order: str, events: list[Event]) -> list[str]:
@@ -74,10 +57,7 @@ def _flaws_of_delivery(order: str, events: list[Event]) -> list[str]:
     return _failed(
         one_partition=len({event.partition for event in events}) == 1,
         in_order=[event["ordersequence"] for event in firsts] == [*numbers] and versions == sorted(versions),
-        named=all(
-            (event["id"], event["subject"]) == (_id(order, event, firsts[:at]), order)
-            for at, event in enumerate(firsts)
-        ),
+        named=all((event["id"], event["subject"]) == (_id(order, event), order) for event in firsts),
         distinct=len({event["id"] for event in firsts}) == len(firsts),
         private=not any(
             secret in event.value for event in events for secret in ("tok_", "High Street", "+1 555", "key-")

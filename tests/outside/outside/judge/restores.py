@@ -1,7 +1,7 @@
 """What a cluster is held to after all its nodes were put back to a copy, and recovered.
 
 Of the orders that it accepted between the copy and the restore, it may lose those that no provider heard of, and the
-baskets of the others. An open order may go back to an earlier status. A version may not go back, every order must end
+baskets of the others. No version, status, step or count may go back, every order must end
 as it was said to, and all that the providers did counts.
 """
 
@@ -11,6 +11,27 @@ from collections.abc import Iterator
 from dataclasses import replace
 
 from ..record import FINAL, NO_INTENT, Call, Intent, Probe, Record, Restore, View, digest, goods, mark, total
+
+
+STEP_ORDER = ("payment", "stock", "shipping", "done")
+VERSION_BITS = 42  # each recovery raises the bits above these
+
+
+def recovered_between(earlier: View, later: View) -> bool:
+    return later.version >> VERSION_BITS > earlier.version >> VERSION_BITS
+
+
+def goes_forward(earlier: View, later: View) -> bool:
+    """A recovery may have lost the counts, and must then show none."""
+
+    def progress(view: View) -> tuple[int, int, float]:
+        return view.replays, STEP_ORDER.index(view.step), view.attempt or math.inf
+
+    return (
+        STEP_ORDER.index(later.step) >= STEP_ORDER.index(earlier.step)
+        and (later.status != "pending" or earlier.status == "pending")
+        and (progress(later) >= progress(earlier) or (later.uncounted and recovered_between(earlier, later)))
+    )
 
 
 def forgotten(restores: list[Restore], start: float, end: float) -> bool:
@@ -71,6 +92,8 @@ def _judge_the_forgotten(restores: list[Restore], calls: list[Call], lost: set[s
             was = max(told, key=lambda view: view.version)
             rose = all(view.version > was.version or view == was for view in later)
             yield Probe("P6", rose, f"its version went back across a restore: {was}, then {later[0]}")
+            back = [view for view in later if not goes_forward(was, view)]
+            yield Probe("P6", not back, f"it went back across a restore: {was}, then {back[:1]}")
             same = all((view.total, view.accepted_at) == (was.total, was.accepted_at) for view in later)
             yield Probe("P19", same, f"it came back with another total or time: {was}, then {later[0]}")
             if was.refunds:

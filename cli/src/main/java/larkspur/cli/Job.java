@@ -1,5 +1,7 @@
 package larkspur.cli;
 
+import java.io.PrintWriter;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
@@ -13,6 +15,25 @@ record Job(JsonNode json) {
     static final String REPLAYS = "/v1/replays";
     static final String CANCELLATIONS = "/v1/cancellations";
     static final String DISMISSALS = "/v1/dismissals";
+
+    private static final Duration BETWEEN_REPORTS = Duration.ofSeconds(1);
+
+    /** Starts a job of this kind, reports on it while it runs, and returns its last report. */
+    static Job run(Api api, String kind, JsonNode body, PrintWriter aside) throws InterruptedException {
+        var job = new Job(api.post(
+                kind, body.toString(), "The job may be running all the same: see `larkspur dead-letters jobs`"));
+        aside.printf("The job goes on even if you leave. To stop it: larkspur dead-letters stop %s%n", job.id());
+        Duration asking = Duration.ZERO;
+        while (job.isRunning()) {
+            aside.println(job.describe());
+            // Each report asks every shard, so in a large cluster they come less often.
+            Thread.sleep(BETWEEN_REPORTS.plus(asking.multipliedBy(4)));
+            long startNanos = System.nanoTime();
+            job = new Job(api.get(path(job.id())));
+            asking = Duration.ofNanos(System.nanoTime() - startNanos);
+        }
+        return job;
+    }
 
     static String path(String id) {
         return (id.startsWith("cancel") ? CANCELLATIONS : id.startsWith("dismiss") ? DISMISSALS : REPLAYS) + "/"
@@ -46,7 +67,11 @@ record Job(JsonNode json) {
     }
 
     boolean succeeded() {
-        return state().equals("finished") && refused() == 0;
+        return isFinished() && refused() == 0;
+    }
+
+    boolean isFinished() {
+        return state().equals("finished");
     }
 
     String describe() {

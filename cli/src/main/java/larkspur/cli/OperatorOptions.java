@@ -44,6 +44,13 @@ final class OperatorOptions {
         }
     }
 
+    /** For a part of the result that must show before the rest is known. */
+    void printForPeople(Consumer<PrintWriter> part) {
+        if (!json) {
+            part.accept(command.commandLine().getOut());
+        }
+    }
+
     /** For previews, questions and progress. */
     PrintWriter aside() {
         return command.commandLine().getErr();

@@ -1,22 +1,26 @@
 package larkspur.cli;
 
+import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
 
 @Command(
         name = "recover",
         sortOptions = false,
         description = {
             "Reconcile closed shards with the providers, and open them.",
+            "Unfinished orders are parked, and are charged only if they are replayed, which it offers to do.",
             "It needs both providers. With no shard closed and no fence lost, it changes nothing."
         })
 final class RecoverCommand implements Callable<Integer> {
@@ -45,26 +49,56 @@ final class RecoverCommand implements Callable<Integer> {
                             + " lost, and their keys can be charged again.")
     private boolean forgetLostOrders;
 
+    @Option(
+            names = "--replay",
+            negatable = true,
+            description =
+                    "Replay the orders that recovery has parked, which charges them. Without either form it asks at a terminal, and otherwise leaves them parked.")
+    private @Nullable Boolean replay;
+
     @Mixin
     private OperatorOptions operator;
 
     private final Map<Integer, JsonNode> firstSeen = new HashMap<>();
 
     @Override
-    public Integer call() throws InterruptedException {
+    public Integer call() throws IOException, InterruptedException {
         Api api = operator.api();
         note(api.get(PATH));
         boolean needed = new FenceStatus(StatusCommand.read(api)).needsRecovery();
         RecoveryProgress after = follow(api, needed);
         RecoveryOutcome outcome = new RecoveryOutcome(firstSeen, after);
         boolean nothingToDo = !needed && outcome.recovered().isEmpty() && after.isOnlyChecking();
-        operator.print(outcome.json(), out -> outcome.print(out, nothingToDo));
+        operator.printForPeople(out -> outcome.print(out, nothingToDo));
+        ObjectNode json = outcome.json();
+        if (after.isDone()) {
+            offerReplay(api, json);
+        }
+        operator.print(json, _ -> {});
         if (!nothingToDo) {
             after.whatIsLeft().ifPresent(left -> {
                 throw new Failure(left);
             });
         }
         return ExitCode.OK;
+    }
+
+    /** Also for orders that an earlier run has left parked. */
+    private void offerReplay(Api api, ObjectNode json) throws IOException, InterruptedException {
+        RestoredOrders parked = RestoredOrders.find(api);
+        json.put("parked", parked.count()).put("replayed", 0);
+        if (parked.count() == 0) {
+            return;
+        }
+        parked.explain(operator.aside());
+        if (replay != null ? replay : Prompt.agreesAtTerminal(operator.aside(), "Replay them now?")) {
+            long replayed = parked.replay(api, operator.aside());
+            json.put("replayed", replayed);
+            operator.printForPeople(out -> out.printf("Orders replayed: %,d%n", replayed));
+        } else {
+            operator.printForPeople(out -> out.printf(
+                    "Orders that stay parked until you run this again with --replay: %,d%n", parked.count()));
+        }
     }
 
     private RecoveryProgress note(JsonNode answer) {

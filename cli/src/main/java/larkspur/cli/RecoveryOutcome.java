@@ -15,7 +15,7 @@ import tools.jackson.databind.node.ObjectNode;
 record RecoveryOutcome(Map<Integer, JsonNode> firstSeen, RecoveryProgress after) {
     private static final List<String> COUNTS = List.of("calls", "orders", "lost", "confirmed", "rejected", "cancelled");
 
-    JsonNode json() {
+    ObjectNode json() {
         ObjectNode json = Json.MAPPER.createObjectNode();
         json.putPOJO(
                 "recovered_shards", recovered().stream().map(FenceStatus::shard).toList());
@@ -30,7 +30,7 @@ record RecoveryOutcome(Map<Integer, JsonNode> firstSeen, RecoveryProgress after)
                     """
                     Recovered and opened %,d of the shards.
                     Calls that only the providers knew of: %,d
-                    Orders decided: %,d, of which %,d were confirmed, %,d rejected and %,d cancelled. The others go on as they were.
+                    Orders decided: %,d, of which %,d were confirmed, %,d rejected and %,d cancelled.
                     Lost orders that are back, with their totals and keys, and with their baskets only if they were archived: %,d
                     """,
                     recovered.size(),

@@ -2,7 +2,6 @@ package larkspur.cli;
 
 import java.io.IOException;
 import java.io.PrintWriter;
-import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
@@ -16,8 +15,6 @@ import tools.jackson.databind.node.ObjectNode;
 
 /** Replays, cancels or dismisses one order, or previews, confirms and follows a job that does so for many. */
 abstract sealed class Resolution implements Callable<Integer> {
-    private static final Duration BETWEEN_REPORTS = Duration.ofSeconds(1);
-
     @Command(name = "replay", description = "Resume one parked order, those that match a filter, or all.")
     static final class Replay extends Resolution {
         @Option(
@@ -44,7 +41,7 @@ abstract sealed class Resolution implements Callable<Integer> {
         Optional<String> harmTo(JsonNode letter, JsonNode order) {
             return Optional.of("charge the card for")
                     .filter(_ -> letter.path("service").asString().equals("payment")
-                            && order.path("charge").asString().equals("failed"));
+                            && (order.path("charge").asString().equals("failed") || isRestored(letter, order)));
         }
     }
 
@@ -72,7 +69,8 @@ abstract sealed class Resolution implements Callable<Integer> {
         @Override
         Optional<String> harmTo(JsonNode letter, JsonNode order) {
             return Optional.of("give up")
-                    .filter(_ -> letter.path("reason").asString().equals("provider_refused"));
+                    .filter(_ ->
+                            letter.path("reason").asString().equals("provider_refused") || isRestored(letter, order));
         }
     }
 
@@ -119,6 +117,12 @@ abstract sealed class Resolution implements Callable<Integer> {
             throw operator.refusal("--payment-token belongs to one order, so name that order");
         }
         return order.isPresent() ? resolveOne(order.get()) : resolveMany();
+    }
+
+    /** Whether the letter is of a capture that recovery has parked, whose order then shows the letter's reason. */
+    private static boolean isRestored(JsonNode letter, JsonNode order) {
+        return order.path("charge").asString().equals("charging")
+                && letter.path("reason").equals(order.path("reason"));
     }
 
     /** Of the request for one order. */
@@ -186,21 +190,7 @@ abstract sealed class Resolution implements Callable<Integer> {
         }
 
         // More may have been parked while the operator thought about it, and the preview's token leaves those out.
-        var job = new Job(api.post(
-                jobs,
-                body.set("preview", preview.path("preview")).toString(),
-                "The job may be running all the same: see `larkspur dead-letters jobs`"));
-        aside.printf("The job goes on even if you leave. To stop it: larkspur dead-letters stop %s%n", job.id());
-        Duration asking = Duration.ZERO;
-        while (job.isRunning()) {
-            aside.println(job.describe());
-            // Each report asks every shard, so in a large cluster they come less often.
-            Thread.sleep(BETWEEN_REPORTS.plus(asking.multipliedBy(4)));
-            long startNanos = System.nanoTime();
-            job = new Job(api.get(Job.path(job.id())));
-            asking = Duration.ofNanos(System.nanoTime() - startNanos);
-        }
-        Job ended = job;
+        Job ended = Job.run(api, jobs, body.set("preview", preview.path("preview")), aside);
         operator.print(ended.json(), out -> out.println(ended.describe()));
         if (jobs.equals(Job.REPLAYS)) {
             aside.println(

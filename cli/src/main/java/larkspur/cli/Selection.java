@@ -30,7 +30,7 @@ final class Selection {
                 paramLabel = "REASON",
                 converter = Word.class,
                 description =
-                        "payment_unavailable, warehouse_unavailable, processing_error, hold_expired or provider_refused.")
+                        "payment_unavailable, warehouse_unavailable, processing_error, hold_expired, provider_refused or restored.")
         private @Nullable String reason;
 
         Map<String, String> fields() {

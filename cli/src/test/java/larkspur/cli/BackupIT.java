@@ -160,7 +160,7 @@ class BackupIT {
 
     private static void requireRecovered(TestCluster cluster, List<JsonNode> orders) throws Exception {
         assertThat(cluster.run("up").succeeded().out()).contains("restored from a backup");
-        assertThat(cluster.run("recover", "--json")
+        assertThat(cluster.run("recover", "--replay", "--json")
                         .succeeded()
                         .json()
                         .path("lost")

@@ -142,7 +142,7 @@ class FeedIT {
             broker.limit(TOPIC, 1 << 20);
             cluster.run("restore").succeeded();
             cluster.run("up").succeeded();
-            cluster.run("recover").succeeded();
+            cluster.run("recover", "--replay").succeeded();
             recovered = idOf(flaky);
             replay(flaky);
             shop.awaitField(flaky, "charge", "charged");
@@ -228,7 +228,7 @@ class FeedIT {
 
             cluster.run("restore", "--from=" + backup).succeeded();
             cluster.run("up", "--" + feed, "--" + properties).succeeded();
-            cluster.run("recover").succeeded();
+            cluster.run("recover", "--replay").succeeded();
 
             recovered = idOf(open);
             JsonNode later = shop.place("bob", Storefront.Basket.PLAIN);
@@ -346,8 +346,7 @@ class FeedIT {
             int sequence = (Integer) event.getExtension("ordersequence");
             String name = event.getType().replaceAll("^larkspur\\.|\\.v1$", "").replace('.', '_');
             String ending = switch (name) {
-                case "order_replayed" -> Integer.toString(sequence);
-                case "order_stuck", "payment_capture_failed" -> name + "(\\.[0-9]+){3}";
+                case "order_replayed", "order_stuck", "payment_capture_failed" -> Integer.toString(sequence);
                 default -> name;
             };
             assertThat(event.getId()).matches(record.key() + "\\." + ending);

@@ -18,6 +18,10 @@ class RecoverCommandTest {
     private static final String CLOSED = report("closed", 1, 0);
     private static final String CHECKING = report("checking", 1, 0);
 
+    /** It serves as the preview and as the job. */
+    private static final String PARKED =
+            "{'causes': [{'reason': 'restored'}], 'matched': 7, 'preview': 'p', 'id': 'replay-1', 'state': 'finished', 'done': 7, 'refused': 0}";
+
     private final List<String> starts = new CopyOnWriteArrayList<>();
 
     @Test
@@ -36,7 +40,10 @@ class RecoverCommandTest {
                 "--json");
 
         assertThat(run.succeeded().json().path("lost").asInt()).isEqualTo(5);
-        assertThat(starts).hasSize(3).allMatch(body -> body.contains("\"take_over\":true"));
+        assertThat(starts)
+                .filteredOn(body -> body.contains("take_over"))
+                .hasSize(3)
+                .allMatch(body -> body.contains("\"take_over\":true"));
     }
 
     @Test
@@ -62,6 +69,23 @@ class RecoverCommandTest {
         assertThat(run.out()).contains("Recovered and opened 1");
     }
 
+    @Test
+    void withoutATerminalParkedOrdersAreCountedAndLeft() throws IOException {
+        Run run = recover(List.of(CLOSED, CHECKING, report("open", 2, 0))).succeeded();
+
+        assertThat(run.err()).contains("has parked: 7");
+        assertThat(run.out()).contains("--replay: 7");
+        assertThat(starts).noneMatch(body -> body.contains("preview"));
+    }
+
+    @Test
+    void theReplayTakesOnlyTheOrdersThatWereCounted() throws IOException {
+        Run run = recover(List.of(CLOSED, CHECKING, report("open", 2, 0)), "--replay", "--json");
+
+        assertThat(run.succeeded().json().path("replayed").asInt()).isEqualTo(7);
+        assertThat(starts).last().isEqualTo("{\"reason\":\"restored\",\"preview\":\"p\"}");
+    }
+
     private static String report(String phase, int timeline, int undecided) {
         return "{'shards': [{'shard': 0, 'phase': '%s', 'reason': 'the cause', 'timeline': %d, 'undecided': %d, 'findings': {'lost': 5}}], 'unanswered_shards': []}"
                 .formatted(phase, timeline, undecided);
@@ -69,9 +93,11 @@ class RecoverCommandTest {
 
     private Run recover(List<String> script, String... options) throws IOException {
         Deque<String> reports = new ArrayDeque<>(script);
-        UnaryOperator<String> answers = path -> path.equals("/v1/cluster")
-                ? "{'nodes': []}"
-                : reports.size() > 1 ? reports.remove() : reports.element();
+        UnaryOperator<String> answers = path -> switch (path) {
+            case "/v1/cluster" -> "{'nodes': []}";
+            case "/v1/recovery" -> reports.size() > 1 ? reports.remove() : reports.element();
+            default -> PARKED;
+        };
         return new ScriptedNode(answers, starts).run(Map.of(), Stream.concat(Stream.of("recover"), Stream.of(options)));
     }
 }

@@ -70,7 +70,10 @@ class RecoveryIT {
             await().atMost(Run.PATIENCE)
                     .until(() -> cluster.run("status").out().contains("payment-r0 has lost the fence"));
             assertThat(cluster.payment().executed(waiting)).isEmpty();
-            cluster.run("recover").succeeded();
+            assertThat(cluster.run("recover").succeeded().err()).contains("has parked: 1");
+            cluster.storefront(0).awaitField(waiting, "reason", "restored");
+            assertThat(cluster.payment().executed(waiting)).isEmpty();
+            cluster.run("recover", "--replay").succeeded();
             cluster.storefront(0).awaitField(waiting, "charge", "charged");
             placeAndCharge(cluster, 101, 121);
         }

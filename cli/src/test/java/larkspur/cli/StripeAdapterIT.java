@@ -74,7 +74,7 @@ class StripeAdapterIT {
             shell("rm -r cluster/data/node-* && cp -a backup/* cluster/data");
             cluster.run("restore").succeeded();
             startNodes();
-            assertThat(cluster.run("recover", "--json")
+            assertThat(cluster.run("recover", "--replay", "--json")
                             .succeeded()
                             .json()
                             .path("lost")
@@ -157,7 +157,7 @@ class StripeAdapterIT {
                     .untilAsserted(() ->
                             assertThat(dir.resolve("adapter.log")).content().contains("drops its fences"));
             assertThat(stripe.account.of(later.path("id").asString())).isEqualTo(NONE);
-            cluster.run("recover").succeeded();
+            cluster.run("recover", "--replay").succeeded();
             shop.awaitField(later, "charge", "charged");
             requireExpectedMoney();
         } finally {

@@ -124,7 +124,8 @@ final class StepRecovery implements Recoverable {
         CallKey made = keyOf(step, plan);
         // A hold that a replay has given up is never captured, since it may be on a card that the operator has
         // replaced.
-        boolean givenUp = (tokenIsNew || step.phase() instanceof Reversing) && isOwn(step, made);
+        boolean givenUp =
+                (tokenIsNew || (step.phase() instanceof Reversing && step.hold.confirmed())) && isOwn(step, made);
         // Keys name the timeline, so their counts begin again.
         step.tries = StepState.Tries.NONE;
         step.cancellation = Cancellation.NOT_CANCELLED;
@@ -135,11 +136,14 @@ final class StepRecovery implements Recoverable {
             case FORGET -> step.remove();
             case KEEP -> step.enterDone(made, kept);
             case CALL -> {
-                submit(step, step.newCall(forward, request), plan);
+                step.submit(afterOpenKey(step, step.newCall(forward, request), plan));
                 step.enter(new Calling());
             }
             case PARK ->
-                park(step, step.newCall(forward, request), plan.getKey().isEmpty() ? null : made);
+                park(
+                        step,
+                        afterOpenKey(step, step.newCall(forward, request), plan),
+                        plan.getKey().isEmpty() ? null : made);
             case CAPTURE, PARK_CAPTURE -> {
                 boolean parked = plan.getAction() == StepPlan.Action.PARK_CAPTURE;
                 step.hold = step.hold.ofConfirmedOrder();
@@ -149,14 +153,14 @@ final class StepRecovery implements Recoverable {
                 } else if (givenUp) {
                     new Replaying(step).renew(made, request);
                 } else if (parked) {
-                    step.amend(new FollowingUp(made, capture(step, made, outcome)));
+                    step.amend(new FollowingUp(made, afterOpenKey(step, capture(step, made, outcome), plan)));
                 } else {
-                    submit(step, capture(step, made, outcome), plan);
+                    step.submit(afterOpenKey(step, capture(step, made, outcome), plan));
                     step.amend(new FollowingUp(made, null));
                 }
             }
             case UNDO -> {
-                submit(step, step.undoOf(made, false), plan);
+                step.submit(afterOpenKey(step, step.undoOf(made, false), plan));
                 step.enter(new FollowingUp(made, null));
             }
             case UNRECOGNIZED -> throw new UnreadableException("a plan that this version doesn't know");
@@ -164,13 +168,12 @@ final class StepRecovery implements Recoverable {
     }
 
     /** The call begins by closing any key that recovery has left open. */
-    private static void submit(OpenStep step, Call call, StepPlan plan) {
+    private static Call afterOpenKey(OpenStep step, Call call, StepPlan plan) {
         String order = new OrderRef(step.subject.key()).id();
-        step.submit(
-                plan.getOpenKey().isEmpty()
-                        ? call
-                        : call.withKey(call.key().precededBy(plan.getOpenKey(), order, call.operation()))
-                                .withDoubt(true));
+        return plan.getOpenKey().isEmpty()
+                ? call
+                : call.withKey(call.key().precededBy(plan.getOpenKey(), order, call.operation()))
+                        .withDoubt(true);
     }
 
     private CallRequest forwardRequest(RecoveryOutcome outcome, String token) {

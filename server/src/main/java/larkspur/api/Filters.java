@@ -17,10 +17,7 @@ final class Filters {
     private static final Shape SHAPE = Shape.requiring().allowing("service", "reason");
     private static final Shape JOB_SHAPE = SHAPE.allowing(Preview.FIELD);
     private static final List<String> REASONS = Arrays.stream(Reason.values())
-            .filter(reason -> reason != Reason.NO_REASON
-                    && reason != Reason.DELAYED
-                    && reason != Reason.DUPLICATE
-                    && reason != Reason.UNRECOGNIZED)
+            .filter(reason -> reason != Reason.NO_REASON && reason != Reason.DUPLICATE && reason != Reason.UNRECOGNIZED)
             .map(Json::name)
             .toList();
 

@@ -32,6 +32,8 @@ final class OrderJson {
     private static final Words<Status> STATUS = new Words<>(Status.class, ",'status':");
     private static final Words<Step> STEP = new Words<>(Step.class, ",'step':");
     private static final byte[] REPLAYS = fragment(",'replays':");
+    private static final byte[] RECORDED_REPLAYS = fragment(",'replays':null,'recorded_replays':");
+    private static final byte[] UNKNOWN_ATTEMPT = fragment(",'attempt':null");
     private static final byte[] ATTEMPT = fragment(",'attempt':");
     private static final byte[] NEXT_ATTEMPT_AT = fragment(",'next_attempt_at':");
     private static final Words<Reason> REASON = new Words<>(Reason.class, ",'reason':");
@@ -106,8 +108,12 @@ final class OrderJson {
         json.raw(CUSTOMER).string(order.getCustomer());
         json.raw(VERSION).number(order.getVersion());
         json.raw(STATUS.of(order.getStatus())).raw(STEP.of(order.getStep()));
-        json.raw(REPLAYS).number(order.getReplays());
-        json.raw(ATTEMPT).number(order.getAttempt());
+        json.raw(order.getMayLackReplays() ? RECORDED_REPLAYS : REPLAYS).number(order.getReplays());
+        if (order.getMayLackReplays() && order.getAttempt() == 0) {
+            json.raw(UNKNOWN_ATTEMPT);
+        } else {
+            json.raw(ATTEMPT).number(order.getAttempt());
+        }
         times.write(json.raw(NEXT_ATTEMPT_AT), order.getNextAttemptAt());
         json.raw(REASON.of(order.getReason())).raw(HOLD.of(order.getHold())).raw(CHARGE.of(order.getCharge()));
         json.raw(PAYMENT_REFERENCE).stringOrNull(order.getPaymentReference());

@@ -209,7 +209,8 @@ class RestoresTest {
         return Stream.of(
                 breaks(
                         "an order that was stuck since the backup is pending",
-                        wasStuck().recovered()),
+                        wasStuck().recovered(),
+                        P6),
                 breaks("its version jumps with no recovery", wasStuck(), P6),
                 breaks(
                         "an earlier timeline is shown after a later one",

@@ -336,7 +336,7 @@ public final class BulkJobs {
         boolean isNotStuck = verb == Verb.CANCEL && order.status() != Status.STUCK;
         // A replay takes up all that an order has parked, and a failed capture may have been settled by other means.
         boolean chargesUnseen = verb == Verb.REPLAY
-                && order.hasFailedCapture()
+                && order.hasParkedCapture()
                 && taken.stream().noneMatch(DeadLetters.Filed::isPayments);
         if (dropsUnseen
                 || chargesUnseen

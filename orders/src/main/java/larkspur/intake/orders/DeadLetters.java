@@ -123,6 +123,11 @@ public final class DeadLetters {
         return new Filed(key, Tables.DEAD_LETTERS.getOrEmpty(order.tx(), key));
     }
 
+    /** Whether a final order's parked call is known not to have executed, so that an operator may give it up. */
+    static boolean isDismissible(Letter letter) {
+        return letter.getReason() == Reason.PROVIDER_REFUSED || Restored.isReasonOf(letter);
+    }
+
     static void removeAll(StoredOrder order, OrderState state) {
         removeIf(order, state, _ -> true);
     }

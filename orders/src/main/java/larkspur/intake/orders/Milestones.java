@@ -26,6 +26,10 @@ final class Milestones {
                 .setTotal(total);
     }
 
+    static FeedEvent.Builder stuck(OrderState order) {
+        return newStatus(order, order.step);
+    }
+
     static List<FeedEvent.Builder> between(OrderState before, OrderState after) {
         List<FeedEvent.Builder> events = new ArrayList<>(2);
         if (!before.isFinal()) {

@@ -3,7 +3,6 @@ package larkspur.intake.orders;
 import java.util.List;
 import java.util.Optional;
 import larkspur.events.Decision;
-import larkspur.events.v1.Reason;
 import larkspur.events.v1.Step;
 import larkspur.intake.v1.Charge;
 import larkspur.intake.v1.OrderRow.Letter;
@@ -36,7 +35,7 @@ public final class OperatorCommands {
 
     /** Whether the order takes this command now, and may have refused it earlier. A refused cancellation stays refused, and a plain replay never is. */
     public static boolean mayOverturnRefusal(Verb verb, StoredOrder order, String paymentToken) {
-        return verb == Verb.DISMISS ? takesDismissal(order) : !paymentToken.isEmpty() && order.hasFailedCapture();
+        return verb == Verb.DISMISS ? takesDismissal(order) : !paymentToken.isEmpty() && order.hasParkedCapture();
     }
 
     private static boolean takesDismissal(StoredOrder order) {
@@ -72,7 +71,7 @@ public final class OperatorCommands {
         if (order.awaitsNote()) {
             return Optional.of(Refusal.NOT_NOTED);
         }
-        if (!paymentToken.isEmpty() && !order.hasFailedCapture()) {
+        if (!paymentToken.isEmpty() && !order.hasParkedCapture()) {
             return Optional.of(Refusal.CAPTURE_NOT_FAILED);
         }
         Replays.replay(order, paymentToken);
@@ -100,8 +99,8 @@ public final class OperatorCommands {
     private static boolean isDismissible(OrderState order) {
         List<Letter> letters = lettersToDismiss(order);
         return order.isFinal()
-                && order.charge != Charge.CHARGING
+                && (order.charge != Charge.CHARGING || Restored.hasParkedCapture(order))
                 && !letters.isEmpty()
-                && letters.stream().allMatch(letter -> letter.getReason() == Reason.PROVIDER_REFUSED);
+                && letters.stream().allMatch(DeadLetters::isDismissible);
     }
 }

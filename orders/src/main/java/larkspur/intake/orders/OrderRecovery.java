@@ -117,7 +117,8 @@ public final class OrderRecovery implements RecoveryRules {
     private static void take(Transaction tx, OrderRef order, ListedCall call) {
         boolean forward = Stream.of(Effect.values())
                 .anyMatch(effect -> effect.operation.word().equals(call.operation()));
-        // These recoveries also list calls that are no news to intake, and those must not pass for a replay's trace.
+        // These recoveries also list calls that are no news to intake, and those must not pass for a lost order's
+        // trace.
         StoredRecovery recovery = RecoveryRow.read(tx);
         boolean wentOn = forward && !((recovery.getRestartsStreams() || recovery.getResumed()) && isStored(tx, order));
         UndecidedOrders.take(tx, order, note -> note.setWentOn(note.getWentOn() || wentOn));
@@ -203,6 +204,8 @@ public final class OrderRecovery implements RecoveryRules {
     public Optional<ByteString> takeParked(Transaction tx, ByteString from, boolean doubted) {
         UnlistedChanges.noteIfUnlisted(tx);
         if (from.isEmpty() && !RecoveryRow.read(tx).getUpgrading()) {
+            // An order whose check has been dropped waits for a timer, and has no call or event that names it.
+            StockChecks.awaited(tx).forEach(order -> take(tx, order.key()));
             // An operator may have stopped a job in the lost history, and no provider would know.
             stopJobs.accept(tx);
         }
@@ -230,7 +233,7 @@ public final class OrderRecovery implements RecoveryRules {
         try {
             StoredOrder order = StoredOrder.get(tx, ref);
             var _ = room.takes(order);
-            RecoveredOrder.enterTimeline(order);
+            RecoveredOrder.keepParked(order);
             // A replay of news that intake has parked can end the order without any call.
             return order.state().trouble.letters().stream().noneMatch(letter -> letter.getStep() == Step.DONE);
         } catch (UnreadableException _) {
@@ -247,7 +250,7 @@ public final class OrderRecovery implements RecoveryRules {
         orders.stream()
                 .map(OrderRef::new)
                 .filter(order -> !isFinished(tx, order))
-                .forEach(order -> UndecidedOrders.take(tx, order, note -> note.setStepsMayLackEvents(true)));
+                .forEach(order -> UndecidedOrders.take(tx, order, note -> note));
         return orders.isEmpty() ? Optional.empty() : Optional.of(Bytes.next(orders.getLast()));
     }
 

@@ -93,6 +93,18 @@ public final class StockChecks {
         return overdue.size() == AT_A_TIME;
     }
 
+    static List<OrderRef> awaited(Transaction tx) {
+        List<OrderRef> orders = new ArrayList<>();
+        Tables.AWAITED_CHECKS
+                .lenient()
+                .scan(
+                        tx,
+                        ByteString.EMPTY,
+                        ByteString.EMPTY,
+                        (key, _) -> orders.add(new OrderRef(key.substring(Long.BYTES))));
+        return orders;
+    }
+
     /** A check has its own copy of the basket, and may be sent for as long as this holds, even if its order has been cancelled. */
     public static boolean isUnderWay(StoredOrder order) {
         return Tables.AWAITED_CHECKS.lenient().get(order.tx(), keyOf(order.ref())) != null;

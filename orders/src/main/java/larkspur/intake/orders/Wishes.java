@@ -10,6 +10,7 @@ import larkspur.events.OrderEvent.Replayed;
 import larkspur.events.PackedBasket;
 import larkspur.events.v1.Reason;
 import larkspur.events.v1.Step;
+import larkspur.intake.v1.Charge;
 import larkspur.intake.v1.HistoryEntry.Outcome;
 import larkspur.intake.v1.Hold;
 import larkspur.intake.v1.Order;
@@ -32,7 +33,7 @@ public final class Wishes {
     static void make(StoredOrder order, Decision decision) {
         List<Step> steps = decision == Decision.DISMISSED
                 ? order.state().trouble.letters().stream()
-                        .filter(letter -> letter.getReason() == Reason.PROVIDER_REFUSED)
+                        .filter(DeadLetters::isDismissible)
                         .map(Letter::getStep)
                         .toList()
                 : List.of();
@@ -149,6 +150,8 @@ public final class Wishes {
         // After any other step's dismissal the void is still to come.
         if (steps.contains(Step.PAYMENT) && !state.isSettled()) {
             state.trouble = state.trouble.withDismissed(true);
+            // Recovery parks a capture without failing it.
+            state.charge = state.charge == Charge.CHARGING ? Charge.FAILED : state.charge;
             state.hold = state.hold == Hold.HELD ? Hold.UNKNOWN : state.hold;
         }
     }

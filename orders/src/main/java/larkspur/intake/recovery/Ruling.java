@@ -18,8 +18,8 @@ public sealed interface Ruling {
     /** It can't go on. It is cancelled once a provider has a note of that. */
     record ToCancel() implements Ruling {}
 
-    /** It keeps its status, and goes on from its last verdict. */
-    record GoesOn() implements Ruling {}
+    /** It stays open at the step after its last effect. */
+    record StaysOpen() implements Ruling {}
 
     /**
      * What the shard has of the order. One that it had lost is pending.
@@ -58,6 +58,6 @@ public sealed interface Ruling {
             return new Rejected(order.reason);
         }
         boolean keyTaken = order.keyContested && !ledger.hasAnyEffect();
-        return order.canGoOn && !keyTaken ? new GoesOn() : new ToCancel();
+        return order.canGoOn && !keyTaken ? new StaysOpen() : new ToCancel();
     }
 }

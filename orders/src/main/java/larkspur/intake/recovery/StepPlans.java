@@ -13,6 +13,7 @@ import larkspur.events.v1.RecoveryOutcome;
 import larkspur.events.v1.Step;
 import larkspur.events.v1.StepPlan;
 import larkspur.events.v1.StepPlan.Action;
+import larkspur.platform.Feature;
 import larkspur.spi.Transaction;
 import larkspur.spi.v1.Verdict;
 
@@ -36,9 +37,8 @@ public final class StepPlans {
         put(effect, Action.CALL, "");
     }
 
-    /** An effect that stands is parked as a call in doubt, which is what it was to the shard. */
     public void park(Effect effect) {
-        put(effect, Action.PARK, ledger.standing(effect).map(Verdict::getKey).orElse(""));
+        put(effect, Action.PARK, "");
     }
 
     /** The step keeps its effect, if that stands, until an event has it undone. */
@@ -79,17 +79,26 @@ public final class StepPlans {
         for (Effect effect : Effect.values()) {
             outcome.addPlans(plans.getOrDefault(effect, StepPlan.getDefaultInstance()));
         }
-        ledger.openCall().ifPresent(open -> handOver(open, outcome));
+        ledger.openCall().ifPresent(open -> handOver(tx, open, outcome));
         return outcome;
     }
 
-    /** Throws, and so leaves the order undecided, unless the step is to make that very call whatever has become of its key. */
-    private static void handOver(Verdict open, RecoveryOutcome.Builder outcome) {
+    /** Throws, and so leaves the order undecided, unless the step is to make or park that very call, whatever has become of its key. */
+    private static void handOver(Transaction tx, Verdict open, RecoveryOutcome.Builder outcome) {
         Optional<Effect> forward = Ledger.effectOf(open);
         StepPlan.Builder plan = outcome.getPlansBuilder(List.of(Effect.values()).indexOf(forward.orElse(Effect.HOLD)));
-        Action followUp = open.getOperation().equals(Operation.CAPTURE.word()) ? Action.CAPTURE : Action.UNDO;
-        Action needed = forward.isPresent() ? Action.CALL : followUp;
-        if (plan.getAction() != needed) {
+        boolean capture = open.getOperation().equals(Operation.CAPTURE.word());
+        // A step of release 0.5.0 would park its call without the open key.
+        boolean mayPark = Feature.RESTORED.isOnAt(tx.clusterVersion());
+        boolean fits = switch (plan.getAction()) {
+            case CALL -> forward.isPresent();
+            case PARK -> forward.isPresent() && mayPark;
+            case CAPTURE -> capture;
+            case PARK_CAPTURE -> capture && mayPark;
+            case UNDO -> forward.isEmpty() && !capture;
+            case FORGET, KEEP, UNRECOGNIZED -> false;
+        };
+        if (!fits) {
             throw new IllegalStateException("a provider gives no outcome of the key " + open.getKey());
         }
         plan.setOpenKey(open.getKey());

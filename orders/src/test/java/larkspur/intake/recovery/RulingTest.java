@@ -56,7 +56,7 @@ class RulingTest {
     @Test
     void aDeclineThatALaterHoldHasFollowedRejectsNothing() {
         assertThat(rule(Status.PENDING, "authorize:declined authorize:authorized"))
-                .isEqualTo(new Ruling.GoesOn());
+                .isEqualTo(new Ruling.StaysOpen());
     }
 
     @ParameterizedTest
@@ -74,10 +74,10 @@ class RulingTest {
 
     @ParameterizedTest
     @CsvSource({"''", "authorize:", "authorize:authorized void:voided", "authorize:authorized reserve:reserved book:"})
-    void anyOtherOrderGoesOnUnlessItHasNoBasket(String calls) {
+    void anyOtherOrderStaysOpenUnlessItHasNoBasket(String calls) {
         Ruling.Stored lost = new Ruling.Stored(Status.PENDING, Reason.NO_REASON, false, false, false);
 
-        assertThat(rule(Status.STUCK, calls)).isEqualTo(new Ruling.GoesOn());
+        assertThat(rule(Status.STUCK, calls)).isEqualTo(new Ruling.StaysOpen());
         assertThat(Ruling.of(lost, ledger(calls))).isEqualTo(new Ruling.ToCancel());
     }
 
@@ -86,7 +86,7 @@ class RulingTest {
         Ruling.Stored contested = new Ruling.Stored(Status.PENDING, Reason.NO_REASON, false, true, true);
 
         assertThat(Ruling.of(contested, ledger("authorize:"))).isEqualTo(new Ruling.ToCancel());
-        assertThat(Ruling.of(contested, ledger("authorize:authorized"))).isEqualTo(new Ruling.GoesOn());
+        assertThat(Ruling.of(contested, ledger("authorize:authorized"))).isEqualTo(new Ruling.StaysOpen());
     }
 
     @Test

@@ -21,6 +21,8 @@ public enum Feature {
     REFUND_LISTS(6),
     /** A shard goes by the dates of the idempotency keys that it has dropped, and not by their orders' times. */
     KEY_DATES(6),
+    /** Recovery parks orders with the reason {@code restored}, and marks their history so that lost counts read null. */
+    RESTORED(6),
     ;
 
     private final int firstVersion;

@@ -12,6 +12,7 @@ const LARGEST_PAGE = 100;
 const REFUSED = "provider_refused";
 const REMARKS = {
   hold_expired: "Not charged. A replay places a new hold on the card.",
+  restored: "Not charged. They were unfinished when the cluster was recovered, and a replay goes on to charge them.",
   [REFUSED]:
     "These orders are final, so they can't be cancelled. Where a capture was refused, the goods are booked and not paid for.",
 };

@@ -131,7 +131,7 @@ function propose(verb, order) {
     if (
       verb === "replay" &&
       (order.status === "stuck"
-        ? after.replays === order.replays
+        ? after.version === order.version
         : after.version === order.version && letters.length === 0)
     ) {
       throw new Failure(409, `Nothing was replayed: the order is ${after.status}, and has nothing parked.`);
@@ -166,8 +166,8 @@ function detail(order) {
     Status: status(order),
     Step: order.step,
     Reason: order.reason && label(order.reason),
-    Attempt: order.attempt,
-    Replays: order.replays,
+    Attempt: order.attempt ?? "Unknown",
+    Replays: order.replays ?? `At least ${order.recorded_replays}`,
     Hold: order.hold,
     Charge: order.charge,
     Goods: order.awaits_dispatch && "Kept at the warehouse until their dispatch",

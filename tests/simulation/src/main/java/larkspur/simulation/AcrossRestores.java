@@ -9,11 +9,13 @@ import java.util.Optional;
 import java.util.stream.Stream;
 import larkspur.load.v1.Exchange;
 import larkspur.load.v1.SeenOrder;
+import larkspur.verify.checks.Forward;
 import larkspur.verify.evidence.Sighting;
 
 /**
  * Judges the answers that {@link Recollection} leaves out. An order ends as its customer was told, keeps its shipments, and its version rises in a
- * recovery, unless it is exactly as it was, whichever history showed it before.
+ * recovery, unless it is exactly as it was, whichever history showed it before. Its status, step and counts don't go back, though
+ * the counts read null only from cluster version 6.
  */
 record AcrossRestores(Forks forks, Story story) {
     /** Returns what is broken, in words. */
@@ -49,12 +51,22 @@ record AcrossRestores(Forks forks, Story story) {
     private Optional<String> flawAfter(Sighting told, List<Sighting> all) {
         SeenOrder was = told.order();
         for (Sighting later : all) {
-            if (!forks.isStale(later.via())
-                    && forks.closures().closedBetween(was.getCustomer(), told.answeredMicros(), later.answeredMicros())
-                    && !mayShareATimeline(told, later)
-                    && later.order().getVersion() <= was.getVersion()
-                    && !later.order().equals(was)) {
+            if (forks.isStale(later.via())
+                    || !forks.closures().closedBetween(was.getCustomer(), told.answeredMicros(), later.answeredMicros())
+                    || mayShareATimeline(told, later)) {
+                continue;
+            }
+            if (later.order().getVersion() <= was.getVersion() && !later.order().equals(was)) {
                 return flaw("its version did not rise in the recovery", told, later);
+            }
+            // Endings are judged below, and an old answer came from a copy that this shard never knew of.
+            String back = forks.isStale(told.via()) || (told.isFinal() && !later.is(was.getStatus()))
+                    ? null
+                    : Forward.stepBack(told, later);
+            if (back != null
+                    && !(back.equals(Forward.COUNTS_FELL)
+                            && forks.plan().faults().contains(Fault.UPGRADE))) {
+                return flaw(back, told, later);
             }
         }
         Sighting end = all.getLast();

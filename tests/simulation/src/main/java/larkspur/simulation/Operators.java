@@ -54,7 +54,7 @@ final class Operators {
         boolean blamesTheRules =
                 letter.get("reason").asString().equals("processing_error") || error.contains("Exception");
         // A recovery that files a letter anew keeps its reason, but not its error.
-        boolean refiled = error.startsWith("recovery has found it stuck")
+        boolean refiled = (error.startsWith("it was unfinished") || error.startsWith("capture has no known outcome"))
                 && !Collections.disjoint(plan.faults(), PROCESSING_FAULTS);
         boolean explained = refiled || error.contains("a drill") || error.endsWith("was answered 400");
         if (blamesTheRules && !explained) {
@@ -87,11 +87,18 @@ final class Operators {
                             + (letter.get("error").asString().startsWith("not tried") ? ", behind a closed gate" : ""),
                     1);
             if (dice.chance(0.4)) {
-                race(
-                        orderOf(letter),
-                        letter.get("reason").asString().equals("provider_refused") ? "dismiss" : "cancel");
+                race(orderOf(letter), givingUp(letter.get("reason").asString()));
             }
         }
+    }
+
+    /** Recovery parks both open orders and confirmed orders' captures. */
+    private String givingUp(String reason) {
+        return switch (reason) {
+            case "provider_refused" -> "dismiss";
+            case "restored" -> dice.oneOf("cancel", "dismiss");
+            default -> "cancel";
+        };
     }
 
     static SeenOrder orderOf(JsonNode letter) {

@@ -5,14 +5,18 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.SortedMap;
+import java.util.SortedSet;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.IntStream;
 import larkspur.intake.v1.Request;
 import larkspur.platform.Loop;
 import larkspur.spi.v1.RecoverShard;
 import larkspur.spi.v1.RecoveryReport;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
 
-/** The operator who runs {@code larkspur recover} whenever a shard has closed, and takes over from a twin when it is asked to. */
+/** The operator who runs {@code larkspur recover} whenever a shard has closed, takes over from a twin when it is asked to, and then replays what recovery has parked. */
 final class Recoveries {
     private static final Duration ROUND = Duration.ofMillis(200);
     /** Longer than a node holds a request, unless it has stopped. */
@@ -28,11 +32,17 @@ final class Recoveries {
     private final Dice dice;
     private final Story story;
     private final Fleet fleet;
+    private final Clients clients;
 
     private final SortedMap<Integer, Session> sessions = new TreeMap<>();
     private final List<RecoveryReport> reports = new ArrayList<>();
     private boolean attending = true;
     private boolean forgetsLostOrders;
+    private boolean replays = true;
+    /** The reasons whose dead letters it has yet to replay. Below cluster version 6, recovery gives the reason {@code delayed}. */
+    private final SortedSet<String> toReplay = new TreeSet<>();
+
+    private long replayAgainNanos;
     private Set<Integer> leftClosed = Set.of();
 
     Recoveries(World world, Fleet fleet) {
@@ -40,6 +50,7 @@ final class Recoveries {
         this.dice = world.dice();
         this.story = world.story;
         this.fleet = fleet;
+        this.clients = world.clients;
 
         loop.schedule(ROUND, this::makeRound);
     }
@@ -48,11 +59,17 @@ final class Recoveries {
     void stayAway() {
         attending = false;
         sessions.clear();
+        toReplay.clear();
     }
 
     /** From now on it recovers all shards but these. */
     void leaveClosed(Set<Integer> shards) {
         leftClosed = shards;
+    }
+
+    /** From now on it turns down the replay that the command offers. */
+    void leaveParked() {
+        replays = false;
     }
 
     void attend() {
@@ -82,7 +99,9 @@ final class Recoveries {
     }
 
     boolean isBusy() {
-        return !sessions.isEmpty() || !fleet.closures().closedShards().isEmpty();
+        return !sessions.isEmpty()
+                || !toReplay.isEmpty()
+                || !fleet.closures().closedShards().isEmpty();
     }
 
     /** Every answer so far, earliest first. */
@@ -102,6 +121,31 @@ final class Recoveries {
                 ask(shard, session, dice.pick(fleet.inService()));
             }
         });
+        if (sessions.isEmpty() && !toReplay.isEmpty() && replayAgainNanos <= loop.nanoTime()) {
+            replay(toReplay.getFirst());
+        }
+    }
+
+    /** Like the command, it starts no job that would match nothing. */
+    private void replay(String reason) {
+        replayAgainNanos = loop.nanoTime() + PATIENCE.toNanos();
+        String filter = "{\"reason\":\"" + reason + "\"}";
+        clients.operate("POST", "/v1/replays?dry_run=true", filter, preview -> {
+            if (preview == null || preview.get("matched").asLong() == 0) {
+                hearOfReplay(reason, preview);
+            } else {
+                clients.operate("POST", "/v1/replays", filter, job -> hearOfReplay(reason, job));
+            }
+        });
+    }
+
+    private void hearOfReplay(String reason, @Nullable JsonNode answer) {
+        replayAgainNanos = 0;
+        if (answer != null) {
+            story.count(
+                    "letters replayed after a recovery", answer.get("matched").asLong());
+            toReplay.remove(reason);
+        }
     }
 
     private void ask(int shard, Session session, int node) {
@@ -132,7 +176,11 @@ final class Recoveries {
         }
         session.askAgainNanos = 0;
         switch (report.getPhase()) {
-            case OPEN -> sessions.remove(shard, session);
+            case OPEN -> {
+                if (sessions.remove(shard, session) && replays && report.getTimeline() > 0) {
+                    toReplay.addAll(List.of("restored", "delayed"));
+                }
+            }
             case CLOSED -> session.next.setStart(true);
             case NEEDS_TAKE_OVER -> {
                 story.count("recoveries that took over", 1);

@@ -404,7 +404,7 @@ class BacklogLimitTest {
             assertThat(sell(world, 2, 0)).extracting(Exchange::getHttpStatus).contains(202);
             world.recoveries.leaveClosed(Set.of());
             shop.awaitRecovery();
-            return moving(world);
+            return moving(world) + shop.backlog("stuck");
         });
 
         assertThat(backlog).isLessThanOrEqualTo(limit);
@@ -442,6 +442,7 @@ class BacklogLimitTest {
         restoreOnly(shop, shipped);
         shop.heal();
         shop.awaitRecovery();
+        shop.await("/v1/cluster", status -> status.at("/backlog/dead_letters").asLong() == 0);
         shop.awaitRest();
         shop.takeDown(PAYMENT);
         sell(world, SECONDS_TO_FILL + 10, 0);

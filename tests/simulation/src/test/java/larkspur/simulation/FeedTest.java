@@ -367,7 +367,8 @@ class FeedTest {
 
             assertThat(topic.eventsOf(order))
                     .filteredOn(event -> event.getKind() == FeedEvent.Kind.ORDER_STUCK)
-                    .hasSize(3);
+                    .as("the first time, after each replay, and from the recovery")
+                    .hasSize(4);
             shop.heal();
         });
     }

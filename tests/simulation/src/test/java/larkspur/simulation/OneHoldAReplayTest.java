@@ -123,6 +123,7 @@ class OneHoldAReplayTest {
             shop.fail(since);
             shop.idle(70);
             assertThat(shop.executed().stream().skip(known)).containsOnlyOnce("authorize");
+            shop.world.recoveries.leaveParked();
             int executed = restore(shop, copy).size();
             shop.idle(70);
             List<String> done = shop.executed().stream().skip(executed).toList();

@@ -117,15 +117,16 @@ class RecoveryTest {
     }
 
     @Test
-    void anOrderThatWasFailingInTheCopyStillSaysWhy() {
+    void anOrderThatWasFailingInTheCopySaysThatRecoveryHasParkedIt() {
         Shop.run(Shop.small(Duration.ofMinutes(15), Duration.ofSeconds(10), 3), Plant.NONE, shop -> {
             SeenOrder order = shop.placeHeldUpBy("refuse authorize");
+            shop.world.recoveries.leaveParked();
 
             shop.world.backups.restore(shop.world.backups.take(), () -> shop.fail("hang authorize"));
             shop.world.simulation.runUntil(
                     () -> shop.world.story.counts().containsKey("shards recovered"), Duration.ofMinutes(1));
 
-            assertThat(shop.read(order).getReason()).isEqualTo("payment_unavailable");
+            assertThat(shop.read(order).getReason()).isEqualTo("restored");
             shop.heal();
         });
     }

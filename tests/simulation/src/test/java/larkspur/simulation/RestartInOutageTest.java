@@ -293,7 +293,7 @@ class RestartInOutageTest {
     /** A closed shard spends no budget, so an order that was pending in the copy goes on from its last verdict. */
     @ParameterizedTest
     @ValueSource(strings = {"refuse book", ""})
-    void anOutageThatHoldsUpTheRecoveryMakesNoOrderStuck(String fault) {
+    void anOutageThatHoldsUpTheRecoveryCostsNoFurtherReplay(String fault) {
         run(Layout.TOGETHER, shop -> {
             shop.fail("refuse authorize");
             SeenOrder order = shop.place(1).getFirst().getOrders(0);
@@ -308,7 +308,7 @@ class RestartInOutageTest {
 
             assertThat(shop.read(order))
                     .extracting(SeenOrder::getStatus, SeenOrder::getReplays)
-                    .containsExactly(fault.isEmpty() ? "rejected" : "confirmed", 0);
+                    .containsExactly(fault.isEmpty() ? "rejected" : "confirmed", fault.isEmpty() ? 0 : 1);
             assertThat(shop.executed()).containsOnlyOnce("authorize");
         });
     }

@@ -157,7 +157,7 @@ class SameEndingTest {
 
             assertThat(shop.intervene("cancel", order).getHttpStatus()).isEqualTo(503);
             assertEnds(shop, order, "rejected");
-            assertThat(shop.read(order).getReplays()).isEqualTo(1);
+            assertThat(shop.read(order).getMayLackReplays()).isTrue();
         });
     }
 

@@ -145,7 +145,7 @@ final class Topic implements Plant {
             if (!story.matches("order_placed" + (order.getTotal() == 0 ? withoutPayment(ending(order)) : ending(order)))
                     || (captureMayHaveParked
                             && story.matches(".*order_stuck (payment_authorized|stock_reserved|order_confirmed).*"))
-                    || (captureMayHaveParked ? replays > order.getReplays() : replays != order.getReplays())
+                    || !tellsReplays(replays, captureMayHaveParked, order)
                     || !tellsRefunds(events, order)
                     || !tellsShipmentsAndErasure(events, order)
                     || events.getFirst().getTotal() != order.getTotal()
@@ -154,6 +154,12 @@ final class Topic implements Plant {
             }
         }
         return differences;
+    }
+
+    /** After a restore the order shows no count. */
+    private static boolean tellsReplays(long replays, boolean captureMayHaveParked, SeenOrder order) {
+        return order.getMayLackReplays()
+                || (captureMayHaveParked ? replays <= order.getReplays() : replays == order.getReplays());
     }
 
     private static boolean tellsRefunds(List<FeedEvent> events, SeenOrder order) {
@@ -249,13 +255,11 @@ final class Topic implements Plant {
         List<FeedEvent> had = firstCopies.computeIfAbsent(new OrderRef(event.getOrder()).id(), _ -> new ArrayList<>());
         Optional<FeedEvent> first = had.stream()
                 .filter(each -> each.getKind() == event.getKind()
-                        && each.getOccasion().equals(event.getOccasion())
                         && each.getRefund().getId().equals(event.getRefund().getId())
                         && each.getShipment().getKeyDigest()
                                 == event.getShipment().getKeyDigest())
                 .findFirst();
-        if (first.isEmpty()
-                || (RECURRING.contains(event.getKind()) && event.getOccasion().isEmpty())) {
+        if (first.isEmpty() || RECURRING.contains(event.getKind())) {
             had.add(event);
         } else if (!allowsJumps || !tellsTheSame(first.get(), event)) {
             flaws.add("After " + had + " came another " + event);

@@ -88,6 +88,8 @@ class UnclosedKeyTest {
             assertThat(shop.readOnce(order).getHttpStatus()).isEqualTo(503);
             adapter.decided = true;
             shop.idle(15);
+            shop.intervene("replay", order);
+            shop.awaitRest();
             assertThat(shop.read(order).getCharge()).isEqualTo("charged");
         });
     }
@@ -257,6 +259,7 @@ class UnclosedKeyTest {
             shop.idle(10);
             status.set(shop.readOnce(order).getHttpStatus());
             adapter.decided = true;
+            shop.intervene("replay", order);
             shop.idle(70);
         });
 

@@ -110,6 +110,7 @@ public final class OrderJson {
                 case "status" -> order.setStatus(text(in));
                 case "step" -> order.setStep(text(in));
                 case "replays" -> order.setReplays(in.getIntValue());
+                case "recorded_replays" -> order.setReplays(in.getIntValue()).setMayLackReplays(true);
                 case "attempt" -> order.setAttempt(in.getIntValue());
                 case "next_attempt_at" -> order.setNextAttemptMicros(micros(in, text(in)));
                 case "reason" -> order.setReason(text(in));

@@ -140,8 +140,8 @@ final class ApiRules {
     }
 
     private static boolean reasonFits(Sighting sighting) {
-        if (sighting.is("stuck") && sighting.order().getReason().equals("delayed")) {
-            return false;
+        if (sighting.isParkedByRecovery()) {
+            return Recoveries.timelineIn(sighting.order()) > 0;
         }
         if (sighting.order().getReason().equals("duplicate")) {
             return sighting.is("cancelled");

@@ -14,11 +14,15 @@ import org.jspecify.annotations.Nullable;
  * P6: no answer shows an earlier state than one that was given before it was asked. Between answers that overlap in time,
  * the version says which state is later, and a step back then breaks the API's rules instead.
  */
-final class Forward {
+public final class Forward {
+    public static final String COUNTS_FELL = "(replays, step, attempt) went back";
+
     private static final Comparator<Sighting> PROGRESS = Comparator.<Sighting>comparingInt(
                     sighting -> sighting.order().getReplays())
             .thenComparingInt(Sighting::stepsDone)
-            .thenComparingInt(sighting -> sighting.order().getAttempt());
+            .thenComparingInt(sighting -> sighting.hasUnknownAttempt()
+                    ? Integer.MAX_VALUE
+                    : sighting.order().getAttempt());
 
     private Forward() {}
 
@@ -31,7 +35,7 @@ final class Forward {
                 if (!inTime && earlier.order().getVersion() >= later.order().getVersion()) {
                     continue;
                 }
-                String back = stepBack(earlier.first(), later.first(), terms.recoveries());
+                String back = stepBack(earlier.first(), later.first());
                 if (back != null) {
                     findings.flag(
                             inTime ? P6 : CONTRACT,
@@ -43,7 +47,8 @@ final class Forward {
         }
     }
 
-    private static @Nullable String stepBack(Sighting from, Sighting to, Recoveries recoveries) {
+    /** How the later state falls behind the earlier one, or null if it does not. */
+    public static @Nullable String stepBack(Sighting from, Sighting to) {
         SeenOrder was = from.order();
         SeenOrder is = to.order();
         if (from.isFinal() && !to.is(was.getStatus())) {
@@ -59,12 +64,10 @@ final class Forward {
         if (from.isFinal() && !was.getAwaitsDispatch() && is.getAwaitsDispatch()) {
             return "it awaited its dispatch again";
         }
-        // The backup may lack what the order went through on its way, since no provider keeps that.
-        if (recoveries.timelineOf(from) < recoveries.timelineOf(to)) {
-            return null;
-        }
-        if (PROGRESS.compare(to, from) < 0) {
-            return "(replays, step, attempt) went back";
+        boolean recovered = Recoveries.isLaterTimeline(is, was);
+        // A recovery may have lost the counts, and must then show none.
+        if (PROGRESS.compare(to, from) < 0 && !(recovered && is.getMayLackReplays())) {
+            return COUNTS_FELL;
         }
         if (to.stepsDone() < from.stepsDone()) {
             return "a replay took its step back";
@@ -75,7 +78,11 @@ final class Forward {
         if (is.getVersion() < was.getVersion()) {
             return "its version went back";
         }
-        if (from.is("stuck") && !to.is("stuck") && !to.is("cancelled") && is.getReplays() == was.getReplays()) {
+        if (from.is("stuck")
+                && !to.is("stuck")
+                && !to.is("cancelled")
+                && is.getReplays() == was.getReplays()
+                && !recovered) {
             return "it left stuck with no replay";
         }
         return null;

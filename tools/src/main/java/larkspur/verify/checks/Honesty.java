@@ -137,9 +137,10 @@ final class Honesty {
         }
         if (seen.getCharge().equals("failed")
                 && byThen.stream()
-                        .noneMatch(call -> call.getOperation().equals("capture")
-                                && !call.getExecuted()
-                                && !call.getResult().equals("fenced"))) {
+                        .noneMatch(call -> call.getReason().equals("dismissed")
+                                || (call.getOperation().equals("capture")
+                                        && !call.getExecuted()
+                                        && !call.getResult().equals("fenced")))) {
             return "a capture that failed";
         }
         if (!seen.getTrackingNumber().isEmpty()

@@ -3,6 +3,7 @@ package larkspur.verify.checks;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.stream.LongStream;
+import larkspur.load.v1.SeenOrder;
 import larkspur.platform.Buckets;
 import larkspur.platform.ShardMap;
 import larkspur.simulators.v1.Call;
@@ -36,8 +37,17 @@ public record Recoveries(int foundedShards, List<Integer> timelines, boolean has
 
     /** After a recovery every order shows its shard's timeline. An upgrade raises only the versions of the orders that it takes up. */
     long timelineOf(Sighting sighting) {
-        long named = sighting.order().getVersion() >>> VERSION_BITS;
+        long named = timelineIn(sighting.order());
         return named == 0 ? 0 : Math.min(named, present(sighting.order().getCustomer()));
+    }
+
+    /** The timeline that an order's version names. */
+    static long timelineIn(SeenOrder order) {
+        return order.getVersion() >>> VERSION_BITS;
+    }
+
+    static boolean isLaterTimeline(SeenOrder later, SeenOrder earlier) {
+        return timelineIn(later) > timelineIn(earlier);
     }
 
     /** Empty if the provider turned it away, and so stored no position. */

@@ -3,6 +3,7 @@ package larkspur.verify.checks;
 import static larkspur.verify.checks.Promise.P13;
 
 import java.util.Comparator;
+import java.util.stream.Stream;
 import larkspur.verify.evidence.Effect;
 import larkspur.verify.evidence.OrderEvidence;
 import larkspur.verify.evidence.Sighting;
@@ -22,6 +23,7 @@ final class Replays {
         if (end.is("stuck")) {
             checkStillStuck(order, end, terms, unreached, findings);
         }
+        checkChargedUnasked(order, end, findings);
         for (State state : order.states()) {
             Sighting settled = state.first();
             if (!settled.isFinal() || end.order().getReplays() <= state.order().getReplays()) {
@@ -46,6 +48,18 @@ final class Replays {
                     return;
                 }
             }
+        }
+    }
+
+    /** Only the latest timeline can be judged, since a later restore loses the record of an earlier one's replays. */
+    private static void checkChargedUnasked(OrderEvidence order, Sighting end, Findings findings) {
+        long timeline = Recoveries.timelineIn(end.order());
+        if (end.isFinal() && end.order().getMayLackReplays() && end.order().getReplays() == 0) {
+            Stream.concat(order.executed("authorize").stream(), order.executed("capture").stream())
+                    .filter(call -> Recoveries.timelineOf(call).orElse(0) == timeline)
+                    .findFirst()
+                    .ifPresent(call -> findings.flag(
+                            P13, order, "after a recovery it got %s, with no replay".formatted(Words.of(call))));
         }
     }
 

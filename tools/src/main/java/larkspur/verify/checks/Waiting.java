@@ -33,7 +33,7 @@ final class Waiting {
                 continue;
             }
             findings.count(P10, 1);
-            if (state.order().getAttempt() < 1) {
+            if (state.order().getAttempt() < 1 && !state.first().hasUnknownAttempt()) {
                 findings.flag(P10, order, "no attempt is shown: " + Words.of(state.first()));
             } else if (state.order().getReason().isEmpty()
                     && (state.first().is("stuck")
@@ -48,9 +48,7 @@ final class Waiting {
                         order,
                         "nothing that was done to the cluster explains its delay: " + Words.of(state.first()));
             }
-            // Recovery parks an order whose call it can't make again, whatever is left of the budget.
-            if (waitsForProvider(state)
-                    && !(state.first().is("stuck") && terms.recoveries().cameAfter(order, state.first()))) {
+            if (waitsForProvider(state)) {
                 terms.budgets()
                         .during(earliestMicros(order), state.first().sentMicros())
                         .ifPresent(budget -> checkBudget(order, state, budget, terms, findings));
@@ -65,7 +63,7 @@ final class Waiting {
 
     /** A node's clock counts the delay, and only a record of the faults shows that nobody set it. */
     private static boolean isDelayedWithoutCause(OrderEvidence order, Sighting sighting, Terms terms) {
-        if (!sighting.order().getReason().equals("delayed")) {
+        if (!sighting.order().getReason().equals("delayed") || sighting.isParkedByRecovery()) {
             return false;
         }
         long from = earliestMicros(order);

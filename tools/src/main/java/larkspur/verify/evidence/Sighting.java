@@ -47,6 +47,17 @@ public record Sighting(SeenOrder order, Exchange via) {
                 : isFinal() && order.getHold().equals("none");
     }
 
+    /** Whether recovery has parked the order or its capture. Below cluster version 6 such an order gives the reason {@code delayed}. */
+    public boolean isParkedByRecovery() {
+        return (is("stuck") || order.getCharge().equals("charging"))
+                && (order.getReason().equals("restored") || order.getReason().equals("delayed"));
+    }
+
+    /** A restore loses the attempts of a stuck order, until its next replay. */
+    public boolean hasUnknownAttempt() {
+        return order.getAttempt() == 0 && order.getMayLackReplays() && is("stuck");
+    }
+
     public boolean blamesExpiredHold() {
         return order.getReason().equals("hold_expired");
     }
