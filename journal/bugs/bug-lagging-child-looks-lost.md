@@ -14,5 +14,9 @@ So earlier chains are asked too. A store that has nothing from before the split 
 
 **Test.** `BackupTest.aParentsNewBaseDoesNotMakeAChildThatWasNeverStoredLookLost` fails without the fix. `aParentsNewBaseDoesNotHideTheLossOfAChildThatWasStored` guards the other side. Neither case was run on real processes.
 
-**What is left.** Below cluster version 5 a chain may be from release 0.4.0, which doesn't say whether it is whole. Such a backup is still refused without `--skip-damaged`.
-Seed 31000000246 met that just after a recovery, when only the parent had a base in the new timeline. That case is refused at version 5 too, if the earlier timeline had stored a shard of the same number. `aChildThatWasNeverStoredDoesNotLookLostAfterARecovery` is expected to fail.
+**Two more cases** were fixed later. In one, a recovery had undone a stored split, and the shard had then split again under the same number (seed 31000000246). The old timeline's chains passed as proof of the new child. They no longer count.
+
+In the other, the child had been stored, but only as a log that goes on from the fork, and its parent had then started afresh (seed 10000000012). The restore looked for the fork only behind the parent's latest base, although the parent's earlier chains had it. With `--skip-damaged` it would have dropped the child's orders. It now looks there too.
+The tests are `aChildThatWasNeverStoredDoesNotLookLostAfterARecovery` and `aChildWithoutABaseComesBackThoughItsParentHasStartedAfresh`.
+
+**What is left.** A chain of release 0.4.0 doesn't say whether it is whole, so such a backup that lagged in a split is still refused without `--skip-damaged`.

@@ -44,8 +44,10 @@ record StoredSplits(int founded, Points points) {
     Optional<RestorePoint> parentOf(RestorePoint child) throws IOException {
         int shard = child.chain().folder().group().shard();
         return points.latestOf(new ShardMap(founded, shard).parentOf(shard))
-                .filter(parent -> child.state()
-                        .getName()
-                        .equals(parent.state().getChildrenMap().get(shard)));
+                .filter(parent -> hasSplitOff(parent, child));
+}
+
+ static boolean hasSplitOff(RestorePoint parent, RestorePoint child) {
+ return child.state().getName().equals(parent.state().getChildrenMap().get(child.chain().folder().group().shard()));
     }
 }
