@@ -69,8 +69,10 @@ class BackupIT {
             Path part = Disks.find(elsewhere, "backup/*/orders-1/**/part-0").getFirst();
             byte[] sound = Files.readAllBytes(part);
             Files.write(part, Arrays.copyOf(sound, sound.length - 1));
+            Path copy = part.resolveSibling("part-0.copy");
+            Files.delete(copy);
             Run.larkspur(oneFolder).failedWith(elsewhere.resolve("backup").relativize(part) + " is damaged");
-            Files.write(part, sound);
+            Files.write(copy, sound);
             assertThat(Run.larkspur(oneFolder).succeeded().out()).contains("has no backup unless");
 
             requireRecovered(cluster, orders);
@@ -104,6 +106,27 @@ class BackupIT {
             cluster.run("restore", "--from=" + backup, "--detached").succeeded();
             cluster.run("up").succeeded();
             assertThat(cluster.run("status").out()).contains("--detached").doesNotContain("settings archive=");
+        }
+    }
+
+    @Test
+    void aStopThatLeavesAnOrderOutOfTheBackupFails() throws Exception {
+        Path backup = elsewhere.resolve("backup");
+        try (var cluster = TestCluster.up(dir, "--nodes=1", "--shards=1", "--warm-up=0s", "--backup=" + backup)) {
+            place(cluster, 0);
+            Files.move(backup, elsewhere.resolve("away"));
+            cluster.storefront(0).place("ada", Basket.PLAIN);
+            assertThat(cluster.run("down").err()).contains("node-0", "The backup may lack the latest orders");
+
+            Process node = cluster.startByHand(0, Map.of(), word -> word);
+            await().atMost(Run.PATIENCE).until(() -> cluster.run("status").out().contains(backup.toString()));
+            node.destroy();
+            assertThat(node.waitFor()).isEqualTo(75);
+
+            Files.move(elsewhere.resolve("away"), backup);
+            cluster.run("up").succeeded();
+            place(cluster, 30);
+            cluster.run("down").succeeded();
         }
     }
 

@@ -1,10 +1,12 @@
 package larkspur.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -76,6 +78,29 @@ class EarlierReleasesIT {
             assertThat(cluster.api().get("/v1/settings").path("backup_keep").asString())
                     .isEqualTo(lacksKeep ? "720h" : "168h");
             requireWhole(cluster, _ -> true);
+        }
+    }
+
+    /** The unpacked archive is a copy, so its place is announced as after a move. */
+    @ParameterizedTest
+    @MethodSource("releasesWithABackup")
+    void everyArchivedOrderGetsASecondCopyWhichIsEnoughToReadIt(Path release, @TempDir Path dir) throws Exception {
+        tar("-xzf", release.toString(), "-C", dir.toString());
+        Path label = Disks.find(dir, "archive/*/label").getFirst();
+        Files.createFile(label.resolveSibling("move-1-to-" + Files.getAttribute(label, "unix:ino")));
+        List<Path> files = Disks.find(dir, "archive/**.zst");
+        assertThat(files).isNotEmpty();
+        try (var cluster = up(dir)) {
+            await().atMost(Duration.ofMinutes(3))
+                    .until(() -> files.stream()
+                            .map(file -> dir.resolve("archive").relativize(file))
+                            .allMatch(name -> Files.exists(
+                                    dir.resolve("backup/archive-copy").resolve(name))));
+            for (Path file : files) {
+                Files.delete(file);
+            }
+
+            requireWhole(cluster, _ -> false);
         }
     }
 

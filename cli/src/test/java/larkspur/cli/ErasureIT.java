@@ -131,7 +131,7 @@ class ErasureIT {
         }
     }
 
-    private static Storefront operatorAt(TestCluster cluster, int node) throws Exception {
+    static Storefront operatorAt(TestCluster cluster, int node) throws Exception {
         return new Storefront(
                 cluster.url(node), cluster.file().path("operator_key").asString(), cluster.trust());
     }

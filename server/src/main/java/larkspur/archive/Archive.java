@@ -23,18 +23,12 @@ import larkspur.platform.MemoryBudget;
 import larkspur.platform.Network;
 import larkspur.platform.ReadRate;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** One node's part in the archive. Use it on the loop. */
 public final class Archive {
     private static final Reply UNAVAILABLE =
             Reply.newBuilder().setRefusal(Refusal.ARCHIVE_UNAVAILABLE).build();
 
-    private static final Logger LOG = LoggerFactory.getLogger(Archive.class);
-    private static final String ONLY_COPY =
-            "orders stay on the nodes, since one lost file of the archive would lose them. Turn the backup on, which then keeps a second"
-                    + " copy. Or, if the archive's store keeps copies of its own, run `larkspur settings archive-keeps-copies=true`";
     private static final int READERS = 32;
     private static final String ARCHIVING_FAILS = "Orders stay on the nodes, since archiving fails";
 
@@ -62,6 +56,15 @@ public final class Archive {
      */
     public record Status(boolean usable, long archived, long failedWrites, long failedReads) {}
 
+    /**
+     * What is behind, though nothing may have failed.
+     *
+     * @param held whether orders stay on the nodes because they would have only one copy in the archive
+     * @param singleCopies at least so many files have yet to get their second copy
+     * @param overdue zero, unless a shard has gone without a whole sweep for far too long
+     */
+    public record Delays(boolean held, int singleCopies, Duration overdue) {}
+
     private final MemoryBudget budget;
     private final ReadRate rate;
     private final List<StoreWorker> workers = new ArrayList<>();
@@ -79,6 +82,7 @@ public final class Archive {
     /** Null until the settings first name a store. */
     private @Nullable Reader reader;
 
+    private Supplier<Delays> delays = () -> new Delays(false, 0, Duration.ZERO);
     private Supplier<Status> status;
     private Supplier<Optional<String>> trouble;
 
@@ -115,7 +119,7 @@ public final class Archive {
      */
     public void follow(ArchiveSettings next, StoreAddress backup) {
         boolean moved = !next.store().equals(settings.store());
-        boolean wasHeld = isHeld();
+
         settings = next;
         objectStore.moveTo(new MovableStore.Places(next.store(), backup));
         if (moved && next.isOn()) {
@@ -125,9 +129,6 @@ public final class Archive {
                 start();
             }
         }
-        if (isHeld() && !wasHeld) {
-            LOG.warn("Nothing is archived: {}", ONLY_COPY);
-        }
     }
 
     /** Stops waiting for the work that is under way, since a store has been left or mounted anew, and its calls may never return. */
@@ -135,12 +136,6 @@ public final class Archive {
         if (reader != null) {
             workers.forEach(StoreWorker::leaveStore);
         }
-    }
-
-    private boolean isHeld() {
-        return settings.isOn()
-                && !settings.keepsCopies()
-                && !objectStore.places().hasSecondCopies();
     }
 
     /** Calls back with why the cluster can't go over to this store, or to none, if it can't. */
@@ -214,9 +209,9 @@ public final class Archive {
                 .map(cause -> labels.usable()
                         .map(home -> home.withAdvice(cause, archivist.lackingFiles()))
                         .orElse(cause))
-                .or(archivist::lackingFiles)
-                .or(rollCall::trouble)
-                .or(() -> Optional.of(ONLY_COPY).filter(_ -> isHeld()));
+                .or(archivist::lackingFiles);
+        delays = () ->
+                new Delays(!archivist.mayArchive() && settings.isOn(), rollCall.singleCopies(), archivist.overdue());
         status = () -> new Status(
                 labels.usable().isPresent(),
                 archivist.archived(),
@@ -231,6 +226,10 @@ public final class Archive {
 
     public Status status() {
         return status.get();
+    }
+
+    public Delays delays() {
+        return delays.get();
     }
 
     /** What has failed in the last minute, or "". */

@@ -40,6 +40,7 @@ final class Archivist {
     /** A recovered shard withholds its lost orders until their search is found to be due. */
     private static final Duration IDLE_POLL = Duration.ofMillis(200);
 
+    private static final Duration LATE_AFTER = Duration.ofMinutes(10);
     private static final Duration REST = Duration.ofSeconds(1);
     private static final Duration BREATH = Duration.ofMillis(2);
     private static final int RELEASED_AT_ONCE = 128;
@@ -56,6 +57,10 @@ final class Archivist {
     private final MoveCheck moves;
     private final StoreWorker archiveWorker;
     private final Map<Integer, Sweep> sweeps = new HashMap<>();
+
+    /** By led shard, when a sweep last ended with all its batches shelved, or when this node was first seen to lead it. */
+    private final Map<Integer, Long> sweptNanos = new HashMap<>();
+
     private int lastShard;
     private long archived;
 
@@ -87,6 +92,28 @@ final class Archivist {
 
     long archived() {
         return archived;
+    }
+
+    /** For how long a led shard has gone without a whole sweep, if that is longer than orders stay, and otherwise zero. Call it often. */
+    Duration overdue() {
+        long now = loop.nanoTime();
+        for (int shard = 0; shard < intakes.shards(); shard++) {
+            if (intakes.leads(shard) && mayArchive()) {
+                sweptNanos.putIfAbsent(shard, now);
+            } else {
+                sweptNanos.remove(shard);
+            }
+        }
+        Duration longest = Duration.ofNanos(sweptNanos.values().stream()
+                .mapToLong(swept -> now - swept)
+                .max()
+                .orElse(0));
+        return longest.compareTo(settings.get().age().plus(LATE_AFTER)) > 0 ? longest : Duration.ZERO;
+    }
+
+    /** An order that leaves the nodes must have two copies. */
+    boolean mayArchive() {
+        return labels.places().hasSecondCopies() || settings.get().keepsCopies();
     }
 
     Optional<String> lackingFiles() {
@@ -143,8 +170,7 @@ final class Archivist {
             if (search.advance(() -> loop.schedule(BREATH, Archivist.this::takeTurn))) {
                 return true;
             }
-            boolean due = isDue()
-                    && (home.places().hasSecondCopies() || settings.get().keepsCopies());
+            boolean due = isDue() && mayArchive();
             if (due) {
                 new Batch(home, this).gather();
             }
@@ -205,6 +231,7 @@ final class Archivist {
                         && bytes < sizes.batchBytes()) {
                     loop.schedule(BREATH, this::gather);
                 } else if (copies.isEmpty()) {
+                    noteProgress();
                     loop.schedule(BREATH, Archivist.this::takeTurn);
                 } else {
                     begin();
@@ -273,6 +300,7 @@ final class Archivist {
 
         private void release(int from) {
             if (from == copies.size()) {
+                noteProgress();
                 takeTurn();
                 return;
             }
@@ -286,6 +314,12 @@ final class Archivist {
                 archived += to - from;
                 release(to);
             });
+        }
+
+        private void noteProgress() {
+            if (sweep.next.isEmpty() && sweep.complete) {
+                sweptNanos.replace(sweep.shard, loop.nanoTime());
+            }
         }
 
         private void ask(ArchiveRequest.Builder archiveRequest, Consumer<ArchiveResult> then) {

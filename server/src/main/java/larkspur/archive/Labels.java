@@ -64,6 +64,10 @@ final class Labels {
         loop.execute(this::look);
     }
 
+    MovableStore.Places places() {
+        return objectStore.places();
+    }
+
     /** The archive's home, if orders may go there now. */
     Optional<Home> usable() {
         return Optional.ofNullable(home).filter(known -> found && isNamed(known));

@@ -79,10 +79,9 @@ final class RollCall {
         });
     }
 
-    Optional<String> trouble() {
-        return Optional.of("at least %d files of the archive have only one copy so far. They are being copied"
-                        .formatted(single.size()))
-                .filter(_ -> !single.isEmpty() && loop.nanoTime() - singleSinceNanos >= UNTIL_ALARM.toNanos());
+    /** At least so many files are known to have one copy. */
+    int singleCopies() {
+        return !single.isEmpty() && loop.nanoTime() - singleSinceNanos >= UNTIL_ALARM.toNanos() ? single.size() : 0;
     }
 
     private void visitFrom(int first) {
@@ -106,8 +105,8 @@ final class RollCall {
             Optional<Home> home = labels.usable();
             if (!page.getNext().isEmpty()) {
                 gather(shard, page.getNext(), batches, then);
-            } else if (page.getArchive().isEmpty() || home.isEmpty()) {
-                unfinished |= reply.isEmpty();
+            } else if (reply.isEmpty() || home.isEmpty()) {
+                unfinished = true;
                 then.run();
             } else {
                 compare(home.get(), page.getArchive(), shard, batches, then);

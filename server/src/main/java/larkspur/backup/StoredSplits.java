@@ -45,9 +45,13 @@ record StoredSplits(int founded, Points points) {
         int shard = child.chain().folder().group().shard();
         return points.latestOf(new ShardMap(founded, shard).parentOf(shard))
                 .filter(parent -> hasSplitOff(parent, child));
-}
+    }
 
- static boolean hasSplitOff(RestorePoint parent, RestorePoint child) {
- return child.state().getName().equals(parent.state().getChildrenMap().get(child.chain().folder().group().shard()));
+    static boolean hasSplitOff(RestorePoint parent, RestorePoint child) {
+        return child.state()
+                .getName()
+                .equals(parent.state()
+                        .getChildrenMap()
+                        .get(child.chain().folder().group().shard()));
     }
 }

@@ -63,6 +63,9 @@ public enum Alarm {
     // The archive and erasure.
     ARCHIVE_FAILING(CRITICAL, "runbook.md#archive-failing"),
     ARCHIVE_MISSING(CRITICAL, "runbook.md#archive-failing"),
+    ARCHIVE_HELD(WARNING, "archive.md#without-a-backup"),
+    ARCHIVE_LATE(WARNING, "runbook.md#archive-failing"),
+    ARCHIVE_LACKS_COPIES(WARNING, "archive.md#the-second-copy"),
     ERASURE_LATE(WARNING, "erasure.md#when-the-files-lose-it"),
 
     // The feed.

@@ -3,6 +3,7 @@ package larkspur.health;
 import java.time.Duration;
 import java.util.List;
 import larkspur.api.v1.NodeReport;
+import larkspur.archive.Archive;
 import larkspur.directory.Directory;
 
 /** What a node judges of its own {@link NodeReport}: its replicas, its gates, and its part in the backup and the archive. */
@@ -19,6 +20,26 @@ public final class NodeChecks {
         if (!report.getArchiveTrouble().isEmpty()) {
             findings.raise(Alarm.ARCHIVE_FAILING, "The archive has failed in the last minute.")
                     .setDetail(report.getArchiveTrouble());
+        }
+    }
+
+    public static void judgeArchive(Archive.Delays delays, Findings findings) {
+        if (delays.held()) {
+            findings.raise(
+                            Alarm.ARCHIVE_HELD,
+                            "Nothing is archived, since one lost file of the archive would lose orders.")
+                    .setDetail(
+                            "Turn the backup on, which then keeps a second copy of each file. Or, if the archive's store keeps"
+                                    + " copies of its own, run `larkspur settings archive-keeps-copies=true`.");
+        }
+        if (delays.singleCopies() > 0) {
+            findings.raise(Alarm.ARCHIVE_LACKS_COPIES, "The archive has only one copy of at least {count file} so far.")
+                    .setCount(delays.singleCopies())
+                    .setDetail("They are being copied.");
+        }
+        if (!delays.overdue().isZero()) {
+            findings.raise(Alarm.ARCHIVE_LATE, "Archiving is late: a shard has not been swept whole for {age}.")
+                    .setAgeMillis(delays.overdue().toMillis());
         }
     }
 

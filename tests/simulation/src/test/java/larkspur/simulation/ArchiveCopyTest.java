@@ -14,6 +14,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import larkspur.api.Topology;
+import larkspur.archive.Archive;
 import larkspur.archive.SecondCopies;
 import larkspur.load.v1.Exchange;
 import larkspur.load.v1.SeenOrder;
@@ -161,13 +162,39 @@ class ArchiveCopyTest {
 
             assertThat(ordersOnNodes(shop)).isEqualTo(3);
             assertThat(readOnce(shop, placed)).isEqualTo(before);
-            assertThat(troubles(shop)).hasSize(3).allMatch(trouble -> trouble.contains("archive-keeps-copies=true"));
+            assertThat(delays(shop)).allMatch(Archive.Delays::held);
 
             assertThat(FeedTest.change(shop, Map.of("archive_keeps_copies", "true")))
                     .isEqualTo(new Topology.Done());
             awaitOrdersOnNodes(shop, 0);
-            assertThat(troubles(shop)).isEmpty();
+            assertThat(delays(shop)).noneMatch(Archive.Delays::held);
         });
+    }
+
+    @Test
+    void archivingThatIsOnlySlowIsReportedAsLate() {
+        withArchivedOrders((shop, _) -> {
+            var _ = delays(shop);
+            shop.idle(700);
+            assertThat(delays(shop)).allMatch(delays -> delays.overdue().isZero());
+
+            shop.world.objectStores.delayWrites(Duration.ofSeconds(700));
+            shop.place(1);
+            shop.idle(650);
+            assertThat(troubles(shop)).isEmpty();
+            assertThat(delays(shop)).anyMatch(delays -> delays.overdue().toMinutes() == 10);
+
+            shop.world.objectStores.delayWrites(Duration.ZERO);
+            awaitOrdersOnNodes(shop, 0);
+            shop.idle(5);
+            assertThat(delays(shop)).allMatch(delays -> delays.overdue().isZero());
+        });
+    }
+
+    private static List<Archive.Delays> delays(Shop shop) {
+        return PLAN.founders().stream()
+                .map(node -> shop.world.fleet.node(node).archive().delays())
+                .toList();
     }
 
     private static void withArchivedOrders(BiConsumer<Shop, List<Exchange>> script) {
