@@ -12,7 +12,8 @@ import larkspur.spi.v1.Verdict;
 /**
  * What an order's first call and its notes tell a provider of its acceptance, so that a lost order gets it back. That is the digest
  * of the client's key. The order's id tells its time, unless a clock has been set back, since ids never fall. The time then follows the
- * digest in events and requests, and is spelt in the call's key, which every adapter gives back.
+ * digest in events and requests, and is spelt in the call's key, which every adapter gives back. While the feed is on, the order's
+ * {@link Spread} comes last, and is sent as the call's memo.
  */
 public final class Acceptance {
     private static final int DIGEST_BYTES = 14;
@@ -26,7 +27,18 @@ public final class Acceptance {
     }
 
     public static ByteString digestIn(ByteString acceptance) {
-        return hasTime(acceptance) ? acceptance.substring(0, DIGEST_BYTES) : acceptance;
+        return acceptance.size() > DIGEST_BYTES ? acceptance.substring(0, DIGEST_BYTES) : acceptance;
+    }
+
+    public static ByteString withSpread(ByteString acceptance, Spread spread) {
+        return acceptance.size() >= DIGEST_BYTES ? acceptance.concat(spread.bytes()) : acceptance;
+    }
+
+    /** Empty if it has no spread. */
+    public static ByteString memoIn(ByteString acceptance) {
+        return acceptance.size() <= DIGEST_BYTES
+                ? ByteString.EMPTY
+                : acceptance.substring(DIGEST_BYTES + (hasTime(acceptance) ? Long.BYTES : 0));
     }
 
     /** The key of a call that tells of this acceptance. */
@@ -48,6 +60,6 @@ public final class Acceptance {
     }
 
     private static boolean hasTime(ByteString acceptance) {
-        return acceptance.size() == DIGEST_BYTES + Long.BYTES;
+        return acceptance.size() >= DIGEST_BYTES + Long.BYTES;
     }
 }

@@ -104,7 +104,7 @@ final class Problem extends RuntimeException {
                 new Problem(
                                 503,
                                 "order_unknown",
-                                "The cluster has no such order, but its id is from a time that nodes on old folders would lack. If it was accepted, have an operator check the nodes' disks, or place it again under its Idempotency-Key.")
+                                "The cluster has no order with this id. Either the id is wrong, or a restore or old data folders have lost the order. If it was accepted, tell an operator, or place it again under its Idempotency-Key.")
                         .retryAfter(5, 30);
             case KEY_REUSED -> keyReused("an order, a refund or a shipment");
             case NOT_A_REPEAT -> invalid(IdempotencyKey.NAME, "can't be used for a new order");

@@ -11,6 +11,7 @@ import static larkspur.verify.Story.rejected;
 import static larkspur.verify.Story.stuck;
 import static larkspur.verify.checks.Promise.CONTRACT;
 import static larkspur.verify.checks.Promise.P1;
+import static larkspur.verify.checks.Promise.P13;
 import static larkspur.verify.checks.Promise.P15;
 import static larkspur.verify.checks.Promise.P16;
 import static larkspur.verify.checks.Promise.P17;
@@ -22,6 +23,7 @@ import static larkspur.verify.checks.Promise.P4;
 import static larkspur.verify.checks.Promise.P5;
 import static larkspur.verify.checks.Promise.P6;
 
+import java.util.List;
 import java.util.stream.Stream;
 import larkspur.load.v1.SeenOrder;
 import larkspur.load.v1.SeenRefund;
@@ -211,6 +213,15 @@ class RestoresTest {
                         "an order that was stuck since the backup is pending",
                         wasStuck().recovered(),
                         P6),
+                breaks(
+                        "it is parked, replayed and charged",
+                        wasParked(parked().setMayLackReplays(true).setAttempt(0), 1)),
+                breaks("its attempt falls", wasParked(parked().setAttempt(1), 1), P6),
+                breaks(
+                        "it is charged with no replay",
+                        wasParked(parked().setMayLackReplays(true).setAttempt(0), 0),
+                        P6,
+                        P13),
                 breaks("its version jumps with no recovery", wasStuck(), P6),
                 breaks(
                         "an earlier timeline is shown after a later one",
@@ -261,6 +272,22 @@ class RestoresTest {
     }
 
     /** As the next timeline shows it. */
+    private static SeenOrder.Builder parked() {
+        return anew(stuck().setReason("restored"));
+    }
+
+    private static Story wasParked(SeenOrder.Builder parked, int replays) {
+        Story story = accepted().read(60_000, stuck()).read(70_000, parked);
+        long at = 71_000;
+        for (String operation : List.of("authorize", "reserve", "book", "capture")) {
+            story.did(at += 100, operation, call -> call.setPosition("00000001"));
+        }
+        return story.end(anew(confirmed()
+                        .setMayLackReplays(parked.getMayLackReplays())
+                        .setReplays(replays)))
+                .recovered();
+    }
+
     private static SeenOrder.Builder anew(SeenOrder.Builder order) {
         return order.setVersion(order.getVersion() + (1L << 42));
     }

@@ -80,7 +80,7 @@ public final class FeedOutbox {
             bounds.setPartitions(Partitioning.update(tx, bounds.getPartitions(), request.getPartitions()));
         }
         for (int place = 0; place < page.getEventsCount(); place++) {
-            page.setEvents(place, Partitioning.withCount(bounds.getPartitions(), page.getEvents(place)));
+            page.setEvents(place, Partitioning.withCount(tx, bounds.getPartitions(), page.getEvents(place)));
         }
         if (!bounds.build().equals(before)) {
             Tables.FEED_BOUNDS.set(tx, bounds.build());
@@ -104,6 +104,7 @@ public final class FeedOutbox {
     /** The other half's events stay as blanks, so that the numbers in a report on an earlier page still fit. */
     public static void divide(Transaction tx, Half half) {
         FeedBounds bounds = bounds(tx);
+        Partitioning.divide(tx, half);
         // An event that is lost or unreadable is passed over, since a shard that has forked can only go on.
         Map<ByteString, Long> others = new LinkedHashMap<>();
         tx.scan(

@@ -34,12 +34,16 @@ public final class Sequences {
      * a lost history or release 0.3.0 may have sent its events under higher numbers than it has counted.
      */
     public static int afterSettling(Transaction tx, long stamp, int count) {
+        return mayBeRecovered(tx, stamp) ? jump(count, tx.timeline()) : count;
+    }
+
+    /** Whether an order with this stamp may be older than the present timeline. */
+    static boolean mayBeRecovered(Transaction tx, long stamp) {
         if (tx.timeline() == 0) {
-            return count;
+            return false;
         }
         FeedBounds bounds = Tables.FEED_BOUNDS.get(tx);
-        boolean ofThisTimeline = bounds.getTimeline() == tx.timeline() && stamp > bounds.getLastStampBefore();
-        return ofThisTimeline ? count : jump(count, tx.timeline());
+        return bounds.getTimeline() != tx.timeline() || stamp <= bounds.getLastStampBefore();
     }
 
     /** Spares the orders that are accepted from now on a jump. Returns the bounds as they then are. */

@@ -21,10 +21,12 @@ import larkspur.events.OrderRef;
 import larkspur.events.OrderWork;
 import larkspur.events.PackedBasket;
 import larkspur.events.RefundKeys;
+import larkspur.events.Spread;
 import larkspur.events.Steps;
 import larkspur.events.v1.Reason;
 import larkspur.events.v1.Step;
 import larkspur.intake.backlog.Backlogs;
+import larkspur.intake.feed.Partitioning;
 import larkspur.intake.feed.Sequences;
 import larkspur.intake.recovery.Ledger;
 import larkspur.intake.recovery.Ruling;
@@ -115,6 +117,9 @@ public final class OrderRecovery implements RecoveryRules {
     }
 
     private static void take(Transaction tx, OrderRef order, ListedCall call) {
+        Spread.in(call.memo())
+                .ifPresent(spread ->
+                        Partitioning.recover(tx, order, spread, !isStored(tx, order) && !mayBeArchived(tx, order)));
         boolean forward = Stream.of(Effect.values())
                 .anyMatch(effect -> effect.operation.word().equals(call.operation()));
         // These recoveries also list calls that are no news to intake, and those must not pass for a lost order's

@@ -30,9 +30,7 @@ public final class OrderSearches {
     public static Reply.Builder step(Transaction tx, OrderSearch search) {
         ByteString end =
                 OrderKeys.startOf(Math.min(search.getEndBucket(), tx.range().end()));
-        Reply.Builder reply = Reply.newBuilder()
-                .setSearchedTo(end)
-                .setMayBeLost(search.hasStamp() && HistoryGaps.mayHide(tx, search.getStamp()));
+        Reply.Builder reply = Reply.newBuilder().setSearchedTo(end).setMayBeLost(search.hasStamp());
         List<StoredOrder> found = new ArrayList<>();
         PageRoom room = new PageRoom(search.getLimit());
         int[] rows = {0};

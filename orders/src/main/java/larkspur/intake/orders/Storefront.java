@@ -89,7 +89,6 @@ public final class Storefront {
         }
         boolean fed = turnFeed(tx);
         DatedKeys.dropListOfHours(tx);
-        HistoryGaps.noteStart(tx);
         long stamp = Stamps.next(Backlogs.lastStamp(tx), tx.wallMillis(), tx.random());
         Backlogs.countAccepted(tx, stamp);
         OrderRef ref = OrderRef.of(request.getCustomer(), stamp);
@@ -216,10 +215,13 @@ public final class Storefront {
         return Reply.newBuilder().setOrders(page);
     }
 
-    /** The answer about an order that the shard doesn't hold. */
+    /**
+     * The answer about an order that the shard doesn't hold. Nodes that have gone back to old data can't always tell, so only an id that
+     * can't be this customer's is denied. See journal/denying-no-order.md.
+     */
     public static Reply.Builder notHere(Transaction tx, OrderName name) {
         Optional<OrderRef> ref = OrderRef.parse(name.getCustomer(), name.getId());
-        boolean mayBeLost = ref.isPresent() && HistoryGaps.mayHide(tx, ref.get().stamp());
+        boolean mayBeLost = ref.isPresent();
         return ref.flatMap(order -> ArchiveLookups.lookup(tx, order))
                 .map(lookup -> lookUp(lookup).setMayBeLost(mayBeLost))
                 .orElseGet(() -> absent(mayBeLost));

@@ -30,7 +30,6 @@ import larkspur.intake.v1.RefundFailures;
 import larkspur.intake.v1.Slice;
 import larkspur.intake.v1.SliceEnds;
 import larkspur.intake.v1.SoughtKey;
-import larkspur.intake.v1.StampGaps;
 import larkspur.intake.v1.Totals;
 import larkspur.intake.v1.UnnotedErasure;
 import larkspur.intake.v1.UnpaidRefund;
@@ -77,8 +76,7 @@ public final class Tables {
     public static final Table<AwaitedCheck> AWAITED_CHECKS =
             new Table<>('b', AwaitedCheck.getDefaultInstance()).inSection('c');
 
-    /** One row, under the empty key. */
-    public static final Table<StampGaps> STAMP_GAPS = new Table<>('b', StampGaps.getDefaultInstance()).inSection('g');
+    // Release 0.5.0 has left a row in section 'g' of table 'b', which nothing reads.
 
     // Operators.
 

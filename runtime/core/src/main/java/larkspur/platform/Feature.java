@@ -23,6 +23,8 @@ public enum Feature {
     KEY_DATES(6),
     /** Recovery parks orders with the reason {@code restored}, and marks their history so that lost counts read null. */
     RESTORED(6),
+    /** An order's calls tell the providers how its events are spread over the feed's partitions. */
+    FEED_SPREADS(6),
     ;
 
     private final int firstVersion;

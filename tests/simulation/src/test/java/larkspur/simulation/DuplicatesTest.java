@@ -13,13 +13,11 @@ import larkspur.load.v1.SeenOrder;
 import larkspur.platform.Loop;
 import larkspur.simulators.Provider;
 import larkspur.spi.v1.RecoveryReport;
-import larkspur.testkit.KnownFailure;
 import larkspur.transport.HttpClient;
 import larkspur.transport.HttpResponse;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What the nodes make of a call that a provider blocks, because they have forgotten an earlier one. */
 class DuplicatesTest {
@@ -178,7 +176,6 @@ class DuplicatesTest {
     }
 
     @Test
-    @ExpectedToFail(value = "Without a cold start no gap is stored", withExceptions = KnownFailure.class)
     void aResumedShardDeniesNoUnwitnessedOrderAfterItHasAcceptedAnother() {
         Shop shop = open(PLAN, SNAPSHOTS);
         Backups.Copy copy = shop.world.backups.take();
@@ -189,7 +186,7 @@ class DuplicatesTest {
         shop.placeHeldUpBy();
         int status = shop.readOnce(lost).getHttpStatus();
 
-        KnownFailure.of(() -> assertThat(status).isIn(200, 503));
+        assertThat(status).isIn(200, 503);
     }
 
     /** Its recovery lists the order's old calls too. */

@@ -18,6 +18,7 @@ import larkspur.load.v1.SeenOrder;
 import larkspur.platform.Loop;
 import larkspur.simulators.Provider;
 import larkspur.spi.v1.RecoveryReport;
+import larkspur.spi.v1.RecoveryReport.Phase;
 import larkspur.testkit.SimulatedCluster;
 import larkspur.transport.HttpClient;
 import org.junit.jupiter.api.Test;
@@ -461,6 +462,35 @@ class RecoveryTest {
             placed.forEach(shop::repeat);
             shop.awaitRest();
             assertThat(shop.executed()).filteredOn("capture"::equals).hasSameSizeAs(placed);
+        });
+    }
+
+    /** The second look at the providers then covers the other shard's region too. */
+    @Test
+    void aRegionMayLoseItsFencesWhileRecoveryWatchesForAnotherCopy() {
+        Plan plan = Plan.scripted(
+                        List.of("", "", ""),
+                        2,
+                        1000,
+                        Duration.ofMinutes(15),
+                        Duration.ofSeconds(1),
+                        SimulatedCluster.SMALL,
+                        9)
+                .with(new Plan.Regions(2, 1));
+        Shop.run(plan, Plant.NONE, shop -> {
+            List<Exchange> placed = shop.place(8);
+            shop.awaitRest();
+            shop.world.backups.restore(shop.world.backups.take());
+            shop.world.simulation.runUntil(
+                    () -> shop.world.recoveries.reports().stream()
+                            .anyMatch(report -> report.getPhase() == Phase.CHECKING),
+                    Duration.ofMinutes(1));
+            shop.idle(1);
+
+            shop.world.providers.loseFences(PAYMENT, 0);
+            shop.awaitRecovery();
+
+            assertThat(shop.read(placed)).extracting(SeenOrder::getCharge).containsOnly("charged");
         });
     }
 

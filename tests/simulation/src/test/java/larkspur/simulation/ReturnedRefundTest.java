@@ -10,14 +10,12 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
 import larkspur.load.v1.SeenOrder;
 import larkspur.platform.Loop;
-import larkspur.testkit.KnownFailure;
 import larkspur.transport.HttpClient;
 import larkspur.transport.HttpResponse;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The simulated provider sends no refund back, so a stand-in serves its list of them, one to a page. */
 class ReturnedRefundTest {
@@ -99,8 +97,8 @@ class ReturnedRefundTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {403, 500, 502, 503, 504})
-    void recoveryEndsThoughAnAdapterWithoutTheListFailsOnIt(int status) {
+    @ValueSource(ints = {404, 405})
+    void recoveryEndsIfAnAdapterSaysThatItHasNoList(int status) {
         failure = status;
         fails = LIST::equals;
         SeenOrder order = charged();
@@ -122,12 +120,15 @@ class ReturnedRefundTest {
         assertThat(statusOf(order)).isEqualTo("failed");
     }
 
-    @Test
-    @ExpectedToFail(value = "Its adapter looks like one that has no list", withExceptions = KnownFailure.class)
-    void itReadsFailedRightAfterARestoreThoughOnlyTheListFails() {
-        String status = statusOf(restoredToBeforeItsReturn(LIST::equals));
+    @ParameterizedTest
+    @ValueSource(ints = {403, 500, 503})
+    void itReadsFailedRightAfterARestoreThoughOnlyTheListFailsForAWhile(int status) {
+        failure = status;
+        AtomicInteger asked = new AtomicInteger();
 
-        KnownFailure.of(() -> assertThat(status).isEqualTo("failed"));
+        SeenOrder order = restoredToBeforeItsReturn(path -> path.equals(LIST) && asked.incrementAndGet() < 40);
+
+        assertThat(statusOf(order)).isEqualTo("failed");
     }
 
     @Test

@@ -99,7 +99,7 @@ class SilentWitnessTest {
     void anOrderThatNoWitnessKnowsIsNotDeniedAfterLaterOrdersAndStartsButOnlyAfterARecovery() {
         Shop shop = new Shop(new World(1, Shop.small(BUDGET, Duration.ofSeconds(1), 50), Plant.NONE));
         shop.awaitNodes();
-        SeenOrder kept = shop.placeHeldUpBy();
+        shop.placeHeldUpBy();
         Backups.Copy copy = shop.world.backups.take();
         SeenOrder lost = shop.placeHeldUpBy("refuse authorize");
         shop.world.backups.rollBack(copy, shop::heal);
@@ -112,19 +112,19 @@ class SilentWitnessTest {
 
         assertThat(shop.readOnce(lost).getProblem()).isEqualTo("order_unknown");
         assertThatThrownBy(() -> shop.get("/v1/orders/" + lost.getId())).hasMessageContaining("did not answer");
-        assertThat(shop.readOnce(madeUpBefore(kept)).getHttpStatus()).isEqualTo(404);
 
         shop.restore(shop.world.backups.take());
-        assertThat(shop.readOnce(lost).getHttpStatus()).isEqualTo(404);
+        assertThat(shop.readOnce(lost).getProblem()).isEqualTo("order_unknown");
     }
 
     @Test
-    void anIdThatWasMadeUpIsDeniedAfterARollingRestart() {
+    void onlyAnIdThatCannotBeTheCustomersIsDenied() {
         Shop.run(SMALL, Plant.NONE, shop -> {
-            shop.placeHeldUpBy();
-            shop.deploy(false);
+            SeenOrder order = shop.placeHeldUpBy();
 
-            assertThat(shop.readOnce(madeUpBefore(shop.placeHeldUpBy())).getHttpStatus())
+            assertThat(shop.readOnce(madeUpBefore(order)).getProblem()).isEqualTo("order_unknown");
+            assertThat(shop.readOnce(order.toBuilder().setId("ord_mistyped").build())
+                            .getHttpStatus())
                     .isEqualTo(404);
         });
     }

@@ -281,6 +281,11 @@ final class Fencing {
     }
 
     private void raiseIfQuiet(List<Survey> first, List<Survey> second) {
+        if (!regionsIn(first).equals(regionsIn(second))) {
+            // A fence that was lost meanwhile has brought further regions in, and those have not been watched yet.
+            check(second);
+            return;
+        }
         for (int index = 0; index < second.size() && !run.row().getAsked().getTakeOver(); index++) {
             Survey before = first.get(index);
             if (second.get(index).fences().stream()
@@ -293,6 +298,10 @@ final class Fencing {
             }
         }
         raise(second);
+    }
+
+    private static List<String> regionsIn(List<Survey> surveys) {
+        return surveys.stream().map(survey -> survey.region().name()).toList();
     }
 
     private boolean isOwn(Fence fence) {

@@ -22,16 +22,10 @@ import larkspur.spi.RecoveryRules.ListedCall;
 import larkspur.spi.Transaction;
 import larkspur.spi.v1.RecoveryFindings;
 import larkspur.spi.v1.RecoveryReport.Phase;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** The second step of recovery. It collects the subjects to decide, a page at a time, and keeps none of them in memory. */
 final class Listing {
-    private static final Logger LOG = LoggerFactory.getLogger(Listing.class);
     private static final Duration WHILE_DROPPING = Duration.ofMillis(20);
-
-    /** A provider need not list reversals, and may fail in any way if asked. It has no list if it fails so often in a row while it is up. */
-    private static final int FAILURES_OF_A_MISSING_LIST = 4;
 
     private final Run run;
 
@@ -64,11 +58,12 @@ final class Listing {
                                 .filter(region -> providers.contains(region.provider()))
                                 .distinct()
                                 .toList(),
-                        (region, next) -> takeReversals(region, "", 0, () -> next.accept(true)),
+                        (region, next) -> takeReversals(region, "", () -> next.accept(true)),
                         _ -> then.run()));
     }
 
-    private void takeReversals(Region region, String cursor, int failures, Runnable then) {
+    /** Only an adapter that says so has no such list. One that fails may be hiding a refund which has come back. */
+    private void takeReversals(Region region, String cursor, Runnable then) {
         region.witness().reversals(cursor, run.whileLive(answer -> {
             run.waitFor("");
             switch (answer) {
@@ -82,28 +77,14 @@ final class Listing {
                                         .forEach(reversal -> run.rules.take(tx, reversal));
                                 return page.cursor();
                             },
-                            next -> takeReversals(region, next, 0, then));
-                case Witness.Failed _ when run.row().getAsked().getForgetLostOrders() -> then.run();
+                            next -> takeReversals(region, next, then));
                 case Witness.Failed(String error) -> {
-                    run.waitFor(region.name() + " gives no list of what it has taken back: " + error);
-                    askIfUp(region, up -> {
-                        int inARow = up ? failures + 1 : 0;
-                        if (inARow < FAILURES_OF_A_MISSING_LIST) {
-                            run.after(Run.RETRY, () -> takeReversals(region, cursor, inARow, then));
-                        } else {
-                            LOG.warn("Recovery goes on without what {} may have taken back: {}", region.name(), error);
-                            run.waitFor("");
-                            then.run();
-                        }
-                    });
+                    run.waitFor(region.name()
+                            + " gives no list of returned refunds, and no 404 to say that it keeps none: " + error);
+                    run.after(Run.RETRY, () -> takeReversals(region, cursor, then));
                 }
             }
         }));
-    }
-
-    /** Every provider lists fences, and needs its store even to find none. */
-    private void askIfUp(Region region, Consumer<Boolean> then) {
-        region.witness().fences("nobody", run.whileLive(answer -> then.accept(!(answer instanceof Witness.Failed))));
     }
 
     /**
