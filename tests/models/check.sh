@@ -1,6 +1,6 @@
 #!/bin/sh
 # Checks the models with Spin and a C compiler: each rule must hold, and must fail without any one of its parts.
-# Usage: tests/models/check.sh [quick | start-gate | cold-start | old-folders | membership | twins | fence | split | rollback | answered] [OPTION...]. The options go to every run, such as -DTERMS=3.
+# Usage: tests/models/check.sh [quick | start-gate | cold-start | old-folders | membership | twins | fence | lease | split | rollback | answered] [OPTION...]. The options go to every run, such as -DTERMS=3.
 set -eu
 models="$(cd "$(dirname "$0")" && pwd)"
 work="$(mktemp -d)"
@@ -118,7 +118,21 @@ fence() {
   check 0 "$@" -DFAULTS=2 -DFAILOVERS=0 -DRECOVERIES=1
 }
 
-# Each model within bounds that take seconds, and that are still wide enough to show the loss of one part.
+lease() {
+  model=lease
+  for rule in NO_POSITION NO_WAIT SHORT_LEASE INSTALL_AS_EACH_CLEARS ANY_ONE_PROVIDER EVERY_PROVIDER ABSENT_FOR_GOOD; do
+    check 1 "$@" "-D$rule"
+  done
+  for rule in NO_STORE_CHECK STORE_FIRST NO_HEARTBEAT; do
+    check 1 "$@" -DSTORE "-D$rule"
+  done
+  # These fail too. They are the limit that docs/cluster.md states: no witness has heard the shard since the copy.
+  check 1 "$@" -DWANT_NO_WITNESS
+  check 1 "$@" -DWANT_NO_CALM
+  check 0 "$@"
+  check 0 "$@" -DSTORE
+}
+
 split() {
   model=split
   for rule in NO_NEW_PARENT_FENCE NO_CHILD_FENCE_FIRST FORKING_EARLY GIVING_UP_COLD NO_FAMILY NO_USURPER NO_REVOKER; do
@@ -161,7 +175,11 @@ answered() {
   check 0 "$@"
 }
 
+# Each model within bounds that take seconds, and that are still wide enough to show the loss of one part.
 quick() {
+  model=lease
+  check 1 -DNO_WAIT
+  check 0
   model=answered
   check 1 -DCALLERS=1 -DLATEST_ANSWER
   check 0 -DCALLERS=1
@@ -198,8 +216,9 @@ case "${1:-}" in
   membership) shift; membership "$@" ;;
   twins) shift; twins "$@" ;;
   fence) shift; fence "$@" ;;
+  lease) shift; lease "$@" ;;
   split) shift; split "$@" ;;
   rollback) shift; rollback "$@" ;;
   answered) shift; answered "$@" ;;
-  *) start_gate "$@"; cold_start "$@"; old_folders "$@"; membership "$@"; twins "$@"; fence "$@"; split "$@"; rollback "$@"; answered "$@" ;;
+  *) start_gate "$@"; cold_start "$@"; old_folders "$@"; membership "$@"; twins "$@"; fence "$@"; lease "$@"; split "$@"; rollback "$@"; answered "$@" ;;
 esac
