@@ -24,6 +24,11 @@ public final class Database implements AutoCloseable {
             CREATE TABLE IF NOT EXISTS fences (
                 caller text COLLATE "C" PRIMARY KEY,
                 fence text NOT NULL);
+            CREATE TABLE IF NOT EXISTS leases (
+                caller text COLLATE "C" PRIMARY KEY,
+                position text COLLATE "C" NOT NULL,
+                renewal bigint NOT NULL);
+            CREATE SEQUENCE IF NOT EXISTS renewals;
             CREATE TABLE IF NOT EXISTS calls (
                 id bigint GENERATED ALWAYS AS IDENTITY PRIMARY KEY,
                 caller text COLLATE "C",

@@ -8,7 +8,7 @@ import tools.jackson.databind.node.ObjectNode;
 /** What the adapter tells the nodes about itself. Its id is drawn when its tables are created, and so names those records at any address. */
 public record Declaration(Database database) {
     /** What the library does for every backend. */
-    private static final Set<String> ABILITIES = Set.of("last_guard", "memo");
+    private static final Set<String> ABILITIES = Set.of("last_guard", "lease", "memo");
 
     /**
      * Stores the id of the adapter that served this region before, so that a recovery can't overlook that adapter's calls. It stays

@@ -23,12 +23,21 @@ record FenceTable(Database database) {
 
     /** Keeps the fence in place until the transaction ends. */
     static void requireFence(Database.Transaction tx, String caller, String position) {
-        // The fence is read by a later statement, whose snapshot has any fence that this one waited for.
-        tx.run("SELECT pg_advisory_xact_lock_shared(hashtextextended(?, 0))", caller);
-        String fence = fenceOf(tx, caller);
-        if (fence.isEmpty() || !position.startsWith(fence + "-")) {
+        String fence = lockFence(tx, caller);
+        if (!covers(fence, position)) {
             throw new Refusal(describe(caller, fence, highestOf(tx, caller)));
         }
+    }
+
+    /** Returns the caller's fence, or "", and keeps it in place until the transaction ends. */
+    static String lockFence(Database.Transaction tx, String caller) {
+        // The fence is read by a later statement, whose snapshot has any fence that this one waited for.
+        tx.run("SELECT pg_advisory_xact_lock_shared(hashtextextended(?, 0))", caller);
+        return fenceOf(tx, caller);
+    }
+
+    static boolean covers(String fence, String position) {
+        return !fence.isEmpty() && position.startsWith(fence + "-");
     }
 
     /** The database has lost a call of this caller, so its word on any other's is worth no more. check-provider only pretends that. */
@@ -77,9 +86,10 @@ record FenceTable(Database database) {
                     SELECT min(caller) FROM calls WHERE caller >= ?
                     UNION ALL
                     SELECT (SELECT min(caller) FROM calls WHERE caller > heard.caller) FROM heard WHERE starts_with(heard.caller, ?))
-                SELECT caller, coalesce(fence, ''), (SELECT coalesce(max(position), '') FROM calls WHERE caller = known.caller)
-                FROM (SELECT caller FROM heard UNION SELECT caller FROM fences) known LEFT JOIN fences USING (caller)
-                WHERE starts_with(caller, ?) ORDER BY caller""", row -> describe(row.getString(1), row.getString(2), row.getString(3)), prefix, prefix, prefix);
+                SELECT caller, coalesce(fence, ''), greatest('', leases.position, (SELECT max(position) FROM calls WHERE caller = known.caller)),
+                    coalesce(renewal, 0)
+                FROM (SELECT caller FROM heard UNION SELECT caller FROM fences) known LEFT JOIN fences USING (caller) LEFT JOIN leases USING (caller)
+                WHERE starts_with(caller, ?) ORDER BY caller""", row -> describe(row.getString(1), row.getString(2), row.getString(3)).put("renewal", row.getLong(4)), prefix, prefix, prefix);
     }
 
     private static String fenceOf(Database.Transaction tx, String caller) {
@@ -87,15 +97,17 @@ record FenceTable(Database database) {
                 .getFirst();
     }
 
-    private static String highestOf(Database.Transaction tx, String caller) {
+    /** Of the caller's calls and its lease, or "". */
+    static String highestOf(Database.Transaction tx, String caller) {
         return tx.query(
-                        "SELECT coalesce(max(position), '') FROM calls WHERE caller = ?",
+                        "SELECT greatest('', (SELECT max(position) FROM calls WHERE caller = ?), (SELECT position FROM leases WHERE caller = ?))",
                         row -> row.getString(1),
+                        caller,
                         caller)
                 .getFirst();
     }
 
-    private static ObjectNode describe(String caller, String fence, String highest) {
+    static ObjectNode describe(String caller, String fence, String highest) {
         return JsonMapper.shared()
                 .createObjectNode()
                 .put("caller", caller)

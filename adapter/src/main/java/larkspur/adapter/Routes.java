@@ -1,5 +1,7 @@
 package larkspur.adapter;
 
+import java.util.TreeMap;
+import java.util.SortedMap;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import java.time.InstantSource;
 import java.util.HashMap;
@@ -46,6 +48,10 @@ final class Routes {
         routes.put("GET /v1/lookup", health);
         routes.put("GET /v1/adapter", _ -> Answers.json(200, new Declaration(database).of(actions.keySet())));
         routes.put("POST /v1/fence", this::install);
+        LeaseTable leases = new LeaseTable(database);
+        routes.put(
+                "POST /v1/leases",
+                request -> Answers.json(200, leases.renew(positionsIn(request)).put("adapter_id", new Declaration(database).id())));
         routes.put(
                 "GET /v1/fences",
                 request -> Answers.json(
@@ -155,6 +161,18 @@ final class Routes {
                 replaces,
                 Input.nameOrEmpty("up_to", Input.stringOrNull(body.path("up_to"))));
         return Answers.json(200, Map.of("fence", fence));
+    }
+
+    private static SortedMap<String, String> positionsIn(HttpRequest request) {
+        JsonNode leases = Input.object(request.body()).path("leases");
+        Input.require(leases.isArray(), "leases must be a list of objects with a caller and a position");
+        SortedMap<String, String> positions = new TreeMap<>();
+        for (JsonNode lease : leases) {
+            Input.require(
+                    positions.put(Input.nameIn(lease, "caller"), Input.nameIn(lease, "position")) == null,
+                    "leases must name each caller once");
+        }
+        return positions;
     }
 
     private HttpResponse listCalls(HttpRequest request) {

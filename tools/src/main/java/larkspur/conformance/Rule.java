@@ -36,6 +36,8 @@ enum Rule {
     OLD_CALLERS("A request without its caller's fence is refused and changes nothing", FenceChecks::oldCallers),
     RACING_CALLS("Of a fence and a call that race, only one passes", FenceChecks::racingCalls),
     RACING_FENCES("Of fences that race, only one is installed", FenceChecks::racingFences),
+    LEASE_POSITIONS("A lease keeps its highest position, which no fence may leave out", LeaseChecks::positions),
+    LEASE_NUMBERS("Each renewal of a lease gets a higher number", LeaseChecks::numbers),
     LOST_ROWS("An adapter that has lost an answered call drops the fence", FenceChecks::lostRows),
     ROWS("The list of calls has every request that passed the fence", ListChecks::rows),
     MEMOS("A memo comes back in look-ups and in the list of calls", ListChecks::memos),

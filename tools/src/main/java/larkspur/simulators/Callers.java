@@ -10,18 +10,40 @@ import java.util.Set;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
-/** Each caller's fence and highest position, and the two decisions that rest on them. */
+/** Each caller's fence, highest position and lease, and the decisions that rest on them. */
 final class Callers {
     /**
      * What is stored of one caller. A text is empty if there is no such thing.
      *
+     * @param highest the highest position of a call
      * @param deletedUpTo the highest position whose calls can no longer be listed
+     * @param lease null if the caller has never renewed one
      */
-    record Row(String caller, String fence, String highest, String deletedUpTo) {
+    record Row(String caller, String fence, String highest, String deletedUpTo, @Nullable Lease lease) {
+        Row withFence(String next) {
+            return new Row(caller, next, highest, deletedUpTo, lease);
+        }
+
         Row withoutFence() {
-            return new Row(caller, "", highest, deletedUpTo);
+            return withFence("");
+        }
+
+        String leased() {
+            return lease == null ? "" : lease.position;
+        }
+
+        long renewal() {
+            return lease == null ? 0 : lease.renewal;
+        }
+
+        /** The highest position of a call or of the lease. */
+        String highestStored() {
+            return later(highest, leased());
         }
     }
+
+    /** The highest position that a caller has renewed its lease with, and the number of its latest renewal. */
+    record Lease(String position, long renewal) {}
 
     private final Books books;
     private final Map<String, Row> rows = new HashMap<>();
@@ -29,14 +51,17 @@ final class Callers {
     /** The callers whose highest position has risen since their row was stored. Many calls share a position. */
     private final Set<String> unstored = new HashSet<>();
 
+    private long lastRenewal;
+
     Callers(Books books) {
         this.books = books;
         books.storedCallers().forEach(row -> rows.put(row.caller, row));
+        lastRenewal = rows.values().stream().mapToLong(Row::renewal).max().orElse(0);
     }
 
     Row get(String caller) {
         Row row = rows.get(caller);
-        return row == null ? new Row(caller, "", "", "") : row;
+        return row == null ? new Row(caller, "", "", "", null) : row;
     }
 
     /** Those that have a fence or calls. */
@@ -67,7 +92,7 @@ final class Callers {
             return Result.FENCED;
         }
         if (stamp.position().compareTo(row.highest) > 0) {
-            rows.put(row.caller, new Row(row.caller, row.fence, stamp.position(), row.deletedUpTo));
+            rows.put(row.caller, new Row(row.caller, row.fence, stamp.position(), row.deletedUpTo, row.lease));
             unstored.add(row.caller);
         }
         return null;
@@ -88,10 +113,29 @@ final class Callers {
     /** Returns whether the caller now has that fence. */
     boolean install(String caller, String fence, List<String> replaces, String upTo) {
         Row row = get(caller);
-        if (replaces.contains(row.fence) && row.highest.compareTo(upTo) <= 0) {
-            put(new Row(caller, fence, row.highest, row.deletedUpTo));
+        if (replaces.contains(row.fence) && row.highestStored().compareTo(upTo) <= 0) {
+            put(row.withFence(fence));
         }
         return get(caller).fence.equals(fence);
+    }
+
+    /** Renews the caller's lease if the position is under its fence, and returns its row as it was before. */
+    Row renew(String caller, String position) {
+        Row row = get(caller);
+        if (!row.fence.isEmpty() && position.startsWith(row.fence + "-")) {
+            lastRenewal++;
+            Lease lease = new Lease(later(row.leased(), position), lastRenewal);
+            put(new Row(caller, row.fence, row.highest, row.deletedUpTo, lease));
+        }
+        return row;
+    }
+
+    long lastRenewal() {
+        return lastRenewal;
+    }
+
+    private static String later(String position, String other) {
+        return position.compareTo(other) > 0 ? position : other;
     }
 
     /** As when an adapter's database has been restored. */
@@ -101,7 +145,7 @@ final class Callers {
 
     /** As when an adapter has deleted its old rows, and kept each caller's highest position. */
     void deletePositions() {
-        changeAll(row -> new Row(row.caller, row.fence, row.highest, row.highest));
+        changeAll(row -> new Row(row.caller, row.fence, row.highest, row.highest, row.lease));
     }
 
     private boolean hasFencedCluster() {

@@ -20,11 +20,18 @@ final class Conditions {
         /** What turns the request away before it is read, if anything does. */
         @Nullable
         Result rejection(Capacity capacity) {
+            Result byFault = rejection();
+            return byFault != null || capacity.admit() ? byFault : Result.THROTTLED;
+        }
+
+        /** The same for a request that no rate limit applies to. */
+        @Nullable
+        Result rejection() {
             return switch (fault) {
                 case REFUSE -> Result.REFUSED;
                 case HANG -> Result.HUNG;
                 case RESET -> Result.RESET;
-                case null, default -> capacity.admit() ? null : Result.THROTTLED;
+                case null, default -> null;
             };
         }
     }

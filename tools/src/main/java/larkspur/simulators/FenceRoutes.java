@@ -1,5 +1,6 @@
 package larkspur.simulators;
 
+import java.util.Objects;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.time.Duration;
 import java.util.List;
@@ -14,8 +15,8 @@ import larkspur.transport.HttpResponse;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The routes by which a provider witnesses rollbacks: installing a fence, and listing fences and calls. They meet the same
- * faults, capacity and latency as calls do, but name no order and so have no line in the ledger.
+ * The routes by which a provider witnesses rollbacks: installing a fence, renewing leases, and listing fences and calls. They meet the same
+ * faults and latency as calls do, and all but the renewals the same capacity, but name no order and so have no line in the ledger.
  */
 final class FenceRoutes {
     private record Installation(
@@ -26,7 +27,14 @@ final class FenceRoutes {
 
     @JsonInclude
     private record Listed(
-            String caller, @Nullable String fence, @Nullable String highest) {}
+            String caller, @Nullable String fence, @Nullable String highest, long renewal) {}
+
+    private record Renewal(String caller, String position) {}
+
+    private record Renewals(@Nullable List<@Nullable Renewal> leases) {}
+
+    @JsonInclude
+    private record Renewed(String caller, @Nullable String fence, @Nullable String highest, @Nullable String previous) {}
 
     private final Loop loop;
     private final RandomGenerator random;
@@ -72,6 +80,16 @@ final class FenceRoutes {
         Controls.get(exchange, () -> serve(Operation.FENCES, exchange, () -> listFences(exchange.request())));
     }
 
+    void leases(Exchange exchange) {
+        if (!conditions.settings.has("lease")) {
+            exchange.respond(Answers.problem(404, "not_found", "a setting has taken this simulator's leases away"));
+        } else if (exchange.request().method().equals("POST")) {
+            serve(Operation.LEASES, exchange, () -> renew(exchange.request()));
+        } else {
+            exchange.respond(Answers.wrongMethod("POST"));
+        }
+    }
+
     void calls(Exchange exchange) {
         Controls.get(exchange, () -> serve(Operation.CALLS, exchange, () -> listCalls(exchange.request())));
     }
@@ -93,6 +111,22 @@ final class FenceRoutes {
                 : Answers.fenced(callers.get(asked.caller), null);
     }
 
+    private HttpResponse renew(HttpRequest request) {
+        List<@Nullable Renewal> asked = Json.parse(request.body(), Renewals.class).leases;
+        if (asked == null
+                || !asked.stream()
+                        .allMatch(each -> each != null && Stamp.isWellFormed(each.caller) && Stamp.isWellFormed(each.position))) {
+            throw new BadInput("leases must be a list of objects, whose caller and position are each " + Stamp.FORM);
+        }
+        List<Renewed> before = asked.stream()
+                .filter(Objects::nonNull)
+                .map(each -> callers.renew(each.caller, each.position))
+                .map(row -> new Renewed(
+                        row.caller(), Calls.given(row.fence()), Calls.given(row.highestStored()), Calls.given(row.leased())))
+                .toList();
+        return Answers.json(Map.of("adapter_id", declaration.id(), "renewal", callers.lastRenewal(), "leases", before));
+    }
+
     private HttpResponse listFences(HttpRequest request) {
         String prefix = Query.parse(request.query(), Set.of("prefix"), "/v1/fences takes only prefix")
                 .getOrDefault("prefix", "");
@@ -101,7 +135,7 @@ final class FenceRoutes {
                 declaration.id(),
                 "fences",
                 callers.known(prefix).stream()
-                        .map(row -> new Listed(row.caller(), Calls.given(row.fence()), Calls.given(row.highest())))
+                        .map(row -> new Listed(row.caller(), Calls.given(row.fence()), Calls.given(row.highestStored()), row.renewal()))
                         .toList()));
     }
 
@@ -126,7 +160,8 @@ final class FenceRoutes {
             return;
         }
         Conditions.Fate fate = conditions.drawFate(operation, List::of);
-        Result rejection = fate.rejection(capacity);
+        // An adapter renews leases in its own tables, so they don't count toward the provider's rate limit.
+        Result rejection = operation == Operation.LEASES ? fate.rejection() : fate.rejection(capacity);
         if (rejection != null) {
             loop.schedule(fate.delay(), () -> end(exchange, rejection));
         } else if (fate.fault() == Fault.LATE) {

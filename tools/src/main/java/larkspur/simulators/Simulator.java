@@ -86,6 +86,7 @@ public final class Simulator implements HttpHandler {
         routes.put("/v1/" + Operation.ADAPTER, fences::adapter);
         routes.put("/v1/" + Operation.FENCE, fences::fence);
         routes.put("/v1/" + Operation.FENCES, fences::fences);
+        routes.put("/v1/" + Operation.LEASES, fences::leases);
         routes.put("/v1/" + Operation.CALLS, fences::calls);
         for (Operation operation : provider.operations()) {
             operations.put("/v1/" + operation, operation);

@@ -36,6 +36,9 @@ final class FlawedAdapter implements AutoCloseable {
     private final NettyLoop loop = new NettyLoop("adapter");
     private final HttpServer server;
     private final Map<String, String> fences = new HashMap<>();
+    private final Map<String, String> leased = new HashMap<>();
+    private final Map<String, Long> renewals = new HashMap<>();
+    private long lastRenewal;
     private final List<ObjectNode> rows = new ArrayList<>();
     private final Map<String, ObjectNode> verdicts = new HashMap<>();
     private final Set<String> closed = new HashSet<>();
@@ -97,7 +100,11 @@ final class FlawedAdapter implements AutoCloseable {
         }
         if (request.method().equals("POST")) {
             ObjectNode body = (ObjectNode) JsonMapper.shared().readTree(request.body());
-            return route.equals("fence") ? install(body) : post(route, request.headers(), body);
+            return switch (route) {
+                case "fence" -> install(body);
+                case "leases" -> renew(body);
+                default -> post(route, request.headers(), body);
+            };
         }
         Function<String, String> query = name ->
                 new QueryStringDecoder(request.target()).parameters().get(name).getFirst();
@@ -146,6 +153,24 @@ final class FlawedAdapter implements AutoCloseable {
         }
         fences.put(caller, text(body, "fence"));
         return json(200, fenceOf(caller));
+    }
+
+    private HttpResponse renew(ObjectNode body) {
+        lastRenewal++;
+        List<ObjectNode> before = new ArrayList<>();
+        for (JsonNode lease : body.path("leases")) {
+            String caller = text(lease, "caller");
+            String position = text(lease, "position");
+            before.add(fenceOf(caller).put("previous", leased.get(caller)));
+            if (position.startsWith(fences.get(caller) + "-") || flaw == Flaw.ANY_FENCE_RENEWS_A_LEASE) {
+                if (flaw != Flaw.IDLE_RENEWAL_GETS_NO_NUMBER || !position.equals(leased.get(caller))) {
+                    renewals.put(caller, lastRenewal);
+                }
+                leased.merge(caller, position, (one, next) ->
+                        flaw == Flaw.LATEST_RENEWAL_COUNTS_AS_HIGHEST || next.compareTo(one) > 0 ? next : one);
+            }
+        }
+        return json(200, Map.of("renewal", lastRenewal, "leases", before));
     }
 
     private HttpResponse post(String operation, Headers headers, ObjectNode body) {
@@ -360,12 +385,11 @@ final class FlawedAdapter implements AutoCloseable {
     }
 
     private ObjectNode fenceOf(String caller) {
-        String highest = rowsOf(caller)
-                .map(row -> text(row, "position"))
+        String highest = Stream.concat(rowsOf(caller).map(row -> text(row, "position")), Stream.ofNullable(leased.get(caller)))
                 .reduce((one, next) ->
                         flaw == Flaw.LATEST_POSITION_COUNTS_AS_HIGHEST || next.compareTo(one) > 0 ? next : one)
                 .orElse(null);
-        return object().put("caller", caller).put("fence", fences.get(caller)).put("highest", highest);
+        return object().put("caller", caller).put("fence", fences.get(caller)).put("highest", highest).put("renewal", renewals.get(caller));
     }
 
     private Stream<ObjectNode> rowsOf(String caller) {

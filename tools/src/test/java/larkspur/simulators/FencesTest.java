@@ -51,7 +51,7 @@ class FencesTest {
         assertThat(install("b", "a", "a-5").status()).as("a repeat").isEqualTo(200);
         assertThat(install("c", "a", "z").status()).as("a rival").isEqualTo(412);
         assertThat(rig.get("/v1/fences?prefix=shop%2Fs1").body().get("fences"))
-                .isEqualTo(json("[{'caller':'shop/s1/payment','fence':'b','highest':'b-6'}]"));
+                .isEqualTo(json("[{'caller':'shop/s1/payment','fence':'b','highest':'b-6','renewal':0}]"));
         assertThat(rig.get("/v1/fences?prefix=shop/s2").body().get("fences")).isEmpty();
     }
 
@@ -151,7 +151,7 @@ class FencesTest {
         rig.send("DELETE", "/sim/fences", null, "");
         rig.restart();
         assertThat(rig.get("/v1/fences").body().get("fences"))
-                .containsExactly(json("{'caller':'" + CALLER + "','fence':null,'highest':'a-3'}"));
+                .containsExactly(json("{'caller':'" + CALLER + "','fence':null,'highest':'a-3','renewal':0}"));
         assertThat(at("a-4").authorize("k2").body().get("fence").isNull()).isTrue();
         assertThat(install("b", "a", "a-4").status()).isEqualTo(412);
         assertThat(install("b", "", "a-4").status()).isEqualTo(200);
