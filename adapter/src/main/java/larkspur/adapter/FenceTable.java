@@ -89,7 +89,12 @@ record FenceTable(Database database) {
                 SELECT caller, coalesce(fence, ''), greatest('', leases.position, (SELECT max(position) FROM calls WHERE caller = known.caller)),
                     coalesce(renewal, 0)
                 FROM (SELECT caller FROM heard UNION SELECT caller FROM fences) known LEFT JOIN fences USING (caller) LEFT JOIN leases USING (caller)
-                WHERE starts_with(caller, ?) ORDER BY caller""", row -> describe(row.getString(1), row.getString(2), row.getString(3)).put("renewal", row.getLong(4)), prefix, prefix, prefix);
+                WHERE starts_with(caller, ?) ORDER BY caller""",
+                row -> describe(row.getString(1), row.getString(2), row.getString(3))
+                        .put("renewal", row.getLong(4)),
+                prefix,
+                prefix,
+                prefix);
     }
 
     private static String fenceOf(Database.Transaction tx, String caller) {

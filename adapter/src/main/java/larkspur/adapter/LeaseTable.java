@@ -18,7 +18,8 @@ record LeaseTable(Database database) {
      */
     ObjectNode renew(SortedMap<String, String> positions) {
         return database.transact(tx -> {
-            long renewal = tx.query("SELECT nextval('renewals')", row -> row.getLong(1)).getFirst();
+            long renewal = tx.query("SELECT nextval('renewals')", row -> row.getLong(1))
+                    .getFirst();
             ObjectNode answer = JsonMapper.shared().createObjectNode().put("renewal", renewal);
             ArrayNode leases = answer.putArray("leases");
             for (Map.Entry<String, String> each : positions.entrySet()) {
@@ -30,11 +31,13 @@ record LeaseTable(Database database) {
 
     private static ObjectNode renew(Database.Transaction tx, String caller, String position, long renewal) {
         String fence = FenceTable.lockFence(tx, caller);
-        String previous = tx.query("SELECT position FROM leases WHERE caller = ? FOR UPDATE", row -> row.getString(1), caller)
+        String previous = tx
+                .query("SELECT position FROM leases WHERE caller = ? FOR UPDATE", row -> row.getString(1), caller)
                 .stream()
                 .findAny()
                 .orElse(null);
-        ObjectNode before = FenceTable.describe(caller, fence, FenceTable.highestOf(tx, caller)).put("previous", previous);
+        ObjectNode before = FenceTable.describe(caller, fence, FenceTable.highestOf(tx, caller))
+                .put("previous", previous);
         if (FenceTable.covers(fence, position)) {
             tx.run("""
                     INSERT INTO leases VALUES (?, ?, ?) ON CONFLICT (caller) DO UPDATE

@@ -1,12 +1,12 @@
 package larkspur.adapter;
 
-import java.util.TreeMap;
-import java.util.SortedMap;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import java.time.InstantSource;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import larkspur.transport.HttpRequest;
 import larkspur.transport.HttpResponse;
 import org.slf4j.Logger;
@@ -51,7 +51,8 @@ final class Routes {
         LeaseTable leases = new LeaseTable(database);
         routes.put(
                 "POST /v1/leases",
-                request -> Answers.json(200, leases.renew(positionsIn(request)).put("adapter_id", new Declaration(database).id())));
+                request -> Answers.json(
+                        200, leases.renew(positionsIn(request)).put("adapter_id", new Declaration(database).id())));
         routes.put(
                 "GET /v1/fences",
                 request -> Answers.json(

@@ -21,7 +21,8 @@ class FenceTableTest {
 
             assertThat(table.list("b/"))
                     .extracting(row -> row.valueStream().toList().toString().replace("\"", ""))
-                    .containsExactly("[b/1, null, f-2, 0]", "[b/2, f, f-2, 0]", "[b/3, null, f-2, 0]", "[b/4, f, null, 0]");
+                    .containsExactly(
+                            "[b/1, null, f-2, 0]", "[b/2, f, f-2, 0]", "[b/3, null, f-2, 0]", "[b/4, f, null, 0]");
         }
     }
 }

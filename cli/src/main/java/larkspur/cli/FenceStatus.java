@@ -13,7 +13,7 @@ import java.util.TreeSet;
 import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 
-/** The closed shards and the missing fences in an answer of {@code /v1/cluster}. */
+/** The closed and the waiting shards, and the missing fences in an answer of {@code /v1/cluster}. */
 record FenceStatus(JsonNode cluster) {
     Set<Integer> closedShards() {
         return entries("closed_shards").map(FenceStatus::shard).collect(toCollection(TreeSet::new));
@@ -35,6 +35,10 @@ record FenceStatus(JsonNode cluster) {
                             + " first. If these folders are the ones to keep, run `%s`.%n",
                     recover);
         }
+        shardsBy("reason", entries("waiting_shards"))
+                .forEach((reason, shards) -> out.printf(
+                        "Waiting since the nodes started, in %s: %s. Until that ends, its customers get 503.%n",
+                        named(shards), reason));
         shardsBy("region", missing(true))
                 .forEach((region, shards) -> out.printf(
                         "%s has lost the fence of %s, and gets no calls. Check its address. If its adapter has lost data, rebuild"

@@ -118,7 +118,7 @@ final class ClusterEndpoints {
         return listing("These replicas have not caught up", behind)
                 .map(text -> (text + " " + report.getDoubt()).strip())
                 .or(() -> listing("These replicas have no leader", leaderless))
-                .or(() -> listing("These groups are being compared with their shards' other services", comparing))
+                .or(() -> listing("These groups are making sure that their data is the latest", comparing))
                 .or(() -> listing("These groups lack a copy until their repair ends", repairs));
     }
 

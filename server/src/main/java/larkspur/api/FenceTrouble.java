@@ -5,7 +5,7 @@ import java.util.stream.Stream;
 import larkspur.api.v1.NodeReport;
 import tools.jackson.core.JsonGenerator;
 
-/** Writes which of the groups that a node leads are closed, and which lack a fence at a provider. */
+/** Writes which of the groups that a node leads are closed, which wait after a cold start, and which lack a fence at a provider. */
 final class FenceTrouble {
     private record Missing(NodeReport.Replica replica, String region) {}
 
@@ -28,6 +28,13 @@ final class FenceTrouble {
                 (out, replica) -> writeGroup(out, replica)
                         .writeStringProperty("reason", replica.getClosedReason())
                         .writeBooleanProperty("recovering", replica.getRecovering()));
+        Json.objects(
+                json,
+                "waiting_shards",
+                report.getReplicasList().stream()
+                        .filter(replica -> !replica.getWaitsFor().isEmpty())
+                        .toList(),
+                (out, replica) -> writeGroup(out, replica).writeStringProperty("reason", replica.getWaitsFor()));
         Json.objects(
                 json,
                 "missing_fences",

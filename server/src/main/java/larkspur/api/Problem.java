@@ -87,7 +87,9 @@ final class Problem extends RuntimeException {
         return switch (undecided) {
             case OVERLOADED -> new Problem(503, "overloaded", "The cluster is overloaded." + advice).retryAfter(1, 3);
             case UNAVAILABLE -> unavailable("A shard did not answer." + advice);
-            case CLOSED -> unavailable("A shard is closed until an operator has recovered it." + advice);
+            case CLOSED ->
+                unavailable(
+                        "A shard is closed, since its data is old or may be old. 'larkspur status' says why." + advice);
         };
     }
 

@@ -180,10 +180,7 @@ public final class Backup {
         forgetEndedTerms();
         led.put(group.id(), group);
         behind.remove(group.id());
-        group.fence().awaitBackup(() -> {
-            Shipper shipper = shippers.get(group.id());
-            return !settings.isOn() || (shipper != null && shipper.hasFoundNoLaterHistory());
-        });
+        group.fence().addWitness(new StoreWitness(() -> settings, () -> Optional.ofNullable(shippers.get(group.id()))));
         ship(group);
     }
 

@@ -5,11 +5,13 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.Consumer;
 import larkspur.archive.StoreWorker;
 import larkspur.backup.v1.ChainState;
 import larkspur.backup.v1.ChainStateOrBuilder;
 import larkspur.backup.v1.EntryId;
 import larkspur.backup.v1.LogSegment;
+import larkspur.engine.fence.BackupWitness;
 import larkspur.replication.LogTail;
 import larkspur.spi.Fence;
 import larkspur.storage.Position;
@@ -72,7 +74,6 @@ final class Shipper {
     private boolean busy;
     private boolean lastWriteFailed;
     private boolean overtaken;
-    private boolean foundNoLaterHistory;
     private boolean seekingSplit;
     private boolean seekingOthers;
 
@@ -111,6 +112,11 @@ final class Shipper {
         this.coveredNanos = to.loop().nanoTime();
         this.liveNanos = coveredNanos;
         to.loop().execute(this::advance);
+        group.fence().onChange(() -> {
+            if (chain == null) {
+                to.loop().execute(this::advance);
+            }
+        });
         // A node's groups would otherwise all ship in the same tick.
         to.loop().schedule(Duration.ofNanos(to.random().nextLong(PERIOD.toNanos())), this::tick);
     }
@@ -133,8 +139,18 @@ final class Shipper {
         return RestorePoint.isRestorable(state) && storedSplit >= lastSplit && whole;
     }
 
-    boolean hasFoundNoLaterHistory() {
-        return foundNoLaterHistory;
+    /** See {@link BackupWitness#compare}. */
+    void compare(Consumer<Boolean> answered) {
+        Fence fence = group.fence().fence();
+        Optional<StoreMark> mark = StoreMark.read(group.store(), to);
+        to.segments().run(() -> Survey.of(folder, fence, mark), outcome -> {
+            if (isLive() && outcome.isPresent() && fence.equals(group.fence().fence())) {
+                closesForLaterHistory(fence, outcome.get());
+                answered.accept(true);
+            } else {
+                answered.accept(false);
+            }
+        });
     }
 
     boolean hasBase() {
@@ -169,13 +185,13 @@ final class Shipper {
         if (!isLive()) {
             return heirHasShipped || !leaveToHeir();
         }
-        return !group.fence().isOpen() || hasStored(tail.end().index());
+        return !group.fence().isServing() || hasStored(tail.end().index());
     }
 
     /** Call it once the term is over. Returns whether the store may lack what had committed at the first call. */
     boolean leaveToHeir() {
         leftToHeir = OptionalLong.of(leftToHeir.orElseGet(() -> tail.end().index()));
-        return group.fence().isOpen() && !hasStored(leftToHeir.orElseThrow());
+        return group.fence().isServing() && !hasStored(leftToHeir.orElseThrow());
     }
 
     private boolean hasStored(long index) {
@@ -252,8 +268,8 @@ final class Shipper {
         Fence fence = group.fence().fence();
         if (chain == null || !chain.fence().equals(fence)) {
             giveUpChain();
-            // A closed group may be an old copy, which must not become the latest backup.
-            if (group.fence().isOpen()) {
+            // A group that does not serve may be an old copy, which must not become the latest backup.
+            if (group.fence().isServing()) {
                 survey(fence, true);
             }
         } else if (upkeep.hasFoundDamageIn(chain) || tail.hasLostPlace()) {
@@ -332,17 +348,26 @@ final class Shipper {
     }
 
     /** The store is a witness as the providers are. Only a recovery, which raises the timeline, lets a group go on without a later history. */
-    private void judge(Fence fence, Optional<Survey> latest, boolean mayContinue) {
-        Optional<Survey> own = latest.filter(
-                found -> ancestry.knows(found.chain().fence(), found.state().getLastWrite())
-                        && promises.hasMade(found.state().getPromise()));
-        if (own.isEmpty()
-                && latest.filter(found -> found.chain().fence().timeline() >= fence.timeline())
-                        .isPresent()) {
+    private boolean closesForLaterHistory(Fence fence, Optional<Survey> latest) {
+        boolean isLater = latest.filter(
+                        found -> !isOwn(found) && found.chain().fence().timeline() >= fence.timeline())
+                .isPresent();
+        if (isLater) {
             closeForLaterHistory();
+        }
+        return isLater;
+    }
+
+    private boolean isOwn(Survey found) {
+        return ancestry.knows(found.chain().fence(), found.state().getLastWrite())
+                && promises.hasMade(found.state().getPromise());
+    }
+
+    private void judge(Fence fence, Optional<Survey> latest, boolean mayContinue) {
+        if (closesForLaterHistory(fence, latest)) {
             return;
         }
-        foundNoLaterHistory = true;
+        Optional<Survey> own = latest.filter(this::isOwn);
         latest.flatMap(Survey::damage).ifPresent(to.segments()::complain);
         overtaken = latest.filter(Survey::overtaken).isPresent();
         age.goOnFrom(latest);

@@ -37,6 +37,7 @@ public enum Alarm {
 
     // Shards and replicas.
     SHARD_CLOSED(CRITICAL, "runbook.md#shard-closed"),
+    SHARD_WAITING(CRITICAL, "runbook.md#shard-waiting"),
     SHARD_SILENT(CRITICAL, "runbook.md#replica-not-ready"),
     NO_LEADER(CRITICAL, "runbook.md#replica-not-ready"),
     REPLICA_NOT_READY(WARNING, "runbook.md#replica-not-ready"),

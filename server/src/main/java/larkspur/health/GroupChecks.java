@@ -31,6 +31,12 @@ public final class GroupChecks {
                                     : "If a disk is not mounted or a second cluster runs, mend that first."
                                             + " If these folders are the ones to keep, run `larkspur recover`."));
         }
+        if (!leader.getWaitsFor().isEmpty()) {
+            findings.raise(
+                            Alarm.SHARD_WAITING,
+                            "A shard has served nothing since its nodes started, and its customers get 503.")
+                    .setDetail("The cause: " + leader.getWaitsFor() + ".");
+        }
         for (String region : leader.getLostFencesList()) {
             aboutRegion(region, findings.raise(Alarm.FENCE_LOST, region + " has lost the fence of {count group}."))
                     .setDetail(

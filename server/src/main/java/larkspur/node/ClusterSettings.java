@@ -131,6 +131,10 @@ public record ClusterSettings(
     }
 
     static void requireAllCopies(Map<String, List<Integer>> serviceNodes, int founders) {
+        require(
+                founders != 2,
+                "A cluster needs one node, or at least three. With two, either one's failure stops every shard, and each start waits for"
+                        + " an operator. If the cluster was founded with two, start its other founder first");
         int copies = Math.min(Founding.COPIES, founders);
         new TreeMap<>(serviceNodes)
                 .forEach((service, numbers) -> require(

@@ -18,16 +18,18 @@ record FenceReport(Saga saga) {
         for (NodeReport.Replica.Builder replica : report.getReplicasBuilderList()) {
             GroupId group = new GroupId(replica.getService(), replica.getShard());
             saga.fenceOf(group)
-                    .ifPresent(fence -> describe(fence, replica.setComparing(saga.isComparing(group)), report));
+                    .ifPresent(fence -> describe(
+                            fence, replica.setComparing(saga.isComparing(group) || fence.isAboutToServe()), report));
         }
     }
 
     private static void describe(GroupFence fence, NodeReport.Replica.Builder replica, NodeReport.Builder report) {
         replica.setClosedReason(fence.closedReason())
+                .setWaitsFor(fence.isAboutToServe() ? "" : fence.waitsFor())
                 .setRecovering(fence.state() == GroupFence.State.RECOVERING)
                 .setTimeline(fence.fence().timeline());
         for (RegionFence region : fence.regions()) {
-            if (fence.isOpen() && !region.isHeld()) {
+            if (fence.isServing() && !region.isHeld()) {
                 replica.addAwaitedFences(region.region().name());
                 if (region.awaitedFor().compareTo(Gate.DOWN_AFTER) >= 0) {
                     showDown(region.region().provider(), report);

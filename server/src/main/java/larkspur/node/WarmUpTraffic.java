@@ -68,6 +68,11 @@ final class WarmUpTraffic {
             exchange.respond(HttpResponse.of(200, JSON, exchange.request().body()));
             return;
         }
+        if (exchange.request().path().equals("/v1/leases")) {
+            // The rehearsal's cluster starts only once, so it needs no lease.
+            exchange.respond(HttpResponse.of(404, JSON, "{}".getBytes(UTF_8)));
+            return;
+        }
         if (exchange.request().path().equals("/v1/adapter")) {
             exchange.respond(DECLARATION);
             return;

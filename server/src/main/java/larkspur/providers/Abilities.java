@@ -14,6 +14,7 @@ public final class Abilities {
     private static final List<Required> REQUIRED = List.of(
             new Required("dispatch", Feature.DISPATCH, Set.of("warehouse")),
             new Required("last_guard", Feature.LAST_GUARD, BOTH),
+            new Required("lease", Feature.LEASE, BOTH),
             new Required("memo", Feature.MEMO, BOTH));
 
     private Abilities() {}

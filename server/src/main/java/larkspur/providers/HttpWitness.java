@@ -84,6 +84,15 @@ public final class HttpWitness implements Witness {
     }
 
     @Override
+    public void renew(Map<String, Position> positions, Consumer<RenewAnswer> callback) {
+        ask(
+                Renewals.request(positions),
+                response -> Renewals.read(response, positions.keySet()),
+                Failed::new,
+                callback);
+    }
+
+    @Override
     public void calls(String caller, Optional<Position> after, String cursor, Consumer<CallsAnswer> callback) {
         String query = "caller=" + encode(caller) + "&after="
                 + after.map(Position::text).orElse("") + "&cursor=" + encode(cursor);
@@ -216,13 +225,14 @@ public final class HttpWitness implements Witness {
 
     /** Empty for a caller that has no fence. If it has calls, its name is added to the list. */
     private static Optional<CallerFence> callerFence(JsonScanner in, List<String> unfenced) {
-        Map<String, String> texts = AnswerReader.texts(in, Set.of("caller", "fence", "highest"));
+        Map<String, String> texts = AnswerReader.texts(in, Set.of("caller", "fence", "highest", "renewal"));
         Optional<Fence> held = parse(texts.get("fence"), "fence", Fence::parse);
         Optional<Position> highest = parse(texts.get("highest"), "highest", Position::parse);
+        long renewal = parse(texts.get("renewal"), "renewal", Long::parseLong).orElse(0L);
         if (held.isEmpty() && highest.isPresent()) {
             unfenced.add(required(texts.get("caller"), "caller"));
         }
-        return held.map(fence -> new CallerFence(required(texts.get("caller"), "caller"), fence, highest));
+        return held.map(fence -> new CallerFence(required(texts.get("caller"), "caller"), fence, highest, renewal));
     }
 
     static <T> Predicate<String> listNamed(String wanted, JsonScanner in, Supplier<T> entry, List<List<T>> found) {

@@ -2,6 +2,7 @@ package larkspur.node;
 
 import com.google.protobuf.ByteString;
 import java.net.URI;
+import java.net.URLDecoder;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -28,6 +29,7 @@ import larkspur.engine.transactions.NodeContext;
 import larkspur.engine.transactions.OldSlotRows;
 import larkspur.engine.transactions.SlotLog;
 import larkspur.engine.transactions.TableByte;
+import larkspur.engine.v1.StoredFence;
 import larkspur.feed.FeedSettings;
 import larkspur.feed.KafkaSink;
 import larkspur.intake.v1.Reply;
@@ -85,6 +87,9 @@ final class LoneNode {
                                     switch (request.path()) {
                                         case "/v1/adapter" -> WarmUpTraffic.DECLARATION;
                                         case "/v1/fence" -> granted(request);
+                                        case "/v1/leases" -> HttpResponse.of(404, "application/json", new byte[0]);
+                                        case "/v1/fences" ->
+                                            ownFence(request).orElseGet(() -> providers.apply(request));
                                         default -> providers.apply(request);
                                     })
                             .ifPresent(result -> {
@@ -117,6 +122,19 @@ final class LoneNode {
         String body = "{\"fence\": "
                 + JsonMapper.shared().readTree(installation.body()).get("fence") + "}";
         return HttpResponse.of(200, "application/json", body.getBytes(StandardCharsets.UTF_8));
+    }
+
+    /** They show a group that asks about itself its latest fence, so no start finds its rows old. */
+    private Optional<HttpClient.Result> ownFence(HttpRequest listing) {
+        String caller =
+                URLDecoder.decode(listing.query(), StandardCharsets.UTF_8).substring("prefix=".length());
+        if (!caller.endsWith("-r0")) {
+            return Optional.empty();
+        }
+        StoredFence row =
+                Bytes.decode(StoredFence.parser(), led.get(firstByte(GROUP, 'G').concat(ByteString.copyFromUtf8("f"))));
+        String body = "{\"fences\": [{\"caller\": \"%s\", \"fence\": \"%s\"}]}".formatted(caller, row.getFence());
+        return Optional.of(HttpResponse.of(200, "application/json", body.getBytes(StandardCharsets.UTF_8)));
     }
 
     /** The provider's own, which says that the call did nothing. */

@@ -157,8 +157,8 @@ class HttpWitnessTest {
         assertThat(sent.getFirst().headers().get("cache-control")).isEqualTo("no-cache");
         assertThat(answers)
                 .containsExactly(new Witness.Fences(List.of(
-                        new Witness.CallerFence("a", OLD, Optional.of(AT)),
-                        new Witness.CallerFence("b", NEW, Optional.empty()))));
+                        new Witness.CallerFence("a", OLD, Optional.of(AT), 0),
+                        new Witness.CallerFence("b", NEW, Optional.empty(), 0))));
     }
 
     private void assertFailed(String error) {

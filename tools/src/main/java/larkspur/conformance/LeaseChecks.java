@@ -26,7 +26,10 @@ final class LeaseChecks {
 
         String next = caller.drawFence();
         Reply refused = caller.install(next, List.of(first), lower);
-        require(refused.isFencedBy(first), "a fence whose up_to is below the lease's position needs 412, but got %s", refused);
+        require(
+                refused.isFencedBy(first),
+                "a fence whose up_to is below the lease's position needs 412, but got %s",
+                refused);
         caller.requireInstalled("a fence whose up_to is the lease's position", next, List.of(first), higher);
 
         long before = listedRenewal(caller);
@@ -40,7 +43,11 @@ final class LeaseChecks {
         for (int round = 0; round < 2; round++) {
             long before = numberIn(send(caller, List.of()));
             long listedBefore = listedRenewal(caller);
-            require(listedBefore <= before, "GET /v1/fences has the renewal %d, above the %d of a later answer", listedBefore, before);
+            require(
+                    listedBefore <= before,
+                    "GET /v1/fences has the renewal %d, above the %d of a later answer",
+                    listedBefore,
+                    before);
             long answered = numberIn(renew(caller, position));
             long listed = listedRenewal(caller);
             require(
@@ -77,7 +84,11 @@ final class LeaseChecks {
 
     private static long numberIn(Reply reply) {
         JsonNode number = reply.json().path("renewal");
-        require(reply.status() == 200 && number.isIntegralNumber(), "%s needs 200 with a whole number as renewal, but got %s", ROUTE, reply);
+        require(
+                reply.status() == 200 && number.isIntegralNumber(),
+                "%s needs 200 with a whole number as renewal, but got %s",
+                ROUTE,
+                reply);
         return number.asLong();
     }
 

@@ -19,7 +19,12 @@ final class Callers {
      * @param deletedUpTo the highest position whose calls can no longer be listed
      * @param lease null if the caller has never renewed one
      */
-    record Row(String caller, String fence, String highest, String deletedUpTo, @Nullable Lease lease) {
+    record Row(
+            String caller,
+            String fence,
+            String highest,
+            String deletedUpTo,
+            @Nullable Lease lease) {
         Row withFence(String next) {
             return new Row(caller, next, highest, deletedUpTo, lease);
         }

@@ -1,10 +1,10 @@
 package larkspur.simulators;
 
-import java.util.Objects;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -34,7 +34,11 @@ final class FenceRoutes {
     private record Renewals(@Nullable List<@Nullable Renewal> leases) {}
 
     @JsonInclude
-    private record Renewed(String caller, @Nullable String fence, @Nullable String highest, @Nullable String previous) {}
+    private record Renewed(
+            String caller,
+            @Nullable String fence,
+            @Nullable String highest,
+            @Nullable String previous) {}
 
     private final Loop loop;
     private final RandomGenerator random;
@@ -115,14 +119,18 @@ final class FenceRoutes {
         List<@Nullable Renewal> asked = Json.parse(request.body(), Renewals.class).leases;
         if (asked == null
                 || !asked.stream()
-                        .allMatch(each -> each != null && Stamp.isWellFormed(each.caller) && Stamp.isWellFormed(each.position))) {
+                        .allMatch(each ->
+                                each != null && Stamp.isWellFormed(each.caller) && Stamp.isWellFormed(each.position))) {
             throw new BadInput("leases must be a list of objects, whose caller and position are each " + Stamp.FORM);
         }
         List<Renewed> before = asked.stream()
                 .filter(Objects::nonNull)
                 .map(each -> callers.renew(each.caller, each.position))
                 .map(row -> new Renewed(
-                        row.caller(), Calls.given(row.fence()), Calls.given(row.highestStored()), Calls.given(row.leased())))
+                        row.caller(),
+                        Calls.given(row.fence()),
+                        Calls.given(row.highestStored()),
+                        Calls.given(row.leased())))
                 .toList();
         return Answers.json(Map.of("adapter_id", declaration.id(), "renewal", callers.lastRenewal(), "leases", before));
     }
@@ -135,7 +143,11 @@ final class FenceRoutes {
                 declaration.id(),
                 "fences",
                 callers.known(prefix).stream()
-                        .map(row -> new Listed(row.caller(), Calls.given(row.fence()), Calls.given(row.highestStored()), row.renewal()))
+                        .map(row -> new Listed(
+                                row.caller(),
+                                Calls.given(row.fence()),
+                                Calls.given(row.highestStored()),
+                                row.renewal()))
                         .toList()));
     }
 

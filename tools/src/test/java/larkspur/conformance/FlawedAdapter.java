@@ -166,8 +166,11 @@ final class FlawedAdapter implements AutoCloseable {
                 if (flaw != Flaw.IDLE_RENEWAL_GETS_NO_NUMBER || !position.equals(leased.get(caller))) {
                     renewals.put(caller, lastRenewal);
                 }
-                leased.merge(caller, position, (one, next) ->
-                        flaw == Flaw.LATEST_RENEWAL_COUNTS_AS_HIGHEST || next.compareTo(one) > 0 ? next : one);
+                leased.merge(
+                        caller,
+                        position,
+                        (one, next) ->
+                                flaw == Flaw.LATEST_RENEWAL_COUNTS_AS_HIGHEST || next.compareTo(one) > 0 ? next : one);
             }
         }
         return json(200, Map.of("renewal", lastRenewal, "leases", before));
@@ -385,11 +388,15 @@ final class FlawedAdapter implements AutoCloseable {
     }
 
     private ObjectNode fenceOf(String caller) {
-        String highest = Stream.concat(rowsOf(caller).map(row -> text(row, "position")), Stream.ofNullable(leased.get(caller)))
+        String highest = Stream.concat(
+                        rowsOf(caller).map(row -> text(row, "position")), Stream.ofNullable(leased.get(caller)))
                 .reduce((one, next) ->
                         flaw == Flaw.LATEST_POSITION_COUNTS_AS_HIGHEST || next.compareTo(one) > 0 ? next : one)
                 .orElse(null);
-        return object().put("caller", caller).put("fence", fences.get(caller)).put("highest", highest).put("renewal", renewals.get(caller));
+        return object().put("caller", caller)
+                .put("fence", fences.get(caller))
+                .put("highest", highest)
+                .put("renewal", renewals.get(caller));
     }
 
     private Stream<ObjectNode> rowsOf(String caller) {

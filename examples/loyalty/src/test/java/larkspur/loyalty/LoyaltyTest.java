@@ -336,6 +336,11 @@ class LoyaltyTest {
         }
 
         @Override
+        public void renew(Map<String, Position> positions, Consumer<RenewAnswer> callback) {
+            loop.execute(() -> callback.accept(new KeepsNoLeases()));
+        }
+
+        @Override
         public void calls(String caller, Optional<Position> after, String cursor, Consumer<CallsAnswer> callback) {
             loop.execute(() -> callback.accept(new Forgotten()));
         }

@@ -1,7 +1,6 @@
 package larkspur.intake.orders;
 
 import java.util.List;
-import java.util.Optional;
 import larkspur.events.OrderRef;
 import larkspur.events.PackedBasket;
 import larkspur.intake.recovery.UndecidedOrders;
@@ -9,12 +8,10 @@ import larkspur.intake.recovery.Versions;
 import larkspur.intake.v1.Charge;
 import larkspur.intake.v1.Hold;
 import larkspur.intake.v1.Order;
-import larkspur.intake.v1.OrderSearch;
 import larkspur.intake.v1.RecoveryNote;
 import larkspur.intake.v1.Refusal;
 import larkspur.intake.v1.Reply;
 import larkspur.intake.v1.ReplyOrBuilder;
-import larkspur.intake.v1.Request;
 import larkspur.intake.v1.Status;
 import larkspur.spi.Transaction;
 
@@ -51,20 +48,6 @@ public final class Withholding {
             withheld |= !isBeyondDoubt(tx, order) && holdsUp(tx, refOf(order));
         }
         return withheld ? Storefront.refuse(Refusal.NOT_RECONCILED) : reply;
-    }
-
-    /** An export denies every order that it leaves out. So does a list, but customers must see their orders while a provider is down. */
-    public static Optional<Reply> insteadOfDenial(Request request, Reply reply, boolean providersSilent) {
-        OrderSearch search = request.getSearch();
-        boolean foundNowhere = search.hasStamp()
-                && reply.getOrders().getOrdersCount() == 0
-                && reply.getSearchedTo().equals(OrderKeys.startOf(search.getEndBucket()));
-        // A full shop must refuse orders while one provider is down. The other one knows of every charged order.
-        boolean deniesKey = providersSilent
-                && (reply.getRefusal() == Refusal.BACKLOG_FULL || reply.getRefusal() == Refusal.STORAGE_FULL);
-        return findsNothing(reply) || deniesKey || search.hasSpan() || foundNowhere
-                ? Optional.of(Storefront.refuse(Refusal.NOT_RECONCILED).build())
-                : Optional.empty();
     }
 
     /** Whether the shard lacks what was asked for. A reply without a refusal also gives {@code NOT_FOUND} as its refusal. */

@@ -25,6 +25,8 @@ public enum Feature {
     RESTORED(6),
     /** An order's calls tell the providers how its events are spread over the feed's partitions. */
     FEED_SPREADS(6),
+    /** A group records which witnesses are down, and every group of a shard has a lease at every provider. */
+    LEASE(6),
     ;
 
     private final int firstVersion;

@@ -75,16 +75,6 @@ public interface RequestHandler<Q extends MessageLite, R extends MessageLite> ex
         return false;
     }
 
-    /**
-     * If the reply says that something does not exist, or passes for all that does: one that decides nothing. It is sent instead while the
-     * store may be an old copy.
-     *
-     * @param providersSilent whether not one of its providers has answered yet
-     */
-    default Optional<R> insteadOfDenial(Q request, R reply, boolean providersSilent) {
-        return Optional.empty();
-    }
-
     /** Whether a closed shard serves it, as it must a request to recover. Any other is answered as unavailable. */
     default boolean isServedWhileClosed(Q request) {
         return false;

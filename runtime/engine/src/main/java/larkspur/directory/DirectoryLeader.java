@@ -85,6 +85,7 @@ final class DirectoryLeader implements Store.Leader {
     private long seatsChangedAt;
     private boolean current = true;
     private boolean hasSealed;
+    private Runnable onDeposed = () -> {};
 
     /**
      * @param own this node's map
@@ -117,6 +118,10 @@ final class DirectoryLeader implements Store.Leader {
 
     boolean isCurrent() {
         return current;
+    }
+
+    void onDeposed(Runnable task) {
+        onDeposed = task;
     }
 
     /** See {@link Silences}. */
@@ -288,6 +293,7 @@ final class DirectoryLeader implements Store.Leader {
     @Override
     public void deposed() {
         current = false;
+        onDeposed.run();
     }
 
     private boolean change(NodeRecord seat) {

@@ -15,11 +15,13 @@ public final class RestoreCount {
 
     private final Disk disk;
     private final boolean wasMarked;
+    private final int countAtLastStop;
     private int count;
 
     RestoreCount(Disk disk) {
         this.disk = disk;
         this.count = stored(disk, COUNTS);
+        this.countAtLastStop = count;
         raiseTo(stored(disk, MARKS));
         this.wasMarked = !disk.list(MARKS).isEmpty();
         if (wasMarked) {
@@ -34,6 +36,11 @@ public final class RestoreCount {
 
     boolean wasMarked() {
         return wasMarked;
+    }
+
+    /** Whether this node's folder or a peer's has been marked since this node last ran. */
+    boolean hasRisen() {
+        return count > countAtLastStop;
     }
 
     int count() {

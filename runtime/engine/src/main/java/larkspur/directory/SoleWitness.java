@@ -8,7 +8,7 @@ import larkspur.replication.Stores;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Asks for an operator's word while replicas have {@linkplain Stores#soleWitnesses only one peer} to say what they have lost. */
+/** Asks for an operator's word while replicas have {@linkplain Stores#soleWitnesses only one peer} to say whether they have lost anything. */
 final class SoleWitness {
     private static final Logger LOG = LoggerFactory.getLogger(SoleWitness.class);
     private static final Duration BETWEEN_LOOKS = Duration.ofSeconds(1);
@@ -40,9 +40,10 @@ final class SoleWitness {
     Optional<String> doubt() {
         return Optional.of(stores.soleWitnesses())
                 .filter(nodes -> !nodes.isEmpty())
-                .map(nodes -> "This node's folder is empty or old, and only nodes " + nodes
-                        + " can say what it lacks, so it takes no part. Put its folder back. If that is lost, see"
-                        + " \"Two disks are lost\" in docs/runbook.md.");
+                .map(nodes -> "Only nodes " + nodes
+                        + " can say whether this node's folder is the latest, so it takes no part. Make sure"
+                        + " that it is on its own folder and that no earlier machine of any node still runs. Then create"
+                        + " one-peer/release in its data folder. See \"One peer is left\" in docs/runbook.md.");
     }
 
     private void look() {

@@ -12,6 +12,7 @@ import larkspur.engine.calls.Dispatcher;
 import larkspur.engine.calls.Provider;
 import larkspur.engine.calls.ProviderBinding;
 import larkspur.engine.fence.GroupFence;
+import larkspur.engine.fence.Leases;
 import larkspur.engine.fence.Region;
 import larkspur.engine.fence.RegionList;
 import larkspur.engine.messaging.Inbox;
@@ -40,6 +41,7 @@ final class GroupRuntime implements Store.Leader {
 
     /**
      * @param others the first store of each of the shard's other groups
+     * @param providersOfShard those that any of the shard's groups calls
      * @param finishSplit runs before the services start
      */
     GroupRuntime(
@@ -50,6 +52,8 @@ final class GroupRuntime implements Store.Leader {
             Store store,
             List<ServiceRuntime.Setup> setups,
             List<StoreId> others,
+            List<Provider> providersOfShard,
+            Leases leases,
             Consumer<Splitter> finishSplit) {
         LocalDelivery local = new LocalDelivery();
         boolean hasData = setups.stream()
@@ -60,6 +64,10 @@ final class GroupRuntime implements Store.Leader {
                 .map(ProviderBinding::provider)
                 .distinct()
                 .toList();
+        List<Region> witnessing = regionsOf(providersOfShard, Provider::regions).stream()
+                .filter(region -> regionsOf(providers, Provider::regions).stream()
+                        .noneMatch(called -> called.name().equals(region.name())))
+                .toList();
         GroupFence fence = new GroupFence(
                 store,
                 id,
@@ -67,7 +75,11 @@ final class GroupRuntime implements Store.Leader {
                 world.loop(),
                 world.random(),
                 world.lineage(),
-                new RegionList(regionsOf(providers, Provider::regions), regionsOf(providers, Provider::allRegions)),
+                new RegionList(
+                        regionsOf(providers, Provider::regions),
+                        regionsOf(providers, Provider::allRegions),
+                        witnessing),
+                leases,
                 hasData);
         this.group =
                 new GroupStore(store, fence, () -> setups.getFirst().share().stores(), local::drain);
@@ -139,7 +151,7 @@ final class GroupRuntime implements Store.Leader {
     }
 
     /** Services that call the same provider are one caller there. */
-    private static List<Region> regionsOf(List<Provider> providers, Function<Provider, List<Region>> which) {
+    static List<Region> regionsOf(List<Provider> providers, Function<Provider, List<Region>> which) {
         Map<String, Region> byName = new TreeMap<>();
         providers.stream()
                 .flatMap(provider -> which.apply(provider).stream())

@@ -14,9 +14,12 @@ import java.util.function.IntFunction;
 import java.util.stream.Stream;
 import larkspur.engine.calls.InheritedVerdicts;
 import larkspur.engine.calls.OldestWork;
+import larkspur.engine.calls.Provider;
 import larkspur.engine.calls.ProviderBinding;
+import larkspur.engine.fence.DirectoryLease;
 import larkspur.engine.fence.ForkedFence;
 import larkspur.engine.fence.GroupFence;
+import larkspur.engine.fence.Leases;
 import larkspur.engine.fence.Region;
 import larkspur.engine.flow.Admission;
 import larkspur.engine.flow.Share;
@@ -47,6 +50,7 @@ public final class Saga {
     private final IntFunction<List<Participant>> participantsOfShard;
     private final LeaderRouter router;
     private final ServiceRoster roster;
+    private final Leases leases;
     private final Map<StoreId, ServiceRuntime> runtimes = new HashMap<>();
     private final Map<GroupId, GroupRuntime> groups = new HashMap<>();
     private final Map<String, Share> shares = new HashMap<>();
@@ -76,6 +80,21 @@ public final class Saga {
                 world,
                 placement,
                 participants.stream().map(Participant::service).toList());
+        this.leases = new Leases(world.loop(), world.clusterVersion());
+        providersOf(participants).forEach(provider -> provider.allRegions().forEach(leases::at));
+    }
+
+    /** The directory's lease, at the regions of the first shard. */
+    public DirectoryLease directoryLease() {
+        List<Region> regions = GroupRuntime.regionsOf(providersOf(participantsOfShard.apply(0)), Provider::regions);
+        return new DirectoryLease(world.loop(), world.random(), leases, world.lineage(), regions);
+    }
+
+    private static List<Provider> providersOf(List<Participant> participants) {
+        return participants.stream()
+                .flatMap(participant -> participant.binding().stream())
+                .map(ProviderBinding::provider)
+                .toList();
     }
 
     /**
@@ -128,6 +147,8 @@ public final class Saga {
                     store,
                     setups,
                     List.copyOf(others.values()),
+                    providersOf(participants),
+                    leases,
                     splitter -> half.ifPresent(own -> splitter.divide(own, openInChild)));
             groups.put(group, runtime);
             runtime.services().forEach(service -> runtimes.put(service.store.id(), service));

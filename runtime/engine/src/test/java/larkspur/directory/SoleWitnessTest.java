@@ -2,9 +2,9 @@ package larkspur.directory;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.List;
 import larkspur.replication.Stores;
 import larkspur.testkit.SimulatedDisk;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** A cluster of two nodes, where nobody else would know that a process has been replaced. */
@@ -13,13 +13,18 @@ class SoleWitnessTest {
 
     private final Town town = new Town(1, 2, SHARDS);
 
+    @BeforeEach
+    void leaveTheWordToTheTest() {
+        town.trustsEveryPeer = false;
+    }
+
     private void assertWaitsForTheWord() {
         town.run(30);
         assertThat(town.cluster.stores(1).status())
                 .filteredOn(replica -> !replica.id().equals(Directory.GROUP))
                 .hasSize(SHARDS)
                 .noneMatch(Stores.ReplicaStatus::ready);
-        assertThat(town.directory(1).doubt()).get().asString().contains("only nodes [0]");
+        assertThat(town.directory(1).doubt()).get().asString().contains("Only nodes [0]");
     }
 
     @Test
@@ -50,31 +55,18 @@ class SoleWitnessTest {
         town.awaitSettledOn(0, 1);
     }
 
+    /** A folder that has gone back to the moment at which the peer was replaced looks just like this one. */
     @Test
-    void aDiskThatWasOnlyUnmountedNeedsNoWord() {
-        town.cluster.kill(1);
-        SimulatedDisk own = town.cluster.disk(1).backUp();
-        town.destroy(1);
+    void aRestartOnASoundDiskWaitsForTheWordAndThenHasTheProvidersAsked() {
+        town.run(3);
+        town.startedCold.clear();
+        town.cluster.losePower(1);
         town.cluster.start(1);
         assertWaitsForTheWord();
 
-        town.cluster.kill(1);
-        town.cluster.disk(1).restore(own);
-        town.cluster.start(1);
+        town.trustOnePeer(1);
 
         town.awaitSettledOn(0, 1);
-    }
-
-    @Test
-    void aRestartNeedsNoWordButHasTheProvidersAsked() {
-        for (List<Integer> nodes : List.of(List.of(0), List.of(1), List.of(0, 1))) {
-            town.run(3);
-            town.startedCold.clear();
-            nodes.forEach(town.cluster::losePower);
-            nodes.forEach(town.cluster::start);
-
-            town.awaitSettledOn(0, 1);
-            assertThat(town.startedCold).hasSize(SHARDS);
-        }
+        assertThat(town.startedCold).hasSize(SHARDS);
     }
 }

@@ -53,6 +53,7 @@ class ThirdMemberTest {
         SimulatedDisk old = town.cluster.disk(0).backUp();
         Twin first = town.cluster.startTwin(1, town.cluster.disk(1).backUp());
         town.run(10);
+        town.trustsEveryPeer = false;
         lose(0, loss, old);
         town.cluster.revertTo(first);
         first.process().resume();
@@ -72,16 +73,17 @@ class ThirdMemberTest {
         town.awaitCounting();
     }
 
-    @Test
-    void nothingIsLostInThatWayOnceTheThirdIsGone() {
+    @ParameterizedTest
+    @EnumSource
+    void nothingIsLostInThatWayOnceTheThirdIsGone(Loss loss) {
         town.run(3);
         killUntilLost(AWAY);
         assertThat(town.submit(0, Command.newBuilder().setDeclareGone(AWAY))).isEqualTo(new Directory.Done());
         town.run(5);
 
-        replaceOneVoterAndLoseTheOther(Loss.EMPTY_DISK);
+        replaceOneVoterAndLoseTheOther(loss);
 
-        assertThat(town.directory(0).doubt()).get().asString().contains("only nodes [1]");
+        assertThat(town.directory(0).doubt()).get().asString().contains("Only nodes [1]");
     }
 
     @Test
@@ -294,6 +296,7 @@ class ThirdMemberTest {
         assertThat(town.submit(0, Command.newBuilder().setDeclareGone(AWAY))).isEqualTo(new Directory.Done());
         town.run(5);
 
+        town.trustsEveryPeer = false;
         lose(1, loss, old);
         town.cluster.start(1);
         town.run(10);

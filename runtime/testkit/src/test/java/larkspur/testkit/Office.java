@@ -32,6 +32,9 @@ final class Office {
     /** Whether the map that nodes start with says that the stores have held data. */
     boolean started;
 
+    /** Whether an operator gives a node that starts the word that it may go by one peer. */
+    boolean trustsAnOnlyPeer = true;
+
     Office(long seed, int size, Limits limits) {
         this(seed, size, limits, UnaryOperator.identity());
     }
@@ -55,6 +58,9 @@ final class Office {
                 shifts.add(new Shift(process.node(), number, process, clerk));
                 return clerk;
             });
+        }
+        if (trustsAnOnlyPeer && nodes.size() == 2) {
+            stores.trustSoleWitnesses();
         }
     }
 

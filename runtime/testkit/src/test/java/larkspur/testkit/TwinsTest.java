@@ -13,7 +13,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Two processes claim one node's number. The clerks fail a test as soon as an acknowledged write is missing. */
 class TwinsTest {
@@ -124,6 +123,7 @@ class TwinsTest {
         office.cluster.disk(A).wipe();
         office.cluster.revertTo(first);
         first.process().resume();
+        office.trustsAnOnlyPeer = false;
         office.cluster.start(A);
 
         Throwable loss = catchThrowable(() -> office.run(10));
@@ -134,7 +134,6 @@ class TwinsTest {
     }
 
     @Test
-    @ExpectedToFail(value = "To both nodes each step looks like a plain restart", withExceptions = KnownFailure.class)
     void twoVotersLoseNothingIfAReplacedProcessAnswersAPeerThatWentBackToItsFreeze() {
         Office office = new Office(1, 2, Office.TINY);
         office.awaitLeader(A);
@@ -148,13 +147,15 @@ class TwinsTest {
         office.cluster.disk(A).restore(old);
         office.cluster.revertTo(first);
         first.process().resume();
+        office.trustsAnOnlyPeer = false;
         office.cluster.start(A);
 
         Throwable loss = catchThrowable(() -> office.run(10));
 
         assertThat(Stream.ofNullable(loss))
                 .allMatch(found -> found.toString().contains("An acknowledged write is missing"));
-        KnownFailure.of(() -> assertThat(loss).isNull());
+        assertThat(loss).isNull();
+        assertThat(office.cluster.stores(A).soleWitnesses()).containsExactly(B);
     }
 
     @Test

@@ -6,12 +6,18 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import larkspur.backup.BackupFiles;
 import larkspur.backup.Restore;
 import larkspur.load.history.Micros;
+import larkspur.platform.ShardMap;
+import larkspur.platform.ShardRange;
 import larkspur.testkit.SimulatedDisk;
 
 /** Copies all nodes' disks, and starts nodes on such a copy: in the cluster's place, or beside it. */
@@ -29,6 +35,10 @@ final class Backups {
     private final Story story;
     private final Fleet fleet;
     private final List<Fork> forks = new ArrayList<>();
+
+    /** Those that run, each with the index of its fork. */
+    private final Map<Fleet, Integer> unannouncedTwins = new HashMap<>();
+
     private final Runnable founders;
     private Duration downtime = UNTIL_ALL_IS_QUIET;
 
@@ -50,6 +60,7 @@ final class Backups {
 
     Copy take() {
         story.tell("all disks are copied");
+        fleet.leases().noteCopy();
         SortedMap<Integer, SimulatedDisk> disks = new TreeMap<>();
         fleet.inService()
                 .forEach(node -> disks.put(node, fleet.cluster().disk(node).backUp()));
@@ -139,7 +150,14 @@ final class Backups {
         story.count("rollbacks that were not announced", 1);
     }
 
-    /** The same for the nodes of one service, while the others run on. */
+    /** The same, for a plant that lets the copy pass for the cluster. The judge then allows what it allows if no witness has heard the cluster. */
+    void rollBackUnheard(Copy copy, Runnable whileDown) {
+        rollBack(copy, whileDown);
+        Fork fork = forks.removeLast();
+        forks.add(new Fork(fork.kind(), fork.copyMicros(), fork.startMicros()));
+    }
+
+    /** The same as {@link #rollBack} for the nodes of one service, while the others run on. */
     void rollBackAlone(Copy copy, String service) {
         world.recoveries.stayAway();
         replace(Fork.Kind.ROLLBACK, copy, nodesOf(service, copy), () -> {});
@@ -160,14 +178,36 @@ final class Backups {
         forks.add(new Fork(Fork.Kind.TWIN, copy.micros, story.micros()));
         fleet.closures().giveCause();
         Fleet twin = fleet.twinOn(copy.disks, announced);
+        unannouncedTwins.put(twin, forks.size() - 1);
+        if (announced) {
+            announce(twin);
+        }
         world.clients.shareWith(twin, 0.5);
         return twin;
+    }
+
+    /** An operator may let this twin take the providers over. */
+    void announce(Fleet twin) {
+        unannouncedTwins.remove(twin);
     }
 
     void stopTwin(Fleet twin) {
         story.tell("the twin is switched off");
         world.clients.shareWith(twin, 0);
         twin.inService().forEach(twin::retire);
+        Optional.ofNullable(unannouncedTwins.remove(twin)).ifPresent(this::noteExposedShards);
+    }
+
+    private void noteExposedShards(int index) {
+        Fork fork = forks.get(index);
+        ShardMap shards = new ShardMap(world.plan.shards(), fleet.leaders().shards());
+        List<ShardRange> exposed = IntStream.range(0, shards.count())
+                .mapToObj(shards::rangeOf)
+                .filter(range -> fleet.leases().expose(fork, range, story.micros()))
+                .toList();
+        story.count("shards of unannounced copies that the leases expose", exposed.size());
+        story.count("shards of unannounced copies that they may not", shards.count() - exposed.size());
+        forks.set(index, new Fork(fork.kind(), fork.copyMicros(), fork.startMicros(), exposed));
     }
 
     private void replace(Fork.Kind kind, Copy copy, Collection<Integer> nodes, Runnable whileDown) {
@@ -181,6 +221,10 @@ final class Backups {
         whileDown.run();
         story.tell(kind == Fork.Kind.RESTORE ? "they are restored from the copy" : "they are rolled back to the copy");
         forks.add(new Fork(kind, copy.micros, story.micros()));
+        // One service alone may leave intake, which answers the customers, on its own folders.
+        if (kind == Fork.Kind.ROLLBACK && nodes.containsAll(fleet.inService())) {
+            noteExposedShards(forks.size() - 1);
+        }
         fleet.closures().noteRestore();
         fleet.leaders().forgetTerms(nodes);
         SortedMap<Integer, SimulatedDisk> disks = new TreeMap<>(copy.disks);

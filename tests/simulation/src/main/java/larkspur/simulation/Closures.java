@@ -121,6 +121,11 @@ final class Closures {
                 .orElse(hasClosedAfter(fork, customer) ? nextRestore(fork) : 0);
     }
 
+    /** When the customer's shard first opened again after the fork, or when the next restore replaced it. */
+    long unrecoveredUntil(Fork fork, String customer) {
+        return after(fork, customer).mapToLong(spell -> spell.untilMicros).reduce(nextRestore(fork), Math::min);
+    }
+
     /** Whether the customer's intake closed at some time from the first to the second. */
     boolean closedBetween(String customer, long fromMicros, long untilMicros) {
         return of(customer)

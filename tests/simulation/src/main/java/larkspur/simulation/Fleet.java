@@ -118,6 +118,7 @@ final class Fleet {
     private final Poison poison;
     private final Leaders leaders;
     private final Closures closures;
+    private final HeardLeases leases;
     /** The options that have had new values since the founding. An operator repeats them after putting copies back. */
     private final Set<ClusterOption> changed = EnumSet.noneOf(ClusterOption.class);
     /** Those that the cluster has yet to be given. */
@@ -156,7 +157,8 @@ final class Fleet {
         this.lastOptions = options(FeedSettings.NONE);
         this.poison = new Poison(new Dice(simulation.newRandom()));
         this.closures = new Closures(plan, story);
-        this.leaders = new Leaders(plan, plant, poison, story, cues, closures, this::mappedShards);
+        this.leases = new HeardLeases(plan, story);
+        this.leaders = new Leaders(plan, plant, poison, story, cues, closures, leases, this::mappedShards);
         this.cluster = new SimulatedCluster(simulation, network, plan.storage(), this::planted, this::boot);
     }
 
@@ -189,6 +191,10 @@ final class Fleet {
 
     Leaders leaders() {
         return leaders;
+    }
+
+    HeardLeases leases() {
+        return leases;
     }
 
     Closures closures() {
@@ -561,11 +567,15 @@ final class Fleet {
     }
 
     private HttpClient client(SimulatedProcess process, Provider provider, URI address) {
-        HttpClient connection =
-                providers.throughProxy(provider, wire.connect(process.loop(), () -> providers.at(provider, address)));
+        HttpClient connection = leases.watch(
+                providers.throughProxy(provider, wire.connect(process.loop(), () -> providers.at(provider, address))));
         return plant.providerClient(
                 (request, timeout, callback) -> {
                     connection.send(request, timeout, callback);
+                    // Leases are renewed all the time, and would draw the faults away from the calls.
+                    if (request.path().equals(HeardLeases.PATH)) {
+                        return;
+                    }
                     cues.happened(Cues.Moment.CALLED_A_PROVIDER, process.node());
                     if (!closures.closedShards().isEmpty()) {
                         cues.happened(Cues.Moment.CALLED_IN_A_RECOVERY, process.node());

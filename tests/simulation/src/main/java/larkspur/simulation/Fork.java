@@ -1,11 +1,24 @@
 package larkspur.simulation;
 
+import java.util.List;
+import larkspur.platform.Buckets;
+import larkspur.platform.ShardRange;
+
 /**
  * A start of nodes on a copy of their disks, after which the cluster has two histories.
  *
  * @param startMicros when the nodes started on the copy
+ * @param exposed the shards at which the providers could tell the copy from the cluster, though nobody announced it. Known once the copy has stopped
  */
-record Fork(Kind kind, long copyMicros, long startMicros) {
+record Fork(Kind kind, long copyMicros, long startMicros, List<ShardRange> exposed) {
+    Fork(Kind kind, long copyMicros, long startMicros) {
+        this(kind, copyMicros, startMicros, List.of());
+    }
+
+    boolean isExposedFor(String customer) {
+        return exposed.stream().anyMatch(range -> range.contains(Buckets.of(customer)));
+    }
+
     enum Kind {
         /** The copy replaces the cluster, and {@code restore} has marked it. */
         RESTORE,

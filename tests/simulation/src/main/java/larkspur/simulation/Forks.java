@@ -26,11 +26,12 @@ record Forks(List<Fork> all, Closures closures, Plan plan) {
 
     /**
      * Whether the answer came from a shard that was behind its providers and had not found that out yet. Nothing is stale after a
-     * restore that was announced, or in a shard that never closed.
+     * restore that was announced, in a shard that never closed, or where the {@linkplain OldCopies leases expose the copy}.
      */
     boolean isStale(Exchange exchange) {
         return Clients.askedTheTwin(exchange)
                 || unannounced().stream()
+                        .filter(fork -> !fork.isExposedFor(exchange.getCustomer()))
                         .anyMatch(fork -> fork.startMicros() <= exchange.getAnsweredMicros()
                                 && exchange.getSentMicros() < closures.staleUntil(fork, exchange.getCustomer()));
     }
@@ -43,6 +44,7 @@ record Forks(List<Fork> all, Closures closures, Plan plan) {
     boolean isRolledBackUnseen(Exchange exchange) {
         return unannounced().stream()
                 .anyMatch(fork -> fork.forgets(exchange.getAnsweredMicros())
+                        && !fork.isExposedFor(exchange.getCustomer())
                         && !closures.hasClosedAfter(fork, exchange.getCustomer()));
     }
 
@@ -54,8 +56,14 @@ record Forks(List<Fork> all, Closures closures, Plan plan) {
                         && exchange.getSentMicros() < closures.staleUntil(fork, exchange.getCustomer()));
     }
 
-    boolean hasTwin() {
-        return all.stream().anyMatch(fork -> fork.kind() == Fork.Kind.TWIN);
+    /** Whether a twin may have served the customer: an operator let it take over, or no provider heard the cluster. */
+    boolean mayHaveHadATwin(String customer) {
+        return all.stream().anyMatch(fork -> fork.kind() == Fork.Kind.TWIN && !fork.isExposedFor(customer));
+    }
+
+    /** Whether a copy that nobody announced may have passed for the customer's shard. */
+    boolean mayHavePassed(String customer) {
+        return unannounced().stream().anyMatch(fork -> !fork.isExposedFor(customer));
     }
 
     List<Fork> unannounced() {

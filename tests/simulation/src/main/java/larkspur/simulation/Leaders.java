@@ -87,6 +87,7 @@ final class Leaders {
     private final Story story;
     private final Cues cues;
     private final Closures closures;
+    private final HeardLeases leases;
     private final IntSupplier mappedShards;
     private IntConsumer onSplitStep = _ -> {};
     private final Map<GroupId, Term> newest = new HashMap<>();
@@ -103,6 +104,7 @@ final class Leaders {
             Story story,
             Cues cues,
             Closures closures,
+            HeardLeases leases,
             IntSupplier mappedShards) {
         this.mappedShards = mappedShards;
         this.poison = poison;
@@ -111,6 +113,7 @@ final class Leaders {
         this.story = story;
         this.cues = cues;
         this.closures = closures;
+        this.leases = leases;
     }
 
     /** Gives the task the group's leader as it next writes a row, before that write has left it. */
@@ -156,8 +159,8 @@ final class Leaders {
 
             private Term lead(GroupId id, Store store, Function<Store, Store.Leader> onLeading) {
                 int number = Objects.requireNonNull(stores.leadership(id)).term();
-                Store watched =
-                        closures.watch(id, announcingWrites(id, process.node(), store), () -> isNewest(id, number));
+                Store watched = closures.watch(
+                        id, announcingWrites(id, process.node(), leases.watch(id, store)), () -> isNewest(id, number));
                 Store given = id.equals(Directory.GROUP) ? store : poison.lace(plant.store(watched, process.loop()));
                 Term term = new Term(number, process, store, onLeading.apply(given));
                 // A node that was frozen may begin to serve a term that is long over.

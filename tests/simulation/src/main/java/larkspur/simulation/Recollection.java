@@ -164,8 +164,8 @@ final class Recollection {
      * of the rival, and each takes one history's first step. A booking needs both fences.
      */
     private boolean hasRivalAtTheOtherProvider(String order) {
-        return !forks.unannounced().isEmpty()
-                && requests.containsKey(order)
+        return requests.containsKey(order)
+                && forks.mayHavePassed(keyOf(order).getFirst())
                 && requests.keySet().stream()
                         .anyMatch(other -> keyOf(other).equals(keyOf(order)) && isFree(other) != isFree(order));
     }

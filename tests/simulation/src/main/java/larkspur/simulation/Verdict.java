@@ -58,6 +58,7 @@ final class Verdict {
         failures.addAll(Evidence.words(Stream.concat(kept.judge(terms, world.story).stream(), earlyRefusals(kept))
                 .filter(finding -> !isBookedAgainstATwin(finding, calls))));
         failures.addAll(new AcrossRestores(forks, world.story).judge(history, audit));
+        failures.addAll(new OldCopies(forks, world.story).judge(all));
         failures.addAll(new Dismissals(world.clients.dismissals(), calls).judge());
         checkChargesByKey(history, calls);
         calls.stream()
@@ -97,14 +98,16 @@ final class Verdict {
                 : share;
     }
 
-    /** The second limit: one cluster may book an order whose hold the other has voided in cancelling it. */
+    /** Where the leases could not keep a twin out, one cluster may book an order whose hold the other has voided in cancelling it. */
     private boolean isBookedAgainstATwin(Finding finding, List<Call> calls) {
         List<String> done = calls.stream()
                 .filter(call -> call.getOrder().equals(finding.order()) && Providers.wasHeard(call))
                 .map(call -> call.getReason().isEmpty() ? call.getResult() : call.getReason())
                 .toList();
         return finding.promise() == Promise.P19
-                && forks.hasTwin()
+                && calls.stream()
+                        .anyMatch(call ->
+                                call.getOrder().equals(finding.order()) && forks.mayHaveHadATwin(call.getCustomer()))
                 && done.containsAll(List.of("cancelled", "voided", "booked", "unbooked"));
     }
 

@@ -80,7 +80,7 @@ class CostOfAnOutageTest {
     void aCaptureGoesAheadAfterAPowerCutWhileTheWarehouseIsDown() {
         List<String> executed = Shop.outcome(PLAN, Plant.NONE, shop -> {
             shop.placeHeldUpBy("refuse capture");
-            shop.cutPower(() -> shop.takeDown(WAREHOUSE));
+            shop.cutPowerInAnOutageOf(WAREHOUSE);
             shop.idle(120);
             List<String> meanwhile = shop.executed();
             shop.heal();

@@ -179,7 +179,8 @@ class DuplicatesTest {
     void aResumedShardDeniesNoUnwitnessedOrderAfterItHasAcceptedAnother() {
         Shop shop = open(PLAN, SNAPSHOTS);
         Backups.Copy copy = shop.world.backups.take();
-        SeenOrder lost = shop.placeHeldUpBy("refuse authorize");
+        shop.takeDown(Provider.values());
+        SeenOrder lost = shop.place(1).getFirst().getOrders(0);
         shop.world.backups.rollBack(copy, shop::heal);
         shop.awaitRecovery();
         assertThat(shop.readOnce(lost).getProblem()).isEqualTo("order_unknown");

@@ -44,7 +44,7 @@ class ForgottenEndingTest {
         run(Layout.TOGETHER, shop -> {
             SeenOrder order = shop.placeHeldUpBy("refuse authorize");
             awaitStuck(shop, order);
-            shop.cutPower(() -> shop.takeDown(WAREHOUSE));
+            shop.cutPowerInAnOutageOf(WAREHOUSE);
             shop.idle(PARKING_SECONDS);
 
             assertThat(shop.intervene("cancel", order).getHttpStatus()).isEqualTo(202);

@@ -8,11 +8,9 @@ import java.util.List;
 import java.util.stream.Stream;
 import larkspur.load.v1.Exchange;
 import larkspur.simulators.Provider;
-import larkspur.testkit.KnownFailure;
 import larkspur.testkit.SimulatedCluster;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A refusal says that its key has no order, which a shard can't know while it may be an old copy. */
 class FullOldCopyTest {
@@ -42,7 +40,7 @@ class FullOldCopyTest {
 
     @Test
     void afterAPowerCutOneProviderIsEnoughForRefusals() {
-        shop.cutPower(() -> shop.takeDown(PAYMENT));
+        shop.cutPowerInAnOutageOf(PAYMENT);
 
         assertThat(overfill()).containsOnly("", "backlog_full");
     }
@@ -56,9 +54,6 @@ class FullOldCopyTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "Orders must be refused after a power cut in an outage",
-            withExceptions = KnownFailure.class)
     void aKeyThatOnlyPaymentKnowsIsNotRefusedWhilePaymentIsDown() {
         shop.takeDown(Provider.WAREHOUSE);
         Exchange lost = loseAnOrder(PAYMENT);
@@ -66,7 +61,7 @@ class FullOldCopyTest {
 
         String problem = repeatOnce(lost);
 
-        KnownFailure.of(() -> assertThat(problem).isNotEqualTo("backlog_full"));
+        assertThat(problem).isEqualTo("unavailable");
     }
 
     private Exchange loseAnOrder(Provider... down) {

@@ -2,7 +2,6 @@ package larkspur.simulation;
 
 import static larkspur.simulators.Provider.PAYMENT;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.time.Duration;
 import java.util.List;
@@ -12,8 +11,6 @@ import java.util.stream.LongStream;
 import larkspur.directory.RestoreCount;
 import larkspur.load.v1.SeenOrder;
 import larkspur.platform.Loop;
-import larkspur.spi.v1.RecoveryReport;
-import larkspur.testkit.KnownFailure;
 import larkspur.transport.Headers;
 import larkspur.transport.HttpClient;
 import larkspur.transport.HttpRequest;
@@ -22,7 +19,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One step's folders go back alone. The judge is told of no rollback, so it holds every earlier answer to every promise. */
 class OldStepTest {
@@ -146,25 +142,34 @@ class OldStepTest {
     }
 
     @Test
-    void anOrderThatAnOldIntakeAcceptsWhileTheStepsAreDownOutlastsTheRemedy() {
-        int status = BeyondARestoreTest.outcome(Shop.apart(Duration.ofMinutes(15), 4), Plant.NONE, shop -> {
-            Backups.Copy copy = shop.world.backups.take();
-            shop.placeHeldUpBy();
-            List<Integer> steps = shop.world.plan.nodesOf("payment");
-            steps.forEach(shop.world.fleet.cluster()::kill);
-            shop.world.backups.rollBackAlone(copy, "intake");
-            SeenOrder accepted = shop.placeHeldUpBy();
-            steps.forEach(shop.world.fleet::startIfDead);
-            shop.world.recoveries.attend();
-            shop.idle(30);
-            if (shop.world.recoveries.reports().getLast().getPhase() == RecoveryReport.Phase.NEEDS_WHOLE_RESTORE) {
-                shop.restore(copy);
-            }
-            return shop.readOnce(accepted).getHttpStatus();
-        });
+    void anOldIntakeAcceptsNothingThoughTheStepsAreDown() {
+        Shop shop = BeyondARestoreTest.outcome(Shop.apart(Duration.ofMinutes(15), 4), Plant.NONE, started -> started);
+        Backups.Copy copy = shop.world.backups.take();
+        SeenOrder lost = shop.placeHeldUpBy();
+        List<Integer> steps = shop.world.plan.nodesOf("payment");
+        steps.forEach(shop.world.fleet.cluster()::kill);
+        shop.world.backups.rollBackAlone(copy, "intake");
+        shop.idle(15);
 
-        assertThat(status).isIn(200, 404);
-        assertThat(status).isEqualTo(200);
+        assertThat(shop.askOnce(shop.world.shoppers.newOrder("alice")).getHttpStatus())
+                .isEqualTo(503);
+        assertThat(shop.world.fleet.closures().closedShards()).containsExactly(0);
+
+        steps.forEach(shop.world.fleet::startIfDead);
+        shop.world.recoveries.attend();
+        shop.awaitRecovery();
+        assertThat(shop.read(lost).getCharge()).isEqualTo("charged");
+    }
+
+    @Test
+    void anIntakeThatHasLostPowerAcceptsOrdersThoughTheStepsAreDown() {
+        Shop shop = BeyondARestoreTest.outcome(Shop.apart(Duration.ofMinutes(15), 4), Plant.NONE, started -> started);
+        shop.placeHeldUpBy();
+        shop.world.fleet.inService().forEach(shop.world.fleet.cluster()::losePower);
+        shop.world.plan.nodesOf("intake").forEach(shop.world.fleet::startIfDead);
+        shop.idle(15);
+
+        assertThat(shop.place(1).getFirst().getHttpStatus()).isEqualTo(202);
     }
 
     /** The steps that share its nodes go back with it. */
@@ -230,7 +235,6 @@ class OldStepTest {
     }
 
     @Test
-    @ExpectedToFail(value = "It looks like a restore that has left the others out", withExceptions = KnownFailure.class)
     void theOthersRejoinAnOldDirectoryThatHasStartedWithoutThem() {
         Shop shop = new Shop(new World(1, RecoveryTest.apart("payment"), Plant.NONE));
         shop.idle(20);
@@ -241,12 +245,19 @@ class OldStepTest {
         rollBack(shop.world, copy, "payment", () -> {});
         shop.idle(20);
 
-        Throwable failure = catchThrowable(() -> {
-            others.forEach(shop.world.fleet::startIfDead);
-            shop.awaitNodes();
-        });
+        assertThat(shop.world
+                        .fleet
+                        .node(shop.world.plan.nodesOf("payment").getFirst())
+                        .directory()
+                        .isConfirmed())
+                .isFalse();
 
-        KnownFailure.of(() -> assertThat(failure).isNull());
+        others.forEach(shop.world.fleet::startIfDead);
+        shop.awaitRecovery();
+
+        SeenOrder order = shop.placeHeldUpBy();
+        shop.awaitRest();
+        assertThat(shop.read(order).getCharge()).isEqualTo("charged");
     }
 
     static LongStream seeds() {

@@ -31,7 +31,8 @@ enum RecoveryBugs implements Plant {
     FENCE_THAT_IGNORES_LATER_CALLS("P2 ") {
         @Override
         public HttpClient providerClient(HttpClient client, Loop loop) {
-            return changingRequests(client, "\"up_to\":\"[^\"]*\"", "\"up_to\":\"" + Position.HIGHEST.text() + "\"");
+            HttpClient forgetful = changingAnswers(client, "\"(highest|previous)\":\"[^\"]*\"", "\"$1\":null");
+            return changingRequests(forgetful, "\"up_to\":\"[^\"]*\"", "\"up_to\":\"" + Position.HIGHEST.text() + "\"");
         }
     },
 

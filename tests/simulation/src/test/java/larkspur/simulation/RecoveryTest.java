@@ -132,14 +132,14 @@ class RecoveryTest {
         });
     }
 
-    /** The old cluster accepts the key again while no provider can tell it better. */
+    /** An old copy that has passed for the cluster accepts the key again while no provider can tell it better. */
     @Test
     void anOrderThatRepeatsALostOnesKeyBeforeTheShardClosesIsCancelled() {
-        run(shop -> {
+        runWithoutWitnesses(shop -> {
             Backups.Copy copy = shop.world.backups.take();
             Exchange first = shop.place(1).getFirst();
             shop.awaitRest();
-            shop.world.backups.rollBack(copy, () -> shop.takeDown(PAYMENT, WAREHOUSE));
+            shop.world.backups.rollBackUnheard(copy, () -> shop.takeDown(PAYMENT, WAREHOUSE));
             shop.awaitNodes();
             SeenOrder second = shop.repeat(first).getOrders(0);
 
@@ -156,11 +156,11 @@ class RecoveryTest {
 
     @Test
     void aKeysSecondOrderThatNobodyWasToldOfComesBackCancelledAfterAnotherRestore() {
-        run(shop -> {
+        runWithoutWitnesses(shop -> {
             Backups.Copy copy = shop.world.backups.take();
             Exchange first = shop.place(1).getFirst();
             shop.awaitRest();
-            shop.world.backups.rollBack(copy, () -> shop.takeDown(PAYMENT, WAREHOUSE));
+            shop.world.backups.rollBackUnheard(copy, () -> shop.takeDown(PAYMENT, WAREHOUSE));
             shop.awaitNodes();
             Exchange second = shop.repeat(first);
             shop.world.clients.history().replaceAll(sent -> sent.equals(second) ? Recollection.unanswered(sent) : sent);
@@ -181,11 +181,11 @@ class RecoveryTest {
     /** The shard opens although payment gives no usable answer about the order that was charged. */
     @Test
     void aKeyThatTwoOrdersHaveReturnsNeitherUntilBothAreDecided() {
-        run(shop -> {
+        runWithoutWitnesses(shop -> {
             Backups.Copy copy = shop.world.backups.take();
             Exchange first = shop.place(1).getFirst();
             shop.awaitRest();
-            shop.world.backups.rollBack(copy, () -> shop.takeDown(PAYMENT, WAREHOUSE));
+            shop.world.backups.rollBackUnheard(copy, () -> shop.takeDown(PAYMENT, WAREHOUSE));
             shop.awaitNodes();
             SeenOrder second = shop.repeat(first).getOrders(0);
             shop.heal();
@@ -651,6 +651,10 @@ class RecoveryTest {
         SeenOrder order = shop.placeHeldUpBy("refuse authorize");
         awaitStuck(shop, order);
         return order;
+    }
+
+    private static void runWithoutWitnesses(Consumer<Shop> script) {
+        Shop.run(SMALL, new AbsentWitnesses(), script);
     }
 
     private static void run(Consumer<Shop> script) {

@@ -43,7 +43,7 @@ class RestartInOutageTest {
                 shop.fail("refuse " + operation);
                 SeenOrder order = shop.place(1).getFirst().getOrders(0);
                 shop.idle(stuck ? PARKING_SECONDS : 1);
-                shop.cutPower(() -> shop.takeDown(down));
+                shop.cutPowerInAnOutageOf(down);
                 shop.idle(PARKING_SECONDS);
 
                 assertThat(shop.read(order))
@@ -74,7 +74,7 @@ class RestartInOutageTest {
             shop.fail("refuse reserve");
             List<Exchange> orders = shop.place(400);
             shop.idle(6);
-            shop.cutPower(() -> {
+            shop.cutPowerInAnOutageOf(PAYMENT, () -> {
                 shop.heal();
                 shop.world.providers.put(PAYMENT, "faults", "[{'fault':'refuse'}]");
             });
@@ -99,7 +99,7 @@ class RestartInOutageTest {
         Shop.run(plan, Plant.NONE, shop -> {
             shop.fail("refuse " + operation);
             List<Exchange> orders = shop.sell(10);
-            shop.cutPower(() -> {
+            shop.cutPowerInAnOutageOf(PAYMENT, () -> {
                 shop.heal();
                 shop.world.providers.put(PAYMENT, "faults", "[{'fault':'" + fault + "'}]");
             });
@@ -122,7 +122,8 @@ class RestartInOutageTest {
             shop.fail("refuse reserve");
             List<Exchange> orders = shop.place(100);
             shop.idle(5);
-            shop.cutPower(
+            shop.cutPowerInAnOutageOf(
+                    PAYMENT,
                     () -> shop.world.providers.put(PAYMENT, "faults", "[{'fault':'refuse','operation':'fence'}]"));
             shop.sell(2);
             shop.idle(10);
@@ -144,7 +145,7 @@ class RestartInOutageTest {
             shop.fail("refuse " + operation);
             List<Exchange> orders = shop.place(10);
             shop.idle(waitedSeconds);
-            shop.cutPower(() -> {
+            shop.cutPowerInAnOutageOf(PAYMENT, () -> {
                 shop.heal();
                 shop.world.providers.put(PAYMENT, "faults", "[{'fault':'" + fault + "'}]");
             });
@@ -212,8 +213,10 @@ class RestartInOutageTest {
             shop.fail("refuse authorize");
             SeenOrder order = shop.place(1).getFirst().getOrders(0);
             shop.world.providers.put(PAYMENT, "faults", "[{'fault':'refuse'}]");
+            shop.idle(2);
             shop.world.fleet.restartAll();
-            shop.world.simulation.runFor(Duration.ofSeconds(3));
+            // The lease has run out by then.
+            shop.idle(5);
             Exchange answer = shop.readOnce(order);
 
             assertThat(answer.getOrders(0).getCharge()).isEqualTo("uncharged");
@@ -233,7 +236,7 @@ class RestartInOutageTest {
                 cutPower(shop, "refuse lookup");
                 shop.idle(400);
             }
-            shop.cutPower(() -> shop.takeDown(PAYMENT));
+            shop.cutPowerInAnOutageOf(PAYMENT);
             awaitStuck(shop, order);
             shop.world.providers.put(WAREHOUSE, "faults", "[{'fault':'refuse'}]");
             shop.world.providers.put(PAYMENT, "faults", "[]");
@@ -319,7 +322,7 @@ class RestartInOutageTest {
         Shop.run(shop -> {
             shop.world.providers.put(PAYMENT, "faults", "[{'fault':'refuse'}]");
             List<Exchange> older = shop.sell(5);
-            shop.cutPower(() -> shop.takeDown(PAYMENT));
+            shop.cutPowerInAnOutageOf(PAYMENT);
             List<Exchange> newer = shop.place(30);
             shop.idle(2 * PARKING_SECONDS);
 
@@ -339,7 +342,7 @@ class RestartInOutageTest {
             Exchange.Builder request = shop.world.shoppers.newOrder(Fleet.POISONED_CUSTOMER);
             request.getPlaceBuilder().setPaymentToken("tok_decline");
             SeenOrder order = shop.ask(request).getOrders(0);
-            shop.cutPower(() -> shop.takeDown(WAREHOUSE));
+            shop.cutPowerInAnOutageOf(WAREHOUSE);
             shop.idle(360);
 
             assertThat(shop.read(order).getStatus()).isEqualTo("rejected");

@@ -123,7 +123,7 @@ class RestartTest {
             shop.idle(10);
             long cutMicros = shop.world.story.micros();
 
-            shop.cutPower(() -> shop.takeDown(Provider.values()));
+            shop.cutPowerInAnOutageOf(Provider.PAYMENT);
 
             assertThat(backlog)
                     .allSatisfy(placing -> assertThat(

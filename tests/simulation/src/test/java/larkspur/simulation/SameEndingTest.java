@@ -203,7 +203,8 @@ class SameEndingTest {
             shop.fail("lose_reply authorize", "refuse lookup");
             SeenOrder order = shop.place(1).getFirst().getOrders(0);
             shop.idle(1);
-            shop.cutPower(() -> shop.takeDown(PAYMENT, WAREHOUSE));
+            shop.cutPowerInAnOutageOf(PAYMENT);
+            shop.takeDown(PAYMENT, WAREHOUSE);
             shop.idle(30);
             shop.heal();
             shop.idle(SETTLING_SECONDS);

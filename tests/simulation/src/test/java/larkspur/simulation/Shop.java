@@ -129,6 +129,18 @@ final class Shop {
         awaitNodes();
     }
 
+    /** The provider goes down, and all nodes lose power once they have noticed that. Only that provider fails when they start again. */
+    void cutPowerInAnOutageOf(Provider down) {
+        cutPowerInAnOutageOf(down, () -> takeDown(down));
+    }
+
+    /** The same, with a task that sets the faults for the new start. */
+    void cutPowerInAnOutageOf(Provider down, Runnable whileDown) {
+        world.providers.put(down, "faults", "[{'fault':'refuse'}]");
+        idle(2);
+        cutPower(whileDown);
+    }
+
     /** A rolling restart onto a build whose payment handler throws on one customer's orders, or onto a fixed one. */
     void deploy(boolean poisoned) {
         for (int node : world.plan.founders()) {

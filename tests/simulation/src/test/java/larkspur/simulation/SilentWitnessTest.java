@@ -1,6 +1,7 @@
 package larkspur.simulation;
 
 import static larkspur.simulators.Provider.PAYMENT;
+import static larkspur.simulators.Provider.WAREHOUSE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -11,47 +12,66 @@ import larkspur.load.v1.Exchange;
 import larkspur.load.v1.ListPage;
 import larkspur.load.v1.SeenOrder;
 import larkspur.simulators.Provider;
-import larkspur.testkit.KnownFailure;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** What a shard answers after a cold start, while a witness that could show its folders to be old is silent. */
+/** What a shard answers after a cold start, while a witness that could show its folders to be old is silent, or has been. */
 class SilentWitnessTest {
     private static final Duration BUDGET = Duration.ofMinutes(15);
     private static final Plan SMALL = Shop.small(BUDGET, Duration.ofSeconds(1), 4);
 
+    /** The warehouse is down from the copy on, so only payment hears of the order. It is down in its turn when the old folders start. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void anOrderThatOnlyPaymentKnowsIsNotDeniedWhilePaymentIsDown(boolean servicesApart) {
+    void oldFoldersThatOnlyPaymentCanExposeServeNothingWhilePaymentIsDown(boolean servicesApart) {
         Shop.run(servicesApart ? Shop.apart(BUDGET, 4) : SMALL, Plant.NONE, shop -> {
+            SeenOrder kept = shop.placeHeldUpBy();
             Backups.Copy copy = shop.world.backups.take();
-            SeenOrder lost = shop.placeHeldUpBy("refuse reserve");
+            shop.takeDown(WAREHOUSE);
+            SeenOrder lost = shop.place(1).getFirst().getOrders(0);
+            shop.idle(1);
             shop.world.backups.rollBack(copy, () -> shop.takeDown(PAYMENT));
             shop.awaitNodes();
             shop.idle(30);
 
-            assertThat(shop.readOnce(lost).getHttpStatus()).isEqualTo(503);
-            assertThatThrownBy(() -> shop.get("/v1/orders")).hasMessageContaining("did not answer");
-            SeenOrder meanwhile = shop.place(1).getFirst().getOrders(0);
-            assertThat(shop.readOnce(meanwhile).getHttpStatus()).isEqualTo(200);
+            assertServesNothing(shop, kept, lost);
+            assertThat(shop.get("/v1/cluster").findValues("waiting_shards").toString())
+                    .contains("payment-r0 can't say whether its data is the latest");
 
             int leader = CutLinkTest.leaderOf(shop, "intake", List.of(0, 1, 2));
             shop.world.fleet.cluster().kill(leader);
             shop.idle(10);
             shop.world.fleet.startIfDead(leader);
             shop.awaitNodes();
-            assertThat(shop.readOnce(lost).getHttpStatus()).isEqualTo(503);
+            assertServesNothing(shop, kept, lost);
 
             shop.heal();
             shop.awaitRecovery();
-            shop.awaitRest();
             assertThat(readAndList(shop, lost)).containsOnly(200);
             assertThat(shop.get("/v1/orders").toString()).contains(lost.getId());
-            assertThat(shop.read(meanwhile).getCharge()).isEqualTo("charged");
         });
+    }
+
+    /** The copy is from an outage of payment, so it does not wait for payment. The warehouse has heard of what followed. */
+    @Test
+    void oldFoldersFromAnOutageOfPaymentAreExposedByTheWarehouse() {
+        Shop shop = new Shop(new World(1, SMALL, Plant.NONE));
+        shop.awaitNodes();
+        shop.world.recoveries.stayAway();
+        shop.takeDown(PAYMENT);
+        shop.idle(3);
+        Backups.Copy copy = shop.world.backups.take();
+        SeenOrder lost = shop.place(1).getFirst().getOrders(0);
+        shop.idle(1);
+
+        shop.world.backups.rollBack(copy, () -> {});
+        shop.awaitNodes();
+
+        assertThat(shop.world.fleet.closures().closedShards()).containsExactly(0);
+        assertServesNothing(shop, lost);
     }
 
     @Test
@@ -67,18 +87,90 @@ class SilentWitnessTest {
     }
 
     @ParameterizedTest
+    @CsvSource({"PAYMENT, refuse, false", "PAYMENT, hang, false", "WAREHOUSE, refuse, false", "PAYMENT, refuse, true"})
+    void afterAPowerCutInAnOutageOrdersAreAcceptedReadListedAndDenied(
+            Provider down, String fault, boolean servicesApart) {
+        Shop.run(servicesApart ? Shop.apart(BUDGET, 4) : SMALL, Plant.NONE, shop -> {
+            SeenOrder order = shop.placeHeldUpBy();
+            shop.world.providers.put(down, "faults", "[{'fault':'" + fault + "'}]");
+            shop.idle(3);
+
+            for (int cuts = 0; cuts < 2; cuts++) {
+                shop.cutPower(() -> {});
+                assertThat(readAndList(shop, order)).containsOnly(200);
+                assertThat(shop.readOnce(madeUpBefore(order)).getHttpStatus()).isEqualTo(404);
+                assertThat(shop.askOnce(shop.world.shoppers.newOrder(Fleet.POISONED_CUSTOMER))
+                                .getHttpStatus())
+                        .isEqualTo(202);
+            }
+            shop.heal();
+        });
+    }
+
+    /** Nothing tells this from the first test. */
+    @ParameterizedTest
     @EnumSource
-    void afterAPowerCutOrdersAreReadAndListedWhileAProviderIsDown(Provider down) {
+    void aProviderThatGoesDownDuringAPowerCutKeepsTheShardWaitingUntilItIsBack(Provider down) {
         Shop.run(SMALL, Plant.NONE, shop -> {
             SeenOrder order = shop.placeHeldUpBy();
             shop.cutPower(() -> shop.takeDown(down));
-            assertThat(readAndList(shop, order)).containsOnly(200);
+            assertServesNothing(shop, order);
 
             shop.heal();
-            shop.idle(2);
-            shop.takeDown(down);
-            shop.deploy(false);
+            shop.idle(6);
+
             assertThat(readAndList(shop, order)).containsOnly(200);
+        });
+    }
+
+    @Test
+    void aShardThatRunsGoesOnWithoutAnyWitnessThroughARollingRestart() {
+        Shop.run(SMALL, Plant.NONE, shop -> {
+            BackupTest.turnOn(shop, Duration.ofDays(7), false);
+            SeenOrder order = shop.placeHeldUpBy();
+            shop.takeDown(Provider.values());
+            shop.world.backupStore.setTrouble(BackupStore.Trouble.DOWN);
+            shop.idle(30);
+            shop.deploy(false);
+
+            assertThat(readAndList(shop, order)).containsOnly(200);
+            assertThat(shop.askOnce(shop.world.shoppers.newOrder(Fleet.POISONED_CUSTOMER))
+                            .getHttpStatus())
+                    .isEqualTo(202);
+            shop.heal();
+            shop.world.backupStore.setTrouble(BackupStore.Trouble.NONE);
+        });
+    }
+
+    /** With backup-wait the store is the only witness of the last orders. */
+    @ParameterizedTest
+    @CsvSource({"false, 200", "true, 503"})
+    void aPowerCutInAnOutageOfTheStoreWaitsForItOnlyWithBackupWait(boolean waits, int status) {
+        Shop.run(SMALL, Plant.NONE, shop -> {
+            BackupTest.turnOn(shop, Duration.ofDays(7), waits);
+            SeenOrder order = shop.placeHeldUpBy();
+            shop.world.backupStore.setTrouble(BackupStore.Trouble.DOWN);
+            shop.idle(5);
+
+            shop.cutPower(() -> {});
+
+            assertThat(readAndList(shop, order)).containsOnly(status);
+            shop.world.backupStore.setTrouble(BackupStore.Trouble.NONE);
+        });
+    }
+
+    /** The lease runs out while the nodes find each other and elect their leaders. */
+    @Test
+    void aColdStartServesWithinASecondOfItsLeasesEnd() {
+        Shop.run(SMALL, Plant.NONE, shop -> {
+            shop.placeHeldUpBy();
+            shop.world.fleet.inService().forEach(shop.world.fleet.cluster()::losePower);
+            long startMicros = shop.world.story.micros();
+            shop.world.fleet.inService().forEach(shop.world.fleet::startIfDead);
+
+            Exchange placed = shop.place(1).getFirst();
+
+            assertThat(placed.getAnsweredMicros() - startMicros).isBetween(4_000_000L, 5_000_000L);
         });
     }
 
@@ -86,7 +178,7 @@ class SilentWitnessTest {
     void anOrderThatNoWitnessKnowsIsNotDenied() {
         List<Integer> statuses = Shop.outcome(SMALL, Plant.NONE, shop -> {
             Backups.Copy copy = shop.world.backups.take();
-            SeenOrder lost = shop.placeHeldUpBy("refuse authorize");
+            SeenOrder lost = placeUnheard(shop);
             shop.world.backups.rollBack(copy, shop::heal);
             shop.awaitRecovery();
             return readAndList(shop, lost);
@@ -101,7 +193,7 @@ class SilentWitnessTest {
         shop.awaitNodes();
         shop.placeHeldUpBy();
         Backups.Copy copy = shop.world.backups.take();
-        SeenOrder lost = shop.placeHeldUpBy("refuse authorize");
+        SeenOrder lost = placeUnheard(shop);
         shop.world.backups.rollBack(copy, shop::heal);
         shop.awaitRecovery();
         for (int start = 0; start < 40; start++) {
@@ -129,22 +221,42 @@ class SilentWitnessTest {
         });
     }
 
+    /** No provider has been called for it, but both have heard through the leases that the shard wrote more. */
     @Test
-    @ExpectedToFail(value = "Nothing outside the true folders has heard of it", withExceptions = KnownFailure.class)
-    void noExportLeavesOutAnOrderThatNoWitnessKnows() {
-        boolean exported = Shop.outcome(SMALL, Plant.NONE, shop -> {
-            Backups.Copy copy = shop.world.backups.take();
-            SeenOrder lost = shop.placeHeldUpBy("refuse authorize");
-            shop.world.backups.rollBack(copy, shop::heal);
-            shop.awaitRecovery();
-            return shop.get("/v1/orders").toString().contains(lost.getId());
-        });
+    void noExportLeavesOutAnOrderThatNoCallHasNamedUntilAnOperatorAcceptsItsLoss() {
+        Shop shop = new Shop(new World(1, SMALL, Plant.NONE));
+        shop.awaitNodes();
+        shop.world.recoveries.stayAway();
+        Backups.Copy copy = shop.world.backups.take();
+        SeenOrder lost = shop.placeHeldUpBy("refuse authorize");
 
-        KnownFailure.of(() -> assertThat(exported).isTrue());
+        shop.world.backups.rollBack(copy, shop::heal);
+        shop.awaitNodes();
+
+        assertThat(shop.world.fleet.closures().closedShards()).containsExactly(0);
+        assertServesNothing(shop, lost);
+    }
+
+    /** The stated limit, and the option that closes it. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aRollbackThatNoWitnessHasHeardOfPassesUnlessOrdersWaitForTheBackup(boolean waits) {
+        Shop shop = new Shop(new World(1, SMALL, Plant.NONE));
+        shop.awaitNodes();
+        shop.world.recoveries.stayAway();
+        if (waits) {
+            BackupTest.turnOn(shop, Duration.ofDays(7), true);
+        }
+        Backups.Copy copy = shop.world.backups.take();
+        placeUnheard(shop);
+
+        shop.world.backups.rollBack(copy, shop::heal);
+        shop.awaitNodes();
+
+        assertThat(shop.world.fleet.closures().closedShards()).hasSize(waits ? 1 : 0);
     }
 
     @Test
-    @ExpectedToFail(value = "It must be shown after a power cut in an outage", withExceptions = KnownFailure.class)
     void anOrderOfTheCopyDoesNotGoBackWhileTheProvidersAreDown() {
         List<SeenOrder> shown = Shop.outcome(SMALL, Plant.NONE, shop -> {
             SeenOrder order = shop.placeHeldUpBy("refuse authorize");
@@ -159,11 +271,10 @@ class SilentWitnessTest {
             return read.getOrdersList();
         });
 
-        KnownFailure.of(() -> assertThat(shown).extracting(SeenOrder::getStatus).doesNotContain("pending"));
+        assertThat(shown).isEmpty();
     }
 
     @Test
-    @ExpectedToFail(value = "Lists must be served after a power cut in an outage", withExceptions = KnownFailure.class)
     void noListLeavesOutAnOrderThatOnlyPaymentKnowsWhilePaymentIsDown() {
         List<Integer> statuses = Shop.outcome(SMALL, Plant.NONE, shop -> {
             Backups.Copy copy = shop.world.backups.take();
@@ -176,29 +287,47 @@ class SilentWitnessTest {
             return answers;
         });
 
-        KnownFailure.of(() -> assertThat(statuses).containsOnly(503));
+        assertThat(statuses).containsOnly(503);
     }
 
     @Test
-    @ExpectedToFail(value = "Lists must be served after a power cut in an outage", withExceptions = KnownFailure.class)
     void noListLeavesOutAnOrderThatOnlyTheBackupKnowsWhileItsStoreIsDown() {
         Shop shop = new Shop(new World(1, SMALL, Plant.NONE));
         List<Integer> statuses = readAndList(shop, loseAnOrderThatOnlyASilentBackupKnows(shop));
 
-        KnownFailure.of(() -> assertThat(statuses).containsOnly(503));
+        assertThat(statuses).containsOnly(503);
     }
 
     private static SeenOrder loseAnOrderThatOnlyASilentBackupKnows(Shop shop) {
         shop.awaitNodes();
         BackupTest.turnOn(shop, Duration.ofDays(7), false);
         Backups.Copy copy = shop.world.backups.take();
-        SeenOrder lost = shop.placeHeldUpBy("refuse authorize");
+        SeenOrder lost = placeUnheard(shop);
         shop.idle(3);
         shop.world.recoveries.stayAway();
-        shop.world.backups.rollBack(copy, () -> shop.world.backupStore.setTrouble(BackupStore.Trouble.DOWN));
+        shop.world.backups.rollBack(copy, () -> {
+            shop.heal();
+            shop.world.backupStore.setTrouble(BackupStore.Trouble.DOWN);
+        });
         shop.awaitNodes();
         shop.idle(30);
         return lost;
+    }
+
+    /** Both providers are down from now on. */
+    private static SeenOrder placeUnheard(Shop shop) {
+        shop.takeDown(Provider.values());
+        return shop.place(1).getFirst().getOrders(0);
+    }
+
+    private static void assertServesNothing(Shop shop, SeenOrder... orders) {
+        for (SeenOrder order : orders) {
+            assertThat(readAndList(shop, order)).containsOnly(503);
+        }
+        assertThat(shop.askOnce(shop.world.shoppers.newOrder(Fleet.POISONED_CUSTOMER))
+                        .getHttpStatus())
+                .isEqualTo(503);
+        assertThatThrownBy(() -> shop.get("/v1/orders")).hasMessageContaining("did not answer");
     }
 
     private static SeenOrder madeUpBefore(SeenOrder order) {

@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 import larkspur.api.Topology;
 import larkspur.load.v1.Exchange;
 import larkspur.platform.Buckets;
@@ -249,13 +250,13 @@ class SplitTest {
 
     @Test
     void aChildThatNeverRanFindsTheOrdersOfACopyThatGaveTheSplitUp() {
-        Shop.run(ONE_SHARD, Plant.NONE, shop -> {
+        Shop.run(ONE_SHARD, new AbsentWitnesses(), shop -> {
             Backups.Copy splitting = copyWithinASplit(shop);
             awaitFork(shop);
             shop.takeDown(Provider.values());
             shop.awaitShards(2);
             Backups.Copy forked = shop.world.backups.take();
-            shop.world.backups.rollBack(splitting, () -> shop.takeDown(Provider.WAREHOUSE));
+            shop.world.backups.rollBackUnheard(splitting, () -> shop.takeDown(Provider.WAREHOUSE));
             shop.awaitNodes();
             List<Exchange> placings = shop.place(20);
             shop.idle(3);
@@ -269,25 +270,30 @@ class SplitTest {
     }
 
     @Test
-    void aChildRecoversFromAnUnsplitTwinThoughItsParentIsIdle() {
+    void aChildRecoversFromAnUnsplitTwinThoughItsParentStaysClosed() {
         Shop.run(ONE_SHARD, Plant.NONE, shop -> {
             shop.place(1);
             shop.awaitRest();
             Backups.Copy whole = shop.world.backups.take();
             shop.splitTo(2);
             shop.awaitRest();
+            shop.world.recoveries.stayAway();
             Fleet twin = shop.world.backups.startTwin(whole, true);
             Recoveries twinsOperator = new Recoveries(shop.world, twin);
             shop.idle(15);
             assertThat(twinsOperator.reports().getLast().getPhase()).isEqualTo(Phase.OPEN);
             twinsOperator.stayAway();
             shop.world.backups.stopTwin(twin);
+            shop.world.recoveries.leaveClosed(Set.of(0));
+            shop.world.recoveries.attend();
 
-            Exchange placing = placeInTheChild(shop);
             shop.idle(15);
 
             assertThat(shop.world.recoveries.reports().getLast().getPhase()).isEqualTo(Phase.OPEN);
-            assertKeysFindTheirOrders(shop, List.of(placing));
+            assertThat(shop.world.fleet.closures().closedShards()).containsExactly(0);
+            shop.world.recoveries.leaveClosed(Set.of());
+            shop.awaitRecovery();
+            assertKeysFindTheirOrders(shop, List.of(placeInTheChild(shop)));
         });
     }
 

@@ -43,7 +43,7 @@ class WaitingNotesTest {
         Shop.run(PLAN, Plant.NONE, shop -> {
             SeenOrder charged = shop.placeHeldUpBy();
             shop.awaitRest();
-            shop.cutPower(() -> shop.takeDown(down));
+            shop.cutPowerInAnOutageOf(down);
             SeenOrder pending = shop.place(1).getFirst().getOrders(0);
             shop.idle(1);
 

@@ -49,19 +49,7 @@ final class CallFences {
     /** Whether any of the operation's calls may be tried now. Answers that are about to come are waited for, so that no call fails for them. */
     boolean admits(Call.Operation operation) {
         return group.isWorking()
-                && (group.holdsAll() || (!group.awaitsFirstAnswers() && obstacleTo(operation) == null))
-                && !(operation.needsBothFences() && looksAtOtherFences());
-    }
-
-    /** Another copy of the cluster may have taken one of them, and cancelled an order there. */
-    private boolean looksAtOtherFences() {
-        boolean looks = false;
-        for (ProviderFences other : others) {
-            for (RegionFence region : other.regions()) {
-                looks |= region.isBeingLookedAt();
-            }
-        }
-        return looks;
+                && (group.holdsAll() || (!group.awaitsFirstAnswers() && obstacleTo(operation) == null));
     }
 
     @Nullable

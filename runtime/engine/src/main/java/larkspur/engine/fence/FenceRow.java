@@ -58,7 +58,7 @@ final class FenceRow {
 
     /** A cold start ends a split. The rows may be a copy whose original has forked, and only the child's own fence can show that. */
     static StoredFence afterColdStart(StoredFence row) {
-        StoredFence.Builder started = row.toBuilder().clearRequestsReleased();
+        StoredFence.Builder started = row.toBuilder();
         return (row.hasSplit() ? started.setRevoking(row.getSplit()).clearSplit() : started).build();
     }
 
@@ -76,7 +76,6 @@ final class FenceRow {
         StoredFence.Builder child = row.toBuilder()
                 .clearSplit()
                 .clearChildren()
-                .clearRequestsReleased()
                 .setBirthTerm(fork.getTerm())
                 .setBirthIndex(fork.getIndex())
                 .setName(row.getSplit().getChildName())

@@ -30,8 +30,7 @@ public final class ForkedFence {
         if (store.isColdStart()) {
             StoredFence stored = FenceRow.read(store).orElseThrow();
             StoredFence row = stored.toBuilder()
-                    .clearRequestsReleased()
-                    .setVouched(stored.getVouched() && store.isBirth())
+                    .setChecked(stored.getChecked() && store.isBirth())
                     .build();
             Fence old = Fence.parse(row.getFence());
             FenceRow.write(store, FenceRow.redrawn(row, old.next(old.timeline(), random), store.lastWrite()));

@@ -8,7 +8,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 import larkspur.engine.v1.StoredFence;
 import larkspur.platform.Loop;
@@ -29,13 +28,13 @@ import org.slf4j.LoggerFactory;
  *
  * <p>Nothing on a disk can show that the disk is an old copy, but the providers can. So the group's first write after each cold start
  * commits a new fence, and each region takes that fence only if it has heard no call that the group has forgotten. A refusal closes the
- * group, and only recovery opens it again. The rules are checked in tests/models/.
+ * group, and only recovery opens it again. The group serves nothing until it has passed its {@link ColdStartCheck}. The rules are checked in tests/models/.
  */
 public final class GroupFence {
     private static final Logger LOG = LoggerFactory.getLogger(GroupFence.class);
 
-    /** How long requests wait for the providers' first answers, so that an old copy is usually closed before it has served any. */
-    private static final Duration REQUESTS_WAIT = Duration.ofSeconds(3);
+    /** How long calls wait for the first answers of a term, so that none fails for an answer that is about to come. */
+    private static final Duration FIRST_ANSWERS = Duration.ofSeconds(3);
 
     /** What the group may do. */
     public enum State {
@@ -54,6 +53,7 @@ public final class GroupFence {
     private final RandomGenerator random;
     private final Lineage lineage;
     private final RegionList list;
+    private final Leases leases;
     private final List<RegionFence> regions = new ArrayList<>();
     private final List<Runnable> listeners = new ArrayList<>();
     private final long beganNanos;
@@ -61,13 +61,16 @@ public final class GroupFence {
     private Fence fence;
     private State state;
     private boolean holdsAll;
-    private boolean vouched;
 
     private boolean regionsChanged;
     private boolean upgrading;
     private SiblingState siblings = SiblingState.NONE;
     private long siblingFailedNanos;
-    private BooleanSupplier backupVouches = () -> true;
+    private BackupWitness backup = BackupWitness.NONE;
+    private long touchedNanos;
+
+    /** Present until the group has passed it or has closed. */
+    private @Nullable ColdStartCheck check;
 
     /**
      * Call it before anything else writes in this term.
@@ -82,6 +85,7 @@ public final class GroupFence {
             RandomGenerator random,
             Lineage lineage,
             RegionList list,
+            Leases leases,
             boolean hasData) {
         this.store = store;
         this.id = id;
@@ -96,7 +100,7 @@ public final class GroupFence {
                 .setLineage(lineage.id())
                 .setFence(new Fence(hasData ? 1 : 0, hasData ? 2 : 1, random.nextLong()).text())
                 .setUpgrading(hasData)
-                .setVouched(!hasData)
+                .setChecked(!hasData)
                 .build());
         this.inheritedIndex = store.lastWrite().getIndex();
         ForkedFence.undividedHalf(store, id, foundedShards).ifPresent(this::finishSplit);
@@ -105,29 +109,49 @@ public final class GroupFence {
         this.upgrading = row.getUpgrading();
         this.state = row.getClosedReason().isEmpty() ? State.OPEN : State.CLOSED;
         this.list = list;
+        this.leases = leases;
+        this.touchedNanos = beganNanos;
         addRegions(list.called());
+        addRegions(leases.areEverywhere() ? list.witnessing() : List.of());
         addRegions(list.named(row.getFormerRegionsList()));
         if (stored.isEmpty()) {
             save(row.toBuilder());
         } else if (store.isColdStart()) {
             // Replicas that have run since they forked the group are no old copy, so no request waits to be shown that.
             row = FenceRow.afterColdStart(row).toBuilder()
-                    .setRequestsReleased(store.isBirth())
-                    .setVouched(row.getVouched() && store.isBirth())
+                    .setChecked(row.getChecked() && store.isBirth())
                     .build();
             draw(fence.timeline());
         }
-        this.vouched = row.getVouched();
         claimRegions();
         closeIfMarked();
-        for (RegionFence region : state == State.OPEN ? regions : List.<RegionFence>of()) {
-            if (claimOf(region.region()).getInstalled()) {
-                region.hold();
-                // This term's first call will hide any of an earlier term that the group has forgotten.
-                region.look();
-            } else {
-                region.ask();
-            }
+        if (state == State.OPEN) {
+            beginTerm(stored.isEmpty() && !hasData);
+        }
+        changed();
+    }
+
+    private void beginTerm(boolean founding) {
+        regions.stream()
+                .filter(region -> claimOf(region.region()).getInstalled())
+                .forEach(RegionFence::hold);
+        if (row.getChecked() && !founding) {
+            regions.stream().filter(region -> !region.isHeld()).forEach(RegionFence::ask);
+            return;
+        }
+        ColdStartCheck begun = new ColdStartCheck(this, loop, row.getAbsentWitnessesList(), this::passCheck);
+        check = begun;
+        if (founding) {
+            begun.startFounding();
+        } else {
+            begun.start();
+        }
+    }
+
+    private void passCheck() {
+        check = null;
+        if (!row.getChecked()) {
+            save(row.toBuilder().setChecked(true));
         }
         changed();
     }
@@ -199,7 +223,27 @@ public final class GroupFence {
 
     /** Whether the group may make calls, do background work, and pass events to other groups. */
     public boolean isWorking() {
-        return isOpen() && !siblings.paused() && !upgrading && !isSplitting();
+        return isServing() && !siblings.paused() && !upgrading && !isSplitting();
+    }
+
+    /** Whether the group is open, and knows that it has the latest data. Nothing that it has stored may leave the node otherwise. */
+    public boolean isServing() {
+        return check == null && isOpen();
+    }
+
+    /** Whether the group does not serve yet, but nothing is known to stand in its way. */
+    public boolean isAboutToServe() {
+        return check != null && isOpen() && check.isOnTime();
+    }
+
+    /** What keeps the group from serving though it is open, as a clause, or "". */
+    public String waitsFor() {
+        return check != null && isOpen() ? check.waitsFor() : "";
+    }
+
+    /** Whether the group does not serve because another copy of it holds its lease. Only a recovery can take that over. */
+    public boolean hasRunningCopy() {
+        return check != null && check.hasFoundARunningCopy();
     }
 
     /** Whether no call waits for any fence, as is usual. */
@@ -332,11 +376,6 @@ public final class GroupFence {
         });
     }
 
-    /** Whether a request had better wait, since a provider may be about to show that the group's data is old. */
-    public boolean holdsRequests() {
-        return awaitsFirstAnswers() && !row.getRequestsReleased();
-    }
-
     /** Whether this term has just begun, and a provider has neither answered nor failed a request for a fence. */
     public boolean awaitsFirstAnswers() {
         for (int index = 0; index < regions.size(); index++) {
@@ -348,27 +387,41 @@ public final class GroupFence {
         return (siblings.paused() || siblings.fences() == SiblingState.Fences.AWAITED) && isOpen() && hasJustBegun();
     }
 
-    /**
-     * Whether every witness has answered since the last cold start, and knew of nothing that the group lacks. Until then the group may be
-     * an old copy, and can't know that a subject does not exist.
-     */
-    public boolean isVouchedFor() {
-        return vouched || (holdsAll && isOpen() && !siblings.paused() && backupVouches.getAsBoolean());
+    /** Makes the backup's store a witness. Call it in the turn of the loop in which the term's services start. */
+    public void addWitness(BackupWitness witness) {
+        backup = witness;
     }
 
-    /** Whether the group calls providers, and none has taken its fence. */
-    public boolean holdsNone() {
-        return !regions.isEmpty() && regions.stream().noneMatch(RegionFence::isHeld);
+    BackupWitness backup() {
+        return backup;
     }
 
-    /** Makes the backup's store a witness. Call it before the group serves a request. */
-    public void awaitBackup(BooleanSupplier vouches) {
-        backupVouches = vouches;
+    /** Whether each of the shard's other groups that calls a provider has its fences, and knows of nothing that this one lacks. */
+    boolean haveSiblingsTheirFences() {
+        return list.witnessing().isEmpty()
+                || (!siblings.paused() && siblings.fences() == SiblingState.Fences.INSTALLED);
+    }
+
+    /** Stores which witnesses are {@linkplain Absences absent}. Call it several times a second while the group has a lease. */
+    void recordAbsences() {
+        if (!isServing()) {
+            return;
+        }
+        List<String> absent = leases.areEverywhere() ? Absences.among(regions, backup) : List.of();
+        // The store keeps no lease. While it is the only witness left, regular writes make every copy of the group an
+        // old one.
+        boolean touches = backup.isOn()
+                && regions.stream().allMatch(RegionFence::isSilent)
+                && loop.nanoTime() - touchedNanos >= RegionLeases.PERIOD.toNanos();
+        if (touches || !absent.equals(row.getAbsentWitnessesList())) {
+            touchedNanos = loop.nanoTime();
+            save(row.toBuilder().clearAbsentWitnesses().addAllAbsentWitnesses(absent));
+        }
     }
 
     /** Whether the witnesses' first answers in this term may still be on their way. */
     public boolean hasJustBegun() {
-        return loop.nanoTime() - beganNanos < REQUESTS_WAIT.toNanos();
+        return loop.nanoTime() - beganNanos < FIRST_ANSWERS.toNanos();
     }
 
     /** Has the task run whenever the group closes or opens, or a region answers a request for the fence. */
@@ -382,14 +435,14 @@ public final class GroupFence {
             return;
         }
         state = State.CLOSED;
-        regions.forEach(RegionFence::suspend);
+        stopAsking();
         save(row.toBuilder().setClosedReason(reason));
         // A deposed leader meets the next leader's fence, and can't commit.
         store.whenCommitted(() -> LOG.error("Shard {} is closed: {}. See 'larkspur recover'", id.shard(), reason));
         changed();
     }
 
-    /** The region has heard a call under the group's present fence that the group has not made. A deposed leader finds that too. */
+    /** The region has heard of a write under the group's present fence that the group has not made. A deposed leader finds that too. */
     void closeAsResumed(Region region) {
         Fence seen = fence;
         store.whenConfirmed(() -> {
@@ -397,7 +450,7 @@ public final class GroupFence {
                 save(row.toBuilder().setResumed(true));
                 close(
                         region.name()
-                                + " has heard calls that this shard does not know of. The nodes may have been resumed from snapshots of their memory");
+                                + " has heard of writes that this shard does not know of. The nodes may have been resumed from snapshots of their memory");
             }
         });
     }
@@ -433,11 +486,12 @@ public final class GroupFence {
                 .clearClaims()
                 .clearRestored()
                 .clearResumed()
-                .setVouched(true)
+                .setChecked(true)
+                .clearAbsentWitnesses()
                 .clearListedRegions()
                 .addAllListedRegions(list.toStore())
                 .setMovedThrough(Math.max(movedThrough, row.getMovedThrough()));
-        vouched = true;
+        check = null;
         regionsChanged = false;
         regions.forEach(
                 region -> next.addClaims(FenceRow.installed(region.region().name())));
@@ -456,13 +510,12 @@ public final class GroupFence {
     /** Call it several times a second. */
     public void upkeep() {
         closeIfMarked();
-        regions.forEach(RegionFence::lookIfIdle);
-        vouched = isVouchedFor();
-        if (vouched && !row.getVouched()) {
-            save(row.toBuilder().setVouched(true));
-        }
-        if ((!holdsAll || siblings.paused()) && !row.getRequestsReleased() && isOpen() && !hasJustBegun()) {
-            save(row.toBuilder().setRequestsReleased(true));
+        if (leases.areEverywhere() && isServing() && !regionNames().containsAll(list.namesOfWitnessing())) {
+            int known = regions.size();
+            addRegions(list.witnessing());
+            addClaims();
+            regions.subList(known, regions.size()).forEach(RegionFence::ask);
+            changed();
         }
     }
 
@@ -476,7 +529,14 @@ public final class GroupFence {
 
     /** The term is over. */
     public void depose() {
+        stopAsking();
+    }
+
+    private void stopAsking() {
         regions.forEach(RegionFence::suspend);
+        if (check != null) {
+            check.stop();
+        }
     }
 
     StoredFence.Claim claimOf(Region region) {
@@ -508,6 +568,9 @@ public final class GroupFence {
     void changed() {
         holdsAll = regions.stream().allMatch(RegionFence::isHeld) && siblings.fences() == SiblingState.Fences.INSTALLED;
         List.copyOf(listeners).forEach(Runnable::run);
+        if (check != null) {
+            loop.execute(check::review);
+        }
     }
 
     /** Under another list of regions, only a recovery can find out where the group's earlier calls are. */
@@ -517,7 +580,9 @@ public final class GroupFence {
         if (row.getListedRegionsCount() == 0 && !list.toStore().isEmpty()) {
             save(row.toBuilder().addAllListedRegions(list.toStore()));
         }
-        closeIfChanged("it has called the regions %s, and this node would call %s", before, regionNames());
+        closeIfChanged(
+                "it has called the regions %s, and this node would call %s",
+                list.ofOwnProviders(before), list.ofOwnProviders(regionNames()));
         closeIfChanged(
                 "its providers had the regions %s, and this node lists %s", row.getListedRegionsList(), list.names());
     }
@@ -532,7 +597,8 @@ public final class GroupFence {
     private void addRegions(List<Region> more) {
         for (Region region : more) {
             if (!regionNames().contains(region.name())) {
-                regions.add(new RegionFence(this, loop, region, names().of(row.getName(), id, region)));
+                regions.add(
+                        new RegionFence(this, loop, region, names().of(row.getName(), id, region), leases.at(region)));
             }
         }
     }

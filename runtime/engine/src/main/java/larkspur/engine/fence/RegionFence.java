@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** A group's fence at one region of one provider, during one term. It asks for the fence until the region has taken or refused it. */
+/** A group's fence at one region of one provider, during one term. It asks for the fence until the region has taken or refused it, and then keeps a lease there. */
 public final class RegionFence {
     private static final Logger LOG = LoggerFactory.getLogger(RegionFence.class);
     private static final Duration FIRST_PAUSE = Duration.ofMillis(125);
@@ -18,39 +18,19 @@ public final class RegionFence {
     /** As often as a gate probes for orders that are about to be given up. */
     private static final Duration LONGEST_PAUSE = Duration.ofSeconds(1);
 
-    /** A group that sends a region nothing for this long looks whether another copy of the cluster has taken its place there. */
-    private static final Duration IDLE = Duration.ofSeconds(30);
-
-    /** The same before a call to the other provider that rests on this fence. A healthy order's own calls are closer together. */
-    private static final Duration STALE = Duration.ofSeconds(3);
-
-    /** How long such calls wait for that look, since they must go on while this provider is down. */
-    private static final Duration PATIENCE_WITH_A_LOOK = Duration.ofMillis(500);
-
-    /** A group that is calling looks this often. One that was resumed from snapshots takes about as long to pass its lost calls as it has lost. */
-    private static final Duration BETWEEN_LOOKS = Duration.ofSeconds(10);
-
     private final GroupFence group;
     private final Loop loop;
     private final Region region;
     private final String caller;
+    private final RegionLeases leases;
 
-    /** The group has committed that the region took its latest fence, and the region has not been found without it since. */
-    private boolean held;
+    /** Present while the group has committed that the region took its latest fence, and the region has not been found without it since. */
+    private @Nullable GroupLease lease;
 
     /** Rises whenever the requests that are under way no longer matter. */
     private int round;
 
     private long askedSinceNanos;
-    /** When a request last left whose answer would show that the region has another fence. */
-    private long triedNanos;
-
-    private boolean looking;
-    /** Calls to the other provider wait for the look that is under way. */
-    private boolean lookAwaited;
-
-    private long lookedNanos;
-    private boolean lastLookFailed;
     private @Nullable Failure lastFailure;
     private boolean lost;
     private Optional<Position> lastHeard = Optional.empty();
@@ -60,11 +40,12 @@ public final class RegionFence {
 
     private record Failure(long sentNanos, String error) {}
 
-    RegionFence(GroupFence group, Loop loop, Region region, String caller) {
+    RegionFence(GroupFence group, Loop loop, Region region, String caller, RegionLeases leases) {
         this.group = group;
         this.loop = loop;
         this.region = region;
         this.caller = caller;
+        this.leases = leases;
         this.askedSinceNanos = loop.nanoTime();
         this.position = group.position();
     }
@@ -80,7 +61,7 @@ public final class RegionFence {
 
     /** Whether calls may rely on this region having the group's latest fence. */
     public boolean isHeld() {
-        return held;
+        return lease != null;
     }
 
     /** The last position at which the group knows all that this region has heard, while its latest fence is not installed there. */
@@ -100,10 +81,6 @@ public final class RegionFence {
 
     /** For a request that leaves now. */
     public Origin origin() {
-        if (hasPassed(BETWEEN_LOOKS, lookedNanos)) {
-            look();
-        }
-        triedNanos = loop.recentNanos();
         if (origin == null || group.lastWrite().getIndex() != position.index()) {
             Position next = group.position();
             origin = new Origin(
@@ -120,19 +97,63 @@ public final class RegionFence {
 
     /** The region has answered 412 to a request from this origin, and holds the given fence. */
     public void refused(Origin sender, Optional<Fence> current) {
-        if (held && sender.position().startsWith(group.fence().text())) {
-            if (isLoss(current)) {
-                ask();
-                group.changed();
-            } else {
-                group.close(conflict(current));
-            }
+        if (isHeld() && sender.position().startsWith(group.fence().text())) {
+            lose(current);
         }
+    }
+
+    /** The region has shown that it holds the given fence in place of the group's. */
+    void lose(Optional<Fence> current) {
+        if (isLoss(current)) {
+            ask();
+            group.changed();
+        } else {
+            group.close(conflict(current));
+        }
+    }
+
+    void noteHeard(Optional<Position> highest) {
+        lastHeard = highest;
+    }
+
+    /** No call that the group knows of has a higher position. */
+    Position lastCalledAt() {
+        return position;
+    }
+
+    /** Whether the region hears how far the group has got. */
+    boolean isRenewing() {
+        return lease != null && lease.isRenewing();
+    }
+
+    /** Whether the region has failed to hear that. Just after the group has asked for its fence, it is neither. */
+    boolean isSilent() {
+        return lease != null
+                ? lease.isSilent()
+                : lastFailure != null || awaitedFor().compareTo(LONGEST_PAUSE) > 0;
+    }
+
+    /** A probe that finds out, without changing anything, whether the region would take the group's fence. It closes the group if not. */
+    LeaseProbe probe(Runnable onChange) {
+        return new LeaseProbe(loop, region, leases, caller, this::wouldTakeFence, onChange);
+    }
+
+    private boolean wouldTakeFence(Optional<Witness.CallerFence> found) {
+        Optional<Fence> current = found.map(Witness.CallerFence::fence);
+        boolean takes = FenceRow.installation(caller, group.fence(), group.claimOf(region))
+                .isTaken(current, found.flatMap(Witness.CallerFence::highest));
+        if (takes) {
+            lost = false;
+            noteHeard(found.flatMap(Witness.CallerFence::highest));
+        } else if (!isLoss(current)) {
+            group.close(conflict(current));
+        }
+        return takes;
     }
 
     /** For how long calls have been waiting for this region to take the fence. */
     public Duration awaitedFor() {
-        return held ? Duration.ZERO : Duration.ofNanos(loop.nanoTime() - askedSinceNanos);
+        return isHeld() ? Duration.ZERO : Duration.ofNanos(loop.nanoTime() - askedSinceNanos);
     }
 
     /** How long ago the latest request that failed was sent, while the fence is awaited. */
@@ -150,79 +171,19 @@ public final class RegionFence {
         return lost;
     }
 
-    /** Whether calls to the other provider that rest on this fence should wait, since it is being looked at. That may begin now. */
-    public boolean isBeingLookedAt() {
-        if (hasPassed(STALE, triedNanos)) {
-            look();
-            lookAwaited = looking;
-        }
-        return lookAwaited && !lastLookFailed && !hasPassed(PATIENCE_WITH_A_LOOK, lookedNanos);
-    }
-
-    void lookIfIdle() {
-        if (hasPassed(IDLE, triedNanos)) {
-            look();
-        }
-    }
-
-    private boolean hasPassed(Duration time, long sinceNanos) {
-        return loop.recentNanos() - sinceNanos >= time.toNanos();
-    }
-
-    /** Reads what the region holds for the group, and closes the group if that is not of its own making. */
-    void look() {
-        if (!held || looking) {
-            return;
-        }
-        looking = true;
-        lookedNanos = loop.recentNanos();
-        int own = round;
-        region.witness().fences(caller, answer -> {
-            if (own != round) {
-                return;
-            }
-            looking = false;
-            lookAwaited = false;
-            triedNanos = loop.recentNanos();
-            lastLookFailed = answer instanceof Witness.Failed;
-            if (answer instanceof Witness.Fences found) {
-                found.fences().stream()
-                        .filter(each -> each.caller().equals(caller))
-                        .forEach(this::judge);
-            }
-            group.changed();
-        });
-    }
-
-    private void judge(Witness.CallerFence found) {
-        if (found.fence().equals(group.fence())) {
-            lastHeard = found.highest();
-            if (found.highest().filter(this::isForgotten).isPresent()) {
-                group.closeAsResumed(region);
-            }
-        } else if (!found.fence().isOlderThan(group.fence())) {
-            group.close(conflict(Optional.of(found.fence())));
-        }
-    }
-
-    /** The own position may be of an earlier fence, so the two are compared only as places in the log. */
-    private boolean isForgotten(Position heard) {
-        return heard.compareTo(new Position(group.fence(), position.term(), position.index())) > 0;
-    }
-
     void hold() {
         suspend();
-        lookedNanos = loop.recentNanos();
-        triedNanos = loop.recentNanos();
-        held = true;
+        lease = new GroupLease(group, this, loop);
+        leases.add(lease);
         lost = false;
     }
 
     void suspend() {
         round++;
-        looking = false;
-        lookAwaited = false;
-        held = false;
+        if (lease != null) {
+            leases.remove(lease);
+        }
+        lease = null;
         origin = null;
         lastFailure = null;
     }
@@ -306,7 +267,7 @@ public final class RegionFence {
                 .isPresent();
         return ownFence
                 ? region.name()
-                        + " has heard calls that this shard does not know of. The nodes' folders are older than those calls"
+                        + " has heard of later writes than this shard has. Either the nodes' folders are old, or they are a copy of a cluster that has gone on"
                 : region.name()
                         + " holds a fence that this shard did not draw. Either the nodes' folders are old, or a copy of the"
                         + " cluster has run";

@@ -6,8 +6,20 @@ import java.util.List;
  * The regions of a group's providers, as this node lists them.
  *
  * @param called those that have the group's customers now
+ * @param witnessing the same of the providers that only the shard's other groups call. The group has a lease there too
  */
-public record RegionList(List<Region> called, List<Region> all) {
+public record RegionList(List<Region> called, List<Region> all, List<Region> witnessing) {
+    List<String> namesOfWitnessing() {
+        return witnessing.stream().map(Region::name).toList();
+    }
+
+    /** Leaves out the regions of the providers at which the group has only a lease. */
+    List<String> ofOwnProviders(List<String> names) {
+        return names.stream()
+                .filter(name -> witnessing.stream().noneMatch(region -> name.startsWith(region.provider() + "-r")))
+                .toList();
+    }
+
     List<String> names() {
         return all.stream().map(Region::name).toList();
     }

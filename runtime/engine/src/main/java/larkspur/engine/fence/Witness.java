@@ -2,6 +2,7 @@ package larkspur.engine.fence;
 
 import com.google.protobuf.ByteString;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -20,6 +21,9 @@ public interface Witness {
 
     /** Installs a fence, if the current one may be replaced and the provider has heard nothing above the request's limit. */
     void install(Installation request, Consumer<InstallAnswer> callback);
+
+    /** Renews each caller's lease with its position, if that is under the caller's fence. There may be no callers. */
+    void renew(Map<String, Position> positions, Consumer<RenewAnswer> callback);
 
     /**
      * Lists a page of the caller's calls.
@@ -43,7 +47,15 @@ public interface Witness {
      * @param upTo the highest position that the provider may have stored. Empty if it may have stored none
      */
     record Installation(
-            String caller, Fence fence, List<Fence> replaces, boolean replacesNone, Optional<Position> upTo) {}
+            String caller, Fence fence, List<Fence> replaces, boolean replacesNone, Optional<Position> upTo) {
+        /** Whether a provider that has stored this fence and this highest position grants the request. */
+        boolean isTaken(Optional<Fence> current, Optional<Position> highest) {
+            boolean knowsAll = highest.isEmpty()
+                    || upTo.filter(limit -> highest.get().compareTo(limit) <= 0).isPresent();
+            return current.equals(Optional.of(fence))
+                    || (current.map(replaces::contains).orElse(replacesNone) && knowsAll);
+        }
+    }
 
     sealed interface DescribeAnswer {}
 
@@ -60,6 +72,27 @@ public interface Witness {
     record Undeclared() implements DescribeAnswer {}
 
     sealed interface InstallAnswer {}
+
+    sealed interface RenewAnswer {}
+
+    /**
+     * The region has handled the renewals.
+     *
+     * @param renewal the number of the region's latest renewal. It never falls, and each later renewal gets a higher one
+     * @param before by caller
+     */
+    record Renewed(long renewal, Map<String, LeaseState> before) implements RenewAnswer {}
+
+    /**
+     * What a region had stored of a caller before a renewal.
+     *
+     * @param highest of its calls and its lease
+     * @param previous of its lease alone
+     */
+    record LeaseState(Optional<Fence> fence, Optional<Position> highest, Optional<Position> previous) {}
+
+    /** The adapter was written for release 0.5.0. */
+    record KeepsNoLeases() implements RenewAnswer {}
 
     sealed interface CallsAnswer {}
 
@@ -91,9 +124,16 @@ public interface Witness {
     }
 
     /** There was no answer, or none that can be used. A fence may have been installed all the same. */
-    record Failed(String error) implements DescribeAnswer, InstallAnswer, CallsAnswer, FencesAnswer, ReversalsAnswer {}
+    record Failed(String error)
+            implements RenewAnswer, DescribeAnswer, InstallAnswer, CallsAnswer, FencesAnswer, ReversalsAnswer {}
 
-    record CallerFence(String caller, Fence fence, Optional<Position> highest) {}
+    /**
+     * What a region has stored of a caller that has a fence.
+     *
+     * @param highest of its calls and its lease
+     * @param renewal the number of its lease's latest renewal, or 0
+     */
+    record CallerFence(String caller, Fence fence, Optional<Position> highest, long renewal) {}
 
     /** A call, or the closing of its key. Text that the request lacked is "", and an amount is 0. */
     record HeardCall(

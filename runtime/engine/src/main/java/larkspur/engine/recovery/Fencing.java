@@ -12,6 +12,7 @@ import java.util.stream.Stream;
 import larkspur.engine.fence.CallerNames;
 import larkspur.engine.fence.ChildFence;
 import larkspur.engine.fence.Region;
+import larkspur.engine.fence.RegionLeases;
 import larkspur.engine.fence.Witness;
 import larkspur.engine.fence.Witness.CallerFence;
 import larkspur.engine.v1.RecoveryReply;
@@ -22,8 +23,8 @@ import larkspur.spi.v1.RecoveryReport.Phase;
 
 /** The first step of recovery. It reads the providers' fences, and replaces them with those of a higher timeline. */
 final class Fencing {
-    /** How long the providers' positions must stand still before it is assumed that no other copy of the shard is at work. */
-    private static final Duration QUIET = Duration.ofSeconds(2);
+    /** How long the providers' positions and leases must stand still before it is assumed that no other copy of the shard is at work. */
+    private static final Duration QUIET = RegionLeases.LENGTH;
 
     /** How long an open shard waits for a provider to show that it still has the shard's fences. */
     private static final Duration PATIENCE_WHILE_OPEN = Duration.ofMinutes(1);
@@ -237,7 +238,7 @@ final class Fencing {
     private List<CallerFence> ownFencesAt(Region region) {
         return callersAt(region, groups)
                 .filter(each -> each.getValue().getHeld())
-                .map(each -> new CallerFence(each.getValue().getName(), each.getKey(), Optional.empty()))
+                .map(each -> new CallerFence(each.getValue().getName(), each.getKey(), Optional.empty(), 0))
                 .toList();
     }
 
@@ -292,7 +293,7 @@ final class Fencing {
                     .anyMatch(now -> !before.fences().contains(now) && !isOwn(now.fence()))) {
                 run.finish(
                         Phase.NEEDS_TAKE_OVER,
-                        "another copy of this shard is still calling "
+                        "another copy of this shard is still at work at "
                                 + before.region().name());
                 return;
             }

@@ -159,7 +159,7 @@ public final class GroupRecovery {
                 .setResumed(fence.wasResumed())
                 .setCompared(siblings.hasHeardAll())
                 .setForgotEvents(siblings.hasForgottenEvents())
-                .setOpen(fence.isOpen())
+                .setOpen(fence.isOpen() && !fence.hasRunningCopy())
                 .setRecovering(isRecovering())
                 .setUpgrading(fence.isUpgrading())
                 .setLostFence(fence.regions().stream().anyMatch(RegionFence::hasLostFence));

@@ -105,9 +105,9 @@ public final class ShardRecovery {
         if (requested) {
             Run next = begin();
             new Fencing(next, fenced -> list(next, fenced)).start();
-        } else if (!fence.isOpen()) {
+        } else if (!fence.isOpen() || fence.hasRunningCopy()) {
             if (!STOPPED.contains(phase)) {
-                show(Phase.CLOSED, fence.closedReason());
+                show(Phase.CLOSED, fence.isOpen() ? fence.waitsFor() : fence.closedReason());
             }
         } else if (fence.isUpgrading()) {
             upgrade(begin());

@@ -175,10 +175,10 @@ public final class RequestServer<Q extends MessageLite, R extends MessageLite> {
             }
             if (requester.isGone() || (!mayWait && loop.recentNanos() - cameNanos >= Requests.PATIENCE.toNanos())) {
                 requester.trouble(Trouble.FAILED);
-            } else if (!store.fence().isOpen() && !service.isServedWhileClosed(request)) {
-                requester.trouble(Trouble.CLOSED);
-            } else if (store.fence().holdsRequests() && loop.recentNanos() - cameNanos < GRACE.toNanos()) {
+            } else if (store.fence().isAboutToServe() && loop.recentNanos() - cameNanos < GRACE.toNanos()) {
                 answerAfterAPause();
+            } else if (!store.fence().isServing() && !service.isServedWhileClosed(request)) {
+                requester.trouble(store.fence().isAboutToServe() ? Trouble.FAILED : Trouble.CLOSED);
             } else if (!reader.isEmpty() && !rate.allows(reader)) {
                 requester.trouble(Trouble.OVERLOADED);
             } else if (attempt() != null) {
@@ -207,9 +207,6 @@ public final class RequestServer<Q extends MessageLite, R extends MessageLite> {
             if (service.lacksRoom(reply) && store.roomWait().goesOnAfter(waitedForRoom)) {
                 tx.drop();
                 awaitRoom();
-                return;
-            }
-            if (!store.fence().isVouchedFor() && withholdsDenial(tx, reply)) {
                 return;
             }
             long waitNanos = mayWait && !tx.awaited().isEmpty() ? waitUntilNanos - loop.recentNanos() : 0;
@@ -245,21 +242,6 @@ public final class RequestServer<Q extends MessageLite, R extends MessageLite> {
                     }
                 });
             }
-        }
-
-        private boolean withholdsDenial(OpenTransaction tx, R reply) {
-            Optional<R> instead =
-                    service.insteadOfDenial(request, reply, store.fence().holdsNone());
-            if (instead.isEmpty()) {
-                return false;
-            }
-            tx.drop();
-            if (store.fence().hasJustBegun() && loop.recentNanos() - cameNanos < GRACE.toNanos()) {
-                answerAfterAPause();
-            } else {
-                requester.whenConfirmed(store, () -> requester.reply(term, instead.get()));
-            }
-            return true;
         }
 
         /** The pauses grow with the request's age, so that a long wait costs few tries. */

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Supplier;
 import larkspur.engine.fence.GroupFence;
+import larkspur.engine.fence.Leases;
 import larkspur.engine.fence.RegionList;
 import larkspur.engine.flow.Share;
 import larkspur.engine.gate.Gate;
@@ -65,7 +66,8 @@ class OutageTimerTest {
                 loop,
                 world.random(),
                 world.lineage(),
-                new RegionList(List.of(), List.of()),
+                new RegionList(List.of(), List.of(), List.of()),
+                new Leases(loop, world.clusterVersion()),
                 false);
         Caller caller = answering(Caller.class, Map.of("number", () -> 0, "layout", Optional::empty));
         ServiceStore store = new ServiceStore(

@@ -1,0 +1,54 @@
+package larkspur.engine.fence;
+
+import java.util.Optional;
+import java.util.function.Supplier;
+
+/** The directory's lease at the providers, which shows how far its map had got and whether another copy of it runs. */
+public interface MapLease {
+    /** For a directory that has no witnesses. They then count as having heard of no map. */
+    MapLease NONE = new MapLease() {
+        @Override
+        public Reading read() {
+            return () -> new RunOut(Optional.empty());
+        }
+
+        @Override
+        public Runnable hold(Supplier<Extent> extent) {
+            return () -> {};
+        }
+    };
+
+    /**
+     * How far a map has got.
+     *
+     * @param nodes how many have ever been members
+     */
+    record Extent(long version, int nodes) {}
+
+    /** What the witnesses have said so far. */
+    sealed interface Finding {}
+
+    /** One is about to answer, or the lease is about to run out. */
+    record Pending() implements Finding {}
+
+    /** Another copy of the directory is renewing the lease. */
+    record Renewed() implements Finding {}
+
+    /** No witness answers. */
+    record Silent() implements Finding {}
+
+    /** @param furthest of the maps that the witnesses which answer have heard of */
+    record RunOut(Optional<Extent> furthest) implements Finding {}
+
+    /** Reads the lease, and changes nothing, until it is stopped. */
+    interface Reading {
+        Finding finding();
+
+        default void stop() {}
+    }
+
+    Reading read();
+
+    /** Takes the lease, whoever has it, and renews it until the returned task is run. */
+    Runnable hold(Supplier<Extent> extent);
+}
