@@ -1,11 +1,19 @@
 package larkspur.node;
 
-import java.lang.management.BufferPoolMXBean;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import com.sun.management.OperatingSystemMXBean;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.lang.management.ManagementFactory;
 import java.lang.management.MemoryPoolMXBean;
 import java.lang.management.MemoryType;
 import java.lang.management.MemoryUsage;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.regex.Pattern;
 import larkspur.api.v1.Finding;
 import larkspur.api.v1.NodeReport;
 import larkspur.health.Alarm;
@@ -17,15 +25,20 @@ record ProcessChecks(DiskRoom room) implements HealthMonitor.Check {
     /** Of the heap, after a collection. Beyond it the collector has too little room to copy into, and its pauses grow. */
     private static final double MOST_HEAP = 0.75;
 
+    /** Of the machine's or container's memory. The rest is all that the kernel has for itself and for the stores' files. */
+    private static final double MOST_RESIDENT = 0.85;
+
+    private static final OperatingSystemMXBean SYSTEM =
+            ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
+    private static final Path STATUS = Path.of("/proc/self/status");
+    private static final Pattern ANONYMOUS_KIB = Pattern.compile("RssAnon:\\s*(\\d+) kB");
+
     private static final double LEAST_FREE_DISK = 0.25;
 
     @Override
     public void look(NodeReport report, Findings findings) {
         judgeHeap(liveHeapBytes(), Runtime.getRuntime().maxMemory(), findings);
-        findings.measure("buffers_bytes", (double) ManagementFactory.getPlatformMXBeans(BufferPoolMXBean.class).stream()
-                .filter(pool -> pool.getName().equals("direct"))
-                .mapToLong(BufferPoolMXBean::getMemoryUsed)
-                .sum());
+        anonymousBytes().ifPresent(bytes -> judgeResident(bytes, SYSTEM.getTotalMemorySize(), findings));
         judgeDisk(room.fullest(), findings);
     }
 
@@ -33,8 +46,21 @@ record ProcessChecks(DiskRoom room) implements HealthMonitor.Check {
         double used = (double) liveBytes / mostBytes;
         findings.measure("heap_used_ratio", used);
         if (used > MOST_HEAP) {
-            findings.raise(Alarm.MEMORY_FILLING, "A node is running out of memory.")
+            findings.raise(Alarm.MEMORY_FILLING, "A node is running out of heap.")
+                    .setSubject("heap")
                     .setDetail("%.0f%% of its heap of %d MiB stays in use after a collection."
+                            .formatted(100 * used, mostBytes >> 20));
+        }
+    }
+
+    /** Buffers and indexes lie outside the heap, and the kernel ends the process without a word when they no longer fit. */
+    static void judgeResident(long bytes, long mostBytes, Findings findings) {
+        double used = (double) bytes / mostBytes;
+        findings.measure("memory_used_ratio", used);
+        if (used > MOST_RESIDENT) {
+            findings.raise(Alarm.MEMORY_FILLING, "A node is running out of memory.")
+                    .setSubject("process")
+                    .setDetail("Its process holds %.0f%% of the %d MiB that its machine or container has."
                             .formatted(100 * used, mostBytes >> 20));
         }
     }
@@ -48,6 +74,19 @@ record ProcessChecks(DiskRoom room) implements HealthMonitor.Check {
                     .setSeverity(disk.canSpare(0) ? Finding.Severity.NOTICE : Finding.Severity.CRITICAL)
                     .setDetail("It has %.0f%% of its room left, which is %d MiB."
                             .formatted(100 * free, Math.max(0, disk.freeBytes()) >> 20));
+        }
+    }
+
+    /** Only Linux tells. */
+    static Optional<Long> anonymousBytes() {
+        try {
+            return ANONYMOUS_KIB
+                    .matcher(Files.exists(STATUS) ? Files.readString(STATUS, ISO_8859_1) : "")
+                    .results()
+                    .findFirst()
+                    .map(found -> Long.parseLong(found.group(1)) << 10);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
         }
     }
 

@@ -17,6 +17,8 @@ import larkspur.api.v1.NodeReport;
 import larkspur.health.Findings;
 import larkspur.transport.ChainEnd;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 
 class ProcessChecksTest {
     private static final long GIB = 1L << 30;
@@ -28,6 +30,20 @@ class ProcessChecksTest {
                 .isEmpty();
         assertThat(severities(findings -> ProcessChecks.judgeHeap(8 * GIB, 10 * GIB, findings)))
                 .containsExactly(CRITICAL);
+    }
+
+    @Test
+    void soIsAProcessThatFillsItsMachineOutsideTheHeap() {
+        assertThat(severities(findings -> ProcessChecks.judgeResident(3 * GIB, 4 * GIB, findings)))
+                .isEmpty();
+        assertThat(severities(findings -> ProcessChecks.judgeResident(7 * GIB / 2, 4 * GIB, findings)))
+                .containsExactly(CRITICAL);
+    }
+
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void theProcesssOwnMemoryIsRead() {
+        assertThat(ProcessChecks.anonymousBytes().orElseThrow()).isGreaterThan(10 << 20);
     }
 
     @Test

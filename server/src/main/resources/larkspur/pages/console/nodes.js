@@ -57,6 +57,7 @@ function nodeTable(nodes, report) {
     Leads: (node) => (node.up ? node.replicas.filter((replica) => replica.leader === node.id).length : "–"),
     "Accept p99": (node) => millis(node.latency.accept.p99_ms),
     "Heap used": share("heap_used_ratio"),
+    "Memory used": share("memory_used_ratio"),
     "Disk free": share("disk_free_ratio"),
     "Payment gate": (node) => gate(node, "payment"),
     "Warehouse gate": (node) => gate(node, "warehouse"),
