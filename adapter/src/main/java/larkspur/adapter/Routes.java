@@ -23,6 +23,7 @@ final class Routes {
 
     private final Map<String, Route> routes = new HashMap<>();
     private final Backend backend;
+    private final Health checks;
     private final FenceTable fences;
     private final CallTable calls;
     private final KeyTable keys;
@@ -35,7 +36,7 @@ final class Routes {
         keys = new KeyTable(database);
         Map<Operation, Action> actions = KeptJobs.addTo(backend.actions(), database);
         protocol = new KeyProtocol(keys, actions, InstantSource.system());
-        Health checks = new Health(backend, database);
+        checks = new Health(backend, database);
         Route health = _ -> {
             checks.check();
             return Answers.json(200, Map.of("status", "ok"));
@@ -87,6 +88,7 @@ final class Routes {
         } catch (FenceTable.Refusal refusal) {
             return Answers.json(412, refusal.body);
         } catch (ProviderFailure failure) {
+            checks.note(failure);
             LOG.warn("{} has no answer yet: {}", name, failure.getMessage());
             return Answers.error(statusOf(failure), failure.getMessage());
         } catch (Database.Failure failure) {
@@ -110,15 +112,17 @@ final class Routes {
             }
             return Answers.notExecuted(400, bad.getMessage(), key);
         } catch (ProviderFailure failure) {
+            checks.note(failure);
             LOG.warn("{} is in doubt: {}", key, failure.getMessage());
             return Answers.error(failure.kind() == ProviderFailure.Kind.PENDING ? 202 : 500, failure.getMessage());
         }
     }
 
-    private static HttpResponse answerTo(Call call, KeyProtocol.Outcome outcome) {
+    private HttpResponse answerTo(Call call, KeyProtocol.Outcome outcome) {
         return switch (outcome) {
             case KeyProtocol.Decided(Verdict verdict) -> Answers.json(200, verdict.fields());
             case KeyProtocol.NotExecuted(ProviderFailure cause) -> {
+                checks.note(cause);
                 LOG.warn("{} was not executed: {}", call.key(), cause.getMessage());
                 yield cause.kind() == ProviderFailure.Kind.REFUSED
                         ? Answers.refused(cause, call.key())

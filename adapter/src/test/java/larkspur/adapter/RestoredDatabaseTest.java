@@ -201,6 +201,21 @@ class RestoredDatabaseTest extends StripeFixture {
     }
 
     @Test
+    void readingsAndCallsThatStoreTheSameIntentsFailNoCall() {
+        stripe.account.backdate(Duration.ZERO);
+
+        List<String> results = IntStream.range(0, 400)
+                .boxed()
+                .gather(Gatherers.mapConcurrent(
+                        16,
+                        (Integer n) -> adapter.post("ord_" + n, "authorize", "hold" + n, CARD)
+                                .summary()))
+                .toList();
+
+        assertThat(results).containsOnly("authorized");
+    }
+
+    @Test
     void aPaidRefundIsFoundThoughItsWholeOrderIsLost() {
         authorize();
         capture();

@@ -79,6 +79,18 @@ class StripeAdapterTest extends StripeFixture {
     }
 
     @Test
+    void healthChecksReadStripeAgainOnlyOnceACallHasFailed() {
+        await().during(Duration.ofMillis(2500)).atMost(Duration.ofMinutes(1)).until(() -> adapter.health() == 200);
+        assertThat(stripe.count("list")).isOne();
+
+        stripe.refuse("list", 503);
+        authorize();
+        await().atMost(Duration.ofSeconds(30)).until(() -> adapter.health() == 503);
+        stripe.heal();
+        await().atMost(Duration.ofSeconds(30)).until(() -> adapter.health() == 200);
+    }
+
+    @Test
     void aTotalOfZeroNeedsNoIntent() {
         assertThat(authorize("none", 0, "USD").summary()).isEqualTo("authorized");
         assertThat(adapter.post("capture", "capture", "'of':'hold','amount':0,'currency':'USD'")

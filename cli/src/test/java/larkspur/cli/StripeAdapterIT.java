@@ -189,7 +189,7 @@ class StripeAdapterIT {
 
             stripe.account.finishProcessing();
             shop.awaitField(processing, "charge", "charged");
-            cluster.run("dead-letters", "replay", partly.path("id").asString(), "--yes")
+            cluster.run("dead-letters", "replay", "--reason=provider_refused", "--yes")
                     .succeeded();
             shop.awaitField(partly, "charge", "charged");
             requireExpectedMoney();

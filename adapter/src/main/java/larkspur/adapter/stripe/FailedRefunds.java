@@ -16,13 +16,12 @@ import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
 /** Finds failed and cancelled refunds in Stripe's events, which it lists for 30 days. Its list of refunds has no filter by status. */
-record FailedRefunds(EventService events, IntentCopy intents, ListMarks marks) {
+record FailedRefunds(EventService events, Account account, IntentCopy intents, ListMarks marks) {
     /** A cancelled refund may have only an update. Accounts on older versions of the API get only the last of these. */
     private static final List<String> TYPES = List.of("refund.failed", "refund.updated", "charge.refund.updated");
 
     void find(Backend.Returns found) throws ProviderFailure {
-        // The copy names each refund's order, so no request about one order can hold the others up.
-        intents.catchUp();
+        account.verifyKey();
         marks.catchUp(new ListMarks.Source<Event>() {
             @Override
             public String name() {
@@ -35,7 +34,8 @@ record FailedRefunds(EventService events, IntentCopy intents, ListMarks marks) {
             }
 
             @Override
-            public StripeCollection<Event> page(long since, @Nullable String after) throws StripeException {
+            public StripeCollection<Event> page(long since, @Nullable String after)
+                    throws StripeException, ProviderFailure {
                 StripeCollection<Event> page = events.list(EventListParams.builder()
                         .addAllType(TYPES)
                         .setCreated(
@@ -43,7 +43,9 @@ record FailedRefunds(EventService events, IntentCopy intents, ListMarks marks) {
                         .setLimit(Pages.SIZE)
                         .setStartingAfter(after)
                         .build());
-                page.getData().forEach(event -> report(event, found));
+                for (Event event : page.getData()) {
+                    report(event, found);
+                }
                 return page;
             }
 
@@ -59,17 +61,23 @@ record FailedRefunds(EventService events, IntentCopy intents, ListMarks marks) {
     }
 
     /** An event is in the account's version of the API, and the library makes objects only of those in its own. */
-    private void report(Event event, Backend.Returns found) {
+    private void report(Event event, Backend.Returns found) throws ProviderFailure {
         if (event.getData() == null) {
             return;
         }
         JsonNode refund = JsonMapper.shared().readTree(event.getData().toJson()).path("object");
         Optional<String> id =
                 Metadata.usable(refund.path("metadata").path(Metadata.REFUND).stringValue(null));
-        if (id.isPresent() && RefundList.hasFailed(refund.path("status").stringValue(null))) {
-            Metadata.usable(refund.path("payment_intent").stringValue(null))
-                    .flatMap(intents::find)
-                    .ifPresent(intent -> found.add(intent.order(), intent.customer(), id.get()));
+        Optional<String> intent = Metadata.usable(refund.path("payment_intent").stringValue(null));
+        if (id.isEmpty()
+                || intent.isEmpty()
+                || !RefundList.hasFailed(refund.path("status").stringValue(null))) {
+            return;
         }
+        // The copy names each refund's order, so no request about one order can hold the others up.
+        if (intents.find(intent.get()).isEmpty()) {
+            intents.catchUp();
+        }
+        intents.find(intent.get()).ifPresent(row -> found.add(row.order(), row.customer(), id.get()));
     }
 }

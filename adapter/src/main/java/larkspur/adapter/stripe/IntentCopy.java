@@ -20,15 +20,20 @@ import org.jspecify.annotations.Nullable;
  * has taken it, {@code lost} once it has been found without a call, and {@code spent} once it can never hold anything.
  */
 final class IntentCopy implements ListMarks.Source<PaymentIntent> {
+    /** Only the id is unique. A call and a reading can insert one row at once, and ON CONFLICT excuses only the index that it names. */
     static final String SCHEMA = """
             CREATE TABLE IF NOT EXISTS stripe_intents (
                 id text PRIMARY KEY,
                 order_id text NOT NULL,
                 customer text,
                 client_key_digest text,
-                fate text CHECK (fate IN ('confirm', 'lost', 'spent')),
-                UNIQUE (order_id, id),
-                UNIQUE (client_key_digest, id));
+                fate text CHECK (fate IN ('confirm', 'lost', 'spent')));
+            DO $$ BEGIN
+                IF to_regclass('stripe_intents_by_order') IS NULL THEN
+                    CREATE INDEX stripe_intents_by_order ON stripe_intents (order_id);
+                    CREATE INDEX stripe_intents_by_client_key ON stripe_intents (client_key_digest);
+                END IF;
+            END $$;
             """;
 
     /** It leaves room for two slow pages, and ends before the nodes' default --call-timeout. */

@@ -41,7 +41,7 @@ record ListMarks(Database database) {
         Duration overlap();
 
         /** One page of the items that were created at or after a second. Without an item to go on after, it is the first. */
-        StripeCollection<T> page(long since, @Nullable String after) throws StripeException;
+        StripeCollection<T> page(long since, @Nullable String after) throws StripeException, ProviderFailure;
 
         @Nullable
         Long createdAt(T item);
@@ -161,7 +161,7 @@ record ListMarks(Database database) {
 
     /** Stripe may have dropped the item at which an old reading broke off, and the next one then starts from the top. */
     private <T extends HasId> StripeCollection<T> nextPage(Source<T> list, Reading reading, String after)
-            throws StripeException {
+            throws StripeException, ProviderFailure {
         try {
             return list.page(reading.since, after);
         } catch (StripeException e) {

@@ -52,7 +52,7 @@ public final class StripeBackend implements Backend {
         intents = new Intents(stripe.v1().paymentIntents(), account);
         copy = new IntentCopy(stripe.v1().paymentIntents(), account, database);
         lost = new LostHolds(intents, copy, plans);
-        failedRefunds = new FailedRefunds(stripe.v1().events(), copy, new ListMarks(database));
+        failedRefunds = new FailedRefunds(stripe.v1().events(), account, copy, new ListMarks(database));
     }
 
     @Override
