@@ -34,7 +34,5 @@ The Spin models have one region for each provider, and were not extended. The ru
 
 ## What is left
 
-- A change that 0.4.0 made has left no marks. A restore to before it is right with the present list, and unguarded with the old one.
-- A change before cluster version 5 keeps no former regions, so its earlier orders' refunds still fail, until a recovery sees another change.
-- A provider that is replaced by another under the same number looks like emptied fences, and leaves no mark. A restore across that stops only if it meets a lost order without its key.
+- Changes that left no mark, and providers that replace another, were open here. [Adapters' ids](adapter-ids.md) have closed them.
 - Each recovery moves the stamp up, so orders from before it pay the look-ups for as long as the group has former regions.

@@ -12,7 +12,7 @@ the only thing that [stored the keys under a new secret](bugs/new-secret-loses-s
 | Keep the vote for settings that no command has touched | Two rules to explain, and the vote skips the command's checks, so it can still detach an archive |
 | **Options fill a missing setting, and only the command changes one** | Chosen. The wait for votes, its two fields in every stamp and a stage of each start are gone |
 
-Providers' addresses keep their vote, since no command writes them. `up` sends an option as a command if it differs from that of the last `up`.
+Providers' addresses kept their vote [until release 0.6.0](addresses-as-a-setting.md). `up` sends an option as a command if it differs from that of the last `up`.
 Sending all of them would let a start script undo later changes.
 
 ## The operator who edits a key and restarts

@@ -1,6 +1,6 @@
 # The cluster's settings are one numbered row of the directory
 
-The vote that is described here now decides only the providers' addresses. [Every other setting has one writer](one-writer-for-settings.md).
+The vote that is described here is gone. [Settings have one writer](one-writer-for-settings.md), and [the providers' addresses are one of them](addresses-as-a-setting.md).
 
 **The problem.** Settings lived in each founder's options, and nodes that joined passed them on to each other. To tell which of two copies was later, they went by a founder's clock, by notes of clocks that had gone back,
 and by checksums of revoked keys. [Each fix made the next bug](bugs/bug-old-disk-revives-a-key.md), and the last one had no fix: a node on an old disk accepted a replaced key, and could hand it on. Founders could also

@@ -56,6 +56,18 @@ final class RecoverCommand implements Callable<Integer> {
                     "Replay the orders that recovery has parked, which charges them. Without either form it asks at a terminal, and otherwise leaves them parked.")
     private @Nullable Boolean replay;
 
+    @Option(
+            names = "--all-regions-listed",
+            description =
+                    "Your word that payment-url and warehouse-url list every region since the backup. A backup from before cluster version 6 needs it.")
+    private boolean allRegionsListed;
+
+    @Option(
+            names = "--search-all-regions",
+            description =
+                    "Look for each order so far at every listed region. Use it once if the regions changed before cluster version 5.")
+    private boolean searchAllRegions;
+
     @Mixin
     private OperatorOptions operator;
 
@@ -65,7 +77,7 @@ final class RecoverCommand implements Callable<Integer> {
     public Integer call() throws IOException, InterruptedException {
         Api api = operator.api();
         note(api.get(PATH));
-        boolean needed = new FenceStatus(StatusCommand.read(api)).needsRecovery();
+        boolean needed = new FenceStatus(StatusCommand.read(api)).needsRecovery() || searchAllRegions;
         RecoveryProgress after = follow(api, needed);
         RecoveryOutcome outcome = new RecoveryOutcome(firstSeen, after);
         boolean nothingToDo = !needed && outcome.recovered().isEmpty() && after.isOnlyChecking();
@@ -109,8 +121,15 @@ final class RecoverCommand implements Callable<Integer> {
 
     /** Returns when no shard is at work any more, or none has made progress for too long. */
     private RecoveryProgress follow(Api api, boolean needed) throws InterruptedException {
-        String options =
-                Json.MAPPER.writeValueAsString(Map.of("take_over", takeOver, "forget_lost_orders", forgetLostOrders));
+        String options = Json.MAPPER.writeValueAsString(Map.of(
+                "take_over",
+                takeOver,
+                "forget_lost_orders",
+                forgetLostOrders,
+                "all_regions_listed",
+                allRegionsListed,
+                "search_all_regions",
+                searchAllRegions));
         Set<Integer> started = new HashSet<>();
         RecoveryProgress now = note(api.post(PATH, options));
         started.addAll(now.answered());

@@ -108,6 +108,8 @@ record RecoveryProgress(JsonNode json) {
             case "needs_take_over" -> "Stop that cluster and run this again, or add --take-over to shut it out";
             case "needs_forget_lost_orders" ->
                 "Use a later backup, or add --forget-lost-orders to give those orders up";
+            case "needs_all_regions_listed" ->
+                "Check that they list every region that the cluster has had since, and add --all-regions-listed";
             case "needs_whole_restore" -> "Stop the nodes, and do so";
             default -> "The nodes keep trying, and this command follows them again";
         };

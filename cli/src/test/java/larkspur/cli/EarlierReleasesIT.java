@@ -74,7 +74,7 @@ class EarlierReleasesIT {
         }
         Run.larkspur("restore", "--dir=" + dir, from, "--backup-keep=720h").succeeded();
         try (var cluster = up(dir)) {
-            cluster.run("recover", "--replay").succeeded();
+            cluster.run("recover", "--replay", "--all-regions-listed").succeeded();
             assertThat(cluster.api().get("/v1/settings").path("backup_keep").asString())
                     .isEqualTo(lacksKeep ? "720h" : "168h");
             requireWhole(cluster, _ -> true);

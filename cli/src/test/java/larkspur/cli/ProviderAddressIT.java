@@ -5,7 +5,10 @@ import static org.awaitility.Awaitility.await;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import larkspur.node.DataFolder;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -49,15 +52,13 @@ class ProviderAddressIT {
             String elsewhere = paymentOption(staging);
             cluster.kill(0);
             requireRefusal(
-                    cluster,
-                    option -> option.startsWith("--payment-url=") ? elsewhere : option,
-                    "lacks this cluster's fence");
+                    cluster, option -> option.startsWith("--payment-url=") ? elsewhere : option, "another adapter");
             cluster.startByHand(0);
             cluster.awaitReady(0);
 
             assertThat(cluster.run("settings", "--use-cluster-secret", elsewhere.substring(2))
                             .err())
-                    .contains("lacks this cluster's fence");
+                    .contains("another adapter");
             String alias = paymentOption(cluster).substring(2).replace("127.0.0.1", "localhost");
             assertThat(cluster.run("settings", alias).err()).contains("only with the cluster's secret");
             cluster.run("settings", "--use-cluster-secret", alias).succeeded();
@@ -105,6 +106,72 @@ class ProviderAddressIT {
             assertThat(corrected.isAlive()).isTrue();
             cluster.storefront(0).awaitField(order, "charge", "charged");
         }
+    }
+
+    @Test
+    void aProviderThatAnotherHasReplacedMustStayListedAndGetsItsOrdersRefunds() throws Exception {
+        try (var cluster = TestCluster.up(dir.resolve("shop"), "--shards=2");
+                var other = TestCluster.up(dir.resolve("other"), "--nodes=1", "--shards=1")) {
+            Storefront shop = cluster.storefront(0);
+            JsonNode earlier = shop.awaitField(shop.place("ada", Storefront.Basket.PLAIN), "charge", "charged");
+            String successor = paymentOption(other);
+            String former = paymentOption(cluster).replace("--payment-url=", ",former:");
+
+            List<Process> founders = restartAll(cluster, List.of(), successor);
+            assertThat(cluster.run("recover").err()).contains("the adapter with the id", "former:URL");
+            restartAll(cluster, founders, successor + former);
+            cluster.run("recover").succeeded();
+
+            JsonNode later = shop.awaitField(shop.place("ada", Storefront.Basket.PLAIN), "charge", "charged");
+            shop.change(earlier, "refunds", "{\"amount\": 1}");
+            shop.awaitField(earlier, "amount_refunded", "1");
+            assertThat(cluster.payment().executed(earlier)).containsExactly("authorize", "capture", "refund");
+            assertThat(cluster.payment().executed(later)).isEmpty();
+            assertThat(other.payment().executed(later)).containsExactly("authorize", "capture");
+            assertThat(other.payment().executed(earlier)).isEmpty();
+        }
+    }
+
+    @Test
+    void foundersWhoseOptionsDifferFoundNoClusterUntilTheyAgree() throws Exception {
+        try (var cluster = TestCluster.up(dir, "--shards=1", "--backlog-limit=5000")) {
+            for (int node = 0; node < TestCluster.NODES; node++) {
+                cluster.kill(node);
+                Disks.delete(cluster.dataDir(node));
+            }
+            DataFolder.found(cluster.dataDir(0));
+            Process wrong = cluster.startEdited(0, option -> option.replace("backlog-limit=5000", "backlog-limit=50"));
+            cluster.startByHand(1);
+            cluster.startByHand(2);
+            await().atMost(Run.PATIENCE)
+                    .untilAsserted(() -> assertThat(cluster.run("status").err())
+                            .contains("different values of --backlog-limit (nodes [0] against [1, 2])"));
+
+            wrong.destroyForcibly().waitFor();
+            cluster.startByHand(0);
+            cluster.awaitReady(0);
+            assertThat(cluster.api().get("/v1/settings").path("backlog_limit").asLong())
+                    .isEqualTo(5000);
+        }
+    }
+
+    /** @param running the founders that were started by hand, or none for those of {@code up} */
+    private static List<Process> restartAll(TestCluster cluster, List<Process> running, String paymentOption)
+            throws Exception {
+        for (int node = 0; node < TestCluster.NODES; node++) {
+            if (running.isEmpty()) {
+                cluster.kill(node);
+            } else {
+                running.get(node).destroyForcibly().waitFor();
+            }
+        }
+        List<Process> started = new ArrayList<>();
+        for (int node = 0; node < TestCluster.NODES; node++) {
+            started.add(
+                    cluster.startEdited(node, option -> option.startsWith("--payment-url=") ? paymentOption : option));
+        }
+        IntStream.range(0, TestCluster.NODES).forEach(cluster::awaitReady);
+        return started;
     }
 
     private static String paymentOption(TestCluster cluster) {

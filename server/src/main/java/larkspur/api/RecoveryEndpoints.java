@@ -15,7 +15,8 @@ final class RecoveryEndpoints {
     static final String PATH = "/v1/recovery";
 
     private static final String TAKE_OVER = "take_over";
-    private static final Shape OPTIONS = Shape.requiring().allowing(TAKE_OVER, "forget_lost_orders");
+    private static final Shape OPTIONS =
+            Shape.requiring().allowing(TAKE_OVER, "forget_lost_orders", "all_regions_listed", "search_all_regions");
 
     private final Shards shards;
 
@@ -29,6 +30,10 @@ final class RecoveryEndpoints {
         in.document(OPTIONS, field -> {
             if (field.equals(TAKE_OVER)) {
                 asked.setTakeOver(in.flag());
+            } else if (field.equals("all_regions_listed")) {
+                asked.setAllRegionsListed(in.flag());
+            } else if (field.equals("search_all_regions")) {
+                asked.setSearchAllRegions(in.flag());
             } else {
                 asked.setForgetLostOrders(in.flag());
             }
@@ -53,10 +58,16 @@ final class RecoveryEndpoints {
                 _ -> call.respond(Json.response(status, json -> write(json, reports))));
     }
 
+    private static String phaseOf(RecoveryReport report) {
+        return report.getPhase() == RecoveryReport.Phase.NEEDS_FORGET_LOST_ORDERS && report.getNeedsAllRegionsListed()
+                ? "needs_all_regions_listed"
+                : Json.name(report.getPhase());
+    }
+
     private void write(JsonGenerator json, Map<Integer, RecoveryReport> reports) {
         Json.objects(json, "shards", List.copyOf(reports.entrySet()), (out, entry) -> {
             RecoveryReport report = entry.getValue();
-            out.writeNumberProperty("shard", entry.getKey()).writeStringProperty("phase", Json.name(report.getPhase()));
+            out.writeNumberProperty("shard", entry.getKey()).writeStringProperty("phase", phaseOf(report));
             Json.text(out, "reason", report.getReason());
             out.writeNumberProperty("timeline", report.getTimeline())
                     .writeNumberProperty("undecided", report.getUndecided());

@@ -10,6 +10,7 @@ import larkspur.api.v1.NodeReport.RegionProof;
 import larkspur.directory.ClusterMap;
 import larkspur.directory.v1.NodeRecord;
 import larkspur.engine.fence.Witness;
+import larkspur.engine.fence.Witness.CallerFence;
 import larkspur.node.ProviderConnector.Connection;
 import larkspur.providers.HttpWitness;
 import larkspur.spi.Fence;
@@ -17,12 +18,13 @@ import larkspur.spi.Position;
 import larkspur.transport.Urls;
 
 /**
- * Finds out whether a provider's new addresses lead to the same adapters as its present ones. Each must show the fence that a shard has at
- * that region, and the calls that the shard knows it to have heard. Orders are safe without this check, since an adapter takes no call
+ * Finds out whether a provider's new addresses lead to the same adapters as its present ones. Each must show the id and the fence that a shard has at
+ * that region, and the calls that the present address shows. Orders are safe without this check, since an adapter takes no call
  * without its caller's fence. The check spares the cluster the outage that a mistyped address would be.
  */
 record AddressCheck(ProviderConnector connector, ClusterMap clusterMap, Reports reports) {
     private static final Duration TIMEOUT = Duration.ofSeconds(5);
+    private static final Duration TIMEOUT_AT_PRESENT_ADDRESS = Duration.ofSeconds(2);
 
     /** What a check has found. Each cause is a clause, such as "https://b:9100 gives no list of fences". */
     sealed interface Finding {}
@@ -82,13 +84,13 @@ record AddressCheck(ProviderConnector connector, ClusterMap clusterMap, Reports 
             goOn.run();
             return;
         }
-        String region = provider.regionName(number);
+        String region = provider.label() + "-r" + number;
         collectProof(region, proof -> {
             if (proof.isEmpty()) {
                 then.accept(new Unproven("no leader of a shard has named its fence at " + region));
                 return;
             }
-            ask(provider, next.get(number), proof.get(), finding -> {
+            compare(provider, present.get(number), next.get(number), proof.get(), finding -> {
                 if (finding instanceof SameAdapters) {
                     goOn.run();
                 } else {
@@ -123,36 +125,67 @@ record AddressCheck(ProviderConnector connector, ClusterMap clusterMap, Reports 
         }
     }
 
-    private void ask(ProviderKind provider, URI url, RegionProof proof, Consumer<Finding> then) {
+    /** The present address is asked first, so that the same adapter can only have heard more. It may be down for good. */
+    private void compare(ProviderKind provider, URI present, URI next, RegionProof proof, Consumer<Finding> then) {
+        ask(
+                provider,
+                present,
+                proof,
+                TIMEOUT_AT_PRESENT_ADDRESS,
+                before -> ask(
+                        provider,
+                        next,
+                        proof,
+                        TIMEOUT,
+                        answer -> then.accept(
+                                switch (answer) {
+                                    case Witness.Failed(String error) ->
+                                        new Unproven(next + " gives no list of fences: " + error);
+                                    case Witness.Fences found -> judge(next, proof, fenceIn(before, proof), found);
+                                })));
+    }
+
+    private void ask(
+            ProviderKind provider, URI url, RegionProof proof, Duration timeout, Consumer<Witness.FencesAnswer> then) {
         Connection connection = connector.open(provider, url, 1);
-        new HttpWitness(connection.client(), TIMEOUT).fences(proof.getCaller(), answer -> {
+        new HttpWitness(connection.client(), timeout).fences(proof.getCaller(), answer -> {
             connection.close().run();
-            then.accept(
-                    switch (answer) {
-                        case Witness.Failed(String error) -> new Unproven(url + " gives no list of fences: " + error);
-                        case Witness.Fences found -> judge(url, proof, found);
-                    });
+            then.accept(answer);
         });
     }
 
-    private static Finding judge(URI url, RegionProof proof, Witness.Fences found) {
+    private static Optional<CallerFence> fenceIn(Witness.FencesAnswer answer, RegionProof proof) {
+        return answer instanceof Witness.Fences found
+                ? found.fences().stream()
+                        .filter(each -> each.caller().equals(proof.getCaller()))
+                        .findAny()
+                : Optional.empty();
+    }
+
+    private static Finding judge(URI url, RegionProof proof, Optional<CallerFence> before, Witness.Fences found) {
+        Optional<CallerFence> held = fenceIn(found, proof);
+        if (!proof.getAdapter().isEmpty() && !proof.getAdapter().equals(found.adapter())) {
+            return new OtherAdapters("%s is another adapter than %s, whose id is %s"
+                    .formatted(url, proof.getRegion(), proof.getAdapter()));
+        }
         if (proof.getFence().isEmpty()) {
             return new OtherAdapters(
                     "no fence has ever been installed at %s, so nothing shows that %s leads to the same adapter"
                             .formatted(proof.getRegion(), url));
         }
-        Optional<Witness.CallerFence> held = found.fences().stream()
-                .filter(each -> each.caller().equals(proof.getCaller())
-                        && !each.fence().isOlderThan(Fence.parse(proof.getFence())))
-                .findAny();
-        if (held.isEmpty()) {
+        if (held.isEmpty() || held.get().fence().isOlderThan(Fence.parse(proof.getFence()))) {
             return new OtherAdapters("%s lacks this cluster's fence at %s, so it is another adapter or an old copy"
                     .formatted(url, proof.getRegion()));
         }
-        String highest = held.get().highest().map(Position::text).orElse("");
-        return highest.compareTo(proof.getHighest()) < 0
+        // Under another fence they are not copies of each other, and the shard will close for a recovery.
+        boolean sameFence = before.map(CallerFence::fence).equals(held.map(CallerFence::fence));
+        return sameFence && highestOf(held).compareTo(highestOf(before)) < 0
                 ? new Unproven("%s lacks calls that %s has heard, so its database is an old copy"
                         .formatted(url, proof.getRegion()))
                 : new SameAdapters();
+    }
+
+    private static String highestOf(Optional<CallerFence> held) {
+        return held.flatMap(CallerFence::highest).map(Position::text).orElse("");
     }
 }

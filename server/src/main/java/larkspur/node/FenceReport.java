@@ -7,7 +7,6 @@ import larkspur.engine.fence.RegionFence;
 import larkspur.engine.gate.Gate;
 import larkspur.replication.GroupId;
 import larkspur.spi.Fence;
-import larkspur.spi.Position;
 
 /** Adds to a node's report what the groups that it leads know of their fences. */
 record FenceReport(Saga saga) {
@@ -35,7 +34,7 @@ record FenceReport(Saga saga) {
                     showDown(region.region().provider(), report);
                 }
             }
-            addProof(region, report);
+            addProof(fence, region, report);
             if (region.hasLostFence()) {
                 replica.addLostFences(region.region().name());
             }
@@ -43,7 +42,7 @@ record FenceReport(Saga saga) {
     }
 
     /** One group speaks for the node at each region, and one that has a fence there goes first. */
-    private static void addProof(RegionFence region, NodeReport.Builder report) {
+    private static void addProof(GroupFence group, RegionFence region, NodeReport.Builder report) {
         String name = region.region().name();
         NodeReport.RegionProof.Builder proof = report.getRegionProofsBuilderList().stream()
                 .filter(each -> each.getRegion().equals(name))
@@ -52,8 +51,8 @@ record FenceReport(Saga saga) {
         if (proof.getFence().isEmpty()) {
             proof.setRegion(name)
                     .setCaller(region.caller())
-                    .setFence(region.lastTaken().map(Fence::text).orElse(""))
-                    .setHighest(region.lastHeard().map(Position::text).orElse(""));
+                    .setAdapter(group.adapters().getOrDefault(name, ""))
+                    .setFence(region.lastTaken().map(Fence::text).orElse(""));
         }
     }
 

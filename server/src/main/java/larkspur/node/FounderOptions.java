@@ -70,7 +70,8 @@ final class FounderOptions {
             split = NodeCommand.LIST,
             splitSynopsisLabel = ",",
             paramLabel = "URL",
-            description = "The payment provider, or its regions in order.")
+            description =
+                    "The payment provider, or its regions in order. Last, as former:URL, any that get no new orders.")
     @Nullable
     List<URI> paymentUrls;
 
@@ -79,7 +80,7 @@ final class FounderOptions {
             split = NodeCommand.LIST,
             splitSynopsisLabel = ",",
             paramLabel = "URL",
-            description = "The warehouse, or its regions in order.")
+            description = "The warehouse, or its regions, likewise.")
     @Nullable
     List<URI> warehouseUrls;
 

@@ -29,8 +29,8 @@ public enum ProviderKind {
     }
 
     /** As it stands in the names of callers, such as {@code payment-r0}. */
-    String regionName(int number) {
-        return name().toLowerCase(Locale.ROOT) + "-r" + number;
+    String label() {
+        return name().toLowerCase(Locale.ROOT);
     }
 
     RegionUrls in(ClusterSettings settings) {

@@ -48,6 +48,7 @@ public final class HttpProvider implements Provider {
             Instant.parse("9999-12-31T23:59:59.999Z").toEpochMilli();
 
     private final List<HttpClient> regions;
+    private final int serving;
     private Duration timeout;
     private final IntSupplier clusterVersion;
     private final CallBodies bodies;
@@ -68,6 +69,7 @@ public final class HttpProvider implements Provider {
         this(
                 name,
                 regions,
+                regions.size(),
                 IntStream.range(0, regions.size()).boxed().toList(),
                 timeout,
                 Releases.CURRENT::getNewestVersion);
@@ -77,17 +79,25 @@ public final class HttpProvider implements Provider {
      * The provider's regions share out the buckets as shards do, so a node calls only those of the shards that it leads.
      *
      * @param name the provider's, as it stands in the names of callers
+     * @param serving how many of the regions, from the first, have customers. The rest are former ones
      * @param used the regions of the customers that this one is used for. A ping names no customer, and passes if any of them does
      */
     public HttpProvider(
-            String name, List<HttpClient> regions, List<Integer> used, Duration timeout, IntSupplier clusterVersion) {
+            String name,
+            List<HttpClient> regions,
+            int serving,
+            List<Integer> used,
+            Duration timeout,
+            IntSupplier clusterVersion) {
         this.clusterVersion = clusterVersion;
         this.bodies = new CallBodies(clusterVersion);
         this.regions = List.copyOf(regions);
+        this.serving = serving;
         this.pinged = used.stream().map(regions::get).toList();
         this.timeout = timeout;
         this.all = IntStream.range(0, regions.size())
-                .mapToObj(number -> new Region(name, number, new HttpWitness(regions.get(number), () -> this.timeout)))
+                .mapToObj(number -> new Region(
+                        name, number, number < serving, new HttpWitness(regions.get(number), () -> this.timeout)))
                 .toList();
         this.own = used.stream().map(all::get).toList();
     }
@@ -107,7 +117,7 @@ public final class HttpProvider implements Provider {
         return singleRegions.computeIfAbsent(
                 region.number(),
                 number -> new HttpProvider(
-                        region.provider(), List.of(regions.get(number)), List.of(0), timeout, clusterVersion));
+                        region.provider(), List.of(regions.get(number)), 1, List.of(0), timeout, clusterVersion));
     }
 
     @Override
@@ -240,7 +250,7 @@ public final class HttpProvider implements Provider {
 
     @Override
     public int regionOf(Subject order) {
-        return regionOf(order.key(), regions.size());
+        return regionOf(order.key(), serving);
     }
 
     /** With one region the order's key need not be fetched from memory. */

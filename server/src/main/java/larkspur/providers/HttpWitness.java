@@ -15,6 +15,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
 import larkspur.engine.fence.Witness;
 import larkspur.events.JsonBuffer;
 import larkspur.events.JsonScanner;
@@ -38,6 +39,7 @@ public final class HttpWitness implements Witness {
     private static final String INSTALL = "/v1/fence";
     private static final String CALLS = "/v1/calls";
     private static final String FENCES = "/v1/fences";
+    private static final Pattern ADAPTER_ID = Pattern.compile("[\\w-]{0,64}");
     private static final byte[] CALLER = fragment("{'caller':");
     private static final byte[] FENCE = fragment(",'fence':");
     private static final byte[] REPLACES = fragment(",'replaces':[");
@@ -218,9 +220,14 @@ public final class HttpWitness implements Witness {
     private static Fences fencesIn(JsonScanner in) {
         List<List<Optional<CallerFence>>> fences = new ArrayList<>();
         List<String> unfenced = new ArrayList<>();
-        AnswerReader.fields(in, listNamed("fences", in, () -> callerFence(in, unfenced), fences));
+        String adapter = AnswerReader.texts(
+                        in, Set.of("adapter_id"), listNamed("fences", in, () -> callerFence(in, unfenced), fences))
+                .getOrDefault("adapter_id", "");
+        if (!ADAPTER_ID.matcher(adapter).matches()) {
+            throw new BadField("adapter_id", "must be up to 64 letters, digits, hyphens or underscores");
+        }
         return new Fences(
-                only(fences, "fences").stream().flatMap(Optional::stream).toList(), unfenced);
+                only(fences, "fences").stream().flatMap(Optional::stream).toList(), unfenced, adapter);
     }
 
     /** Empty for a caller that has no fence. If it has calls, its name is added to the list. */

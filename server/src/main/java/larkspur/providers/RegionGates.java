@@ -25,22 +25,24 @@ public final class RegionGates {
     private final List<LedgerSource> byShard = new ArrayList<>();
     private final Map<List<Integer>, LedgerSource> byRegions = new LinkedHashMap<>();
 
+    /** @param serving how many of the regions, from the first, have customers */
     public RegionGates(
             String name,
             List<HttpClient> regions,
+            int serving,
             int shards,
             Duration callTimeout,
             IntSupplier clusterVersion,
             Function<Gate.Endpoint, Gate> newGate) {
         List<List<Integer>> regionsOfShards = IntStream.range(0, shards)
-                .mapToObj(shard -> regionsOf(shard, shards, regions.size()))
+                .mapToObj(shard -> regionsOf(shard, shards, serving))
                 .toList();
         int[] gatesTo = new int[regions.size()];
         regionsOfShards.stream().distinct().flatMap(List::stream).forEach(region -> gatesTo[region]++);
         for (List<Integer> own : regionsOfShards) {
             byShard.add(byRegions.computeIfAbsent(own, _ -> {
                 List<HttpClient> clients = own.stream().map(regions::get).toList();
-                HttpProvider provider = new HttpProvider(name, regions, own, callTimeout, clusterVersion);
+                HttpProvider provider = new HttpProvider(name, regions, serving, own, callTimeout, clusterVersion);
                 providers.add(provider);
                 int sharing =
                         own.stream().mapToInt(region -> gatesTo[region]).max().orElseThrow();

@@ -73,7 +73,7 @@ class HttpProviderTest {
     void theRegionIsATraitOnlyWhereAGateHasSeveral() {
         List<HttpClient> regions = List.of((_, _, _) -> {}, (_, _, _) -> {});
         Provider both = new HttpProvider("payment", regions, Duration.ofSeconds(1));
-        Provider one = new HttpProvider("payment", regions, List.of(0), Duration.ofSeconds(1), () -> 6);
+        Provider one = new HttpProvider("payment", regions, regions.size(), List.of(0), Duration.ofSeconds(1), () -> 6);
 
         Set<Integer> added = new HashSet<>();
         for (int customer = 0; customer < 20; customer++) {
@@ -430,12 +430,13 @@ class HttpProviderTest {
                     callback.accept(response(region == 1 ? 200 : 503, "{}"));
                 })
                 .toList();
-        Provider provider = new HttpProvider("payment", regions, List.of(0, 1, 2), Duration.ofSeconds(1), () -> 6);
+        Provider provider =
+                new HttpProvider("payment", regions, regions.size(), List.of(0, 1, 2), Duration.ofSeconds(1), () -> 6);
         provider.send(ORDER, AUTHORIZE, ORIGIN, answers::add);
         provider.close(ORDER, AUTHORIZE, ORIGIN, answers::add);
         List<Boolean> pings = new ArrayList<>();
         provider.ping(Operation.AUTHORIZE, pings::add);
-        new HttpProvider("payment", regions, List.of(2, 3), Duration.ofSeconds(1), () -> 6)
+        new HttpProvider("payment", regions, regions.size(), List.of(2, 3), Duration.ofSeconds(1), () -> 6)
                 .ping(Operation.AUTHORIZE, pings::add);
 
         int own = Buckets.shardOf(Buckets.of("c1"), 8);

@@ -25,6 +25,7 @@ class RegionGatesTest {
         RegionGates gates = new RegionGates(
                 "payment",
                 regions,
+                regions.size(),
                 5,
                 Duration.ofSeconds(1),
                 () -> 6,

@@ -7,6 +7,8 @@ package larkspur.platform;
 public enum Feature {
     /** A booking waits at the warehouse for a dispatch, which follows the capture. */
     DISPATCH(6),
+    /** A group's fence row keeps the id of each region's adapter. An earlier release would leave the ids as they were when it changed adapters. */
+    ADAPTER_IDS(6),
     /** Every node tries a new place for the backup before the setting changes. */
     BACKUP_PLACE_TRIALS(6),
     /** Adapters must block a second hold, reservation or booking, and ask their providers for those that they have lost. */

@@ -220,6 +220,7 @@ final class ServiceRuntime implements ServiceStore.Outputs {
             return;
         }
         store.fence().upkeep();
+        store.fence().learnAdapters(store.world().clusterVersion().getAsInt());
         dormancy = null;
         if (written) {
             written = false;

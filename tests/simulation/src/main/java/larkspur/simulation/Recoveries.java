@@ -43,6 +43,7 @@ final class Recoveries {
     private final SortedSet<String> toReplay = new TreeSet<>();
 
     private long replayAgainNanos;
+    private boolean knowsAllRegions = true;
     private Set<Integer> leftClosed = Set.of();
 
     Recoveries(World world, Fleet fleet) {
@@ -86,6 +87,11 @@ final class Recoveries {
     /** From now on it gives {@code --forget-lost-orders} when it is asked to. */
     void forgetLostOrders() {
         forgetsLostOrders = true;
+    }
+
+    /** Whether it gives {@code --all-regions-listed} when it is asked to, as it does at first. */
+    void setKnowsAllRegions(boolean knows) {
+        knowsAllRegions = knows;
     }
 
     /** From now on it runs the command every few seconds while a shard waits for a provider, as the alarm of a lost fence asks. */
@@ -186,8 +192,13 @@ final class Recoveries {
                 story.count("recoveries that took over", 1);
                 session.next.setStart(true).setTakeOver(true);
             }
-            case NEEDS_FORGET_LOST_ORDERS ->
-                session.next.setStart(forgetsLostOrders).setForgetLostOrders(forgetsLostOrders);
+            case NEEDS_FORGET_LOST_ORDERS -> {
+                if (report.getNeedsAllRegionsListed()) {
+                    session.next.setStart(knowsAllRegions).setAllRegionsListed(knowsAllRegions);
+                } else {
+                    session.next.setStart(forgetsLostOrders).setForgetLostOrders(forgetsLostOrders);
+                }
+            }
             default -> session.next.setStart(false);
         }
     }

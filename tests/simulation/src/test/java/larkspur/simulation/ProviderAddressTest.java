@@ -44,14 +44,24 @@ class ProviderAddressTest {
             URI silent = URI.create("https://silent.invalid:9000");
             shop.world.providers.giveUp(silent);
 
-            assertRefused(set(shop, SECOND, FIRST), "lacks this cluster's fence at payment-r0");
-            assertRefused(set(shop, FIRST, FIRST), "lacks this cluster's fence at payment-r1");
+            assertRefused(set(shop, SECOND, FIRST), "is another adapter than payment-r0");
+            assertRefused(set(shop, FIRST, FIRST), "is another adapter than payment-r1");
             assertRefused(set(shop, FIRST), "another number of regions");
             assertRefused(set(shop, FIRST, URI.create("former:" + SECOND)), "another number of regions");
             assertRefused(set(shop, silent, SECOND), "gives no list of fences");
             assertRefused(set(shop, URI.create("http://new.invalid:9000"), SECOND), "has no TLS");
             assertRefused(set(shop, URI.create("new.invalid"), SECOND), "is not a URL");
             assertRefused(set(shop), "at least one URL");
+
+            assertCharges(shop);
+        });
+    }
+
+    @Test
+    void atVersion5TheFenceAloneTellsTheAdapters() {
+        run(AbilitiesTest.AT_VERSION_5, shop -> {
+            assertRefused(set(shop, SECOND, FIRST), "lacks this cluster's fence at payment-r0");
+            assertThat(set(shop, FIRST, SECOND)).isEqualTo(new Topology.Done());
 
             assertCharges(shop);
         });
@@ -101,7 +111,7 @@ class ProviderAddressTest {
                 shop.idle(20);
 
                 assertThat(shop.get("/v1/cluster").at("/nodes/0").toString())
-                        .contains("started with a new --payment-url", "lacks this cluster's fence");
+                        .contains("started with a new --payment-url", "is another adapter");
                 assertThat(setting(shop)).isEqualTo(old.getFirst() + "," + old.getLast());
             }
             List<Exchange> placed = shop.place(20);
@@ -153,6 +163,10 @@ class ProviderAddressTest {
     }
 
     private static void run(Consumer<Shop> script) {
+        run(Plant.NONE, script);
+    }
+
+    private static void run(Plant plant, Consumer<Shop> script) {
         Shop.run(
                 Plan.scripted(
                                 List.of("", "", ""),
@@ -163,7 +177,7 @@ class ProviderAddressTest {
                                 SimulatedCluster.SMALL,
                                 41)
                         .with(new Plan.Regions(2, 2)),
-                Plant.NONE,
+                plant,
                 script);
     }
 }

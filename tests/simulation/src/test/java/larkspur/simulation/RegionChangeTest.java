@@ -2,23 +2,32 @@ package larkspur.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import larkspur.api.Topology;
+import larkspur.engine.v1.StoredFence;
 import larkspur.load.v1.Exchange;
 import larkspur.load.v1.SeenOrder;
 import larkspur.platform.Loop;
+import larkspur.platform.v1.Release;
+import larkspur.replication.Store;
+import larkspur.simulators.Provider;
+import larkspur.spi.Bytes;
 import larkspur.spi.v1.RecoveryReport;
-import larkspur.testkit.KnownFailure;
 import larkspur.testkit.SimulatedCluster;
 import larkspur.transport.HttpClient;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
 
 /** Orders whose calls went to another region than the present list gives their customers. */
 class RegionChangeTest {
@@ -83,9 +92,10 @@ class RegionChangeTest {
         run(layout, shop -> {
             Backups.Copy copy = shop.world.backups.take();
             List<Exchange> placed = new ArrayList<>(finished(shop));
-            change(shop, 0);
+            retire(shop, 1, 0);
             placed.addAll(finished(shop));
 
+            shop.world.providers.list(0);
             assertStaysClosed(shop, copy);
             change(shop, 0, 1);
 
@@ -138,49 +148,218 @@ class RegionChangeTest {
         });
     }
 
+    @ParameterizedTest
+    @EnumSource
+    void ordersAreRefundedAtAProviderThatAnotherHasReplacedWhichGetsNoNewOnes(Layout layout) {
+        run(layout, 1, shop -> {
+            List<Exchange> placed = new ArrayList<>(finished(shop));
+            retire(shop, 0, 1);
+            placed.addAll(finished(shop));
+
+            assertThat(shop.world.providers.calls().stream()
+                            .filter(call -> call.getOperation().equals("capture"))
+                            .map(call -> call.getCaller().replaceAll(".*/", "")))
+                    .as("each provider is region 0 while it serves")
+                    .containsOnly("payment-r0");
+            assertChargedOnceAndRefundable(shop, placed);
+        });
+    }
+
+    /** The holds stand at the old provider, and the new one would answer that it has none. */
+    @Test
+    void aRecoveryStopsAtAnAdapterThatTheListNoLongerLeadsTo() {
+        run(Layout.ONE_SHARD, 1, shop -> {
+            shop.fail("refuse capture");
+            List<Exchange> placed = shop.place(10);
+            shop.idle(2);
+            shop.world.fleet.closures().giveCause();
+            shop.cutPower(() -> shop.world.providers.list(1));
+            shop.heal();
+            int before = shop.executed().size();
+
+            shop.world.recoveries.recoverAll();
+            shop.idle(10);
+
+            assertStopped(shop, "the adapter with the id", "former:URL");
+            assertThat(shop.executed()).hasSize(before);
+            retire(shop, 0, 1);
+            assertChargedOnceAndRefundable(shop, placed);
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void aRestoreChargesNoKeyTwiceAtAProviderThatHasReplacedAnother(int onlyListed) {
+        run(Layout.ONE_SHARD, 1, shop -> {
+            Backups.Copy copy = shop.world.backups.take();
+            List<Exchange> placed = new ArrayList<>(finished(shop));
+            retire(shop, 0, 1);
+            placed.addAll(finished(shop));
+
+            shop.world.providers.list(onlyListed);
+            assertStaysClosed(shop, copy);
+            retire(shop, 0, 1);
+
+            assertChargedOnceAndRefundable(shop, placed);
+        });
+    }
+
+    /** The copy is from version 5 and names no adapter, so only the successor can tell of the first provider. */
+    @Test
+    void anAdapterThatReplacesAnUnreachableOneTellsALaterRestoreOfIt() {
+        Shop.run(plan(Layout.ONE_SHARD, 1), AbilitiesTest.AT_VERSION_5, shop -> {
+            Backups.Copy copy = shop.world.backups.take();
+            assertThat(AbilitiesTest.upgradeAndRaise(shop)).isEqualTo(new Topology.Done());
+            List<Exchange> placed = finished(shop);
+            shop.world.fleet.closures().giveCause();
+            shop.cutPower(() -> shop.world.providers.list(1));
+            shop.world.recoveries.stayAway();
+            shop.post("/v1/recovery", "{\"forget_lost_orders\":true}");
+            shop.idle(10);
+            assertThat(shop.get("/v1/recovery").at("/shards/0/phase").asString())
+                    .isEqualTo("open");
+            shop.world.recoveries.attend();
+
+            assertStaysClosed(shop, copy);
+            assertStopped(shop, "the adapter with the id");
+            retire(shop, 0, 1);
+
+            assertChargedOnceAndRefundable(shop, placed);
+        });
+    }
+
     /** The plant hides the marks, which release 0.4.0 did not leave. */
     @Test
-    @ExpectedToFail(value = "No region can show that another exists", withExceptions = KnownFailure.class)
     void aRestoreWithTheListOfItsTimeChargesNoKeyTwiceThoughTheChangeLeftNoMark() {
         Plant unmarked = new Plant() {
+            @Override
+            public Release firstRelease() {
+                return Upgrade.EARLIER;
+            }
+
             @Override
             public HttpClient providerClient(HttpClient client, Loop loop) {
                 return RecoveryBugs.changingRequests(
                         client, "\"caller\":\"(?=[^\"]*/regions-)", "\"caller\":\"hidden-");
             }
         };
-        List<String> executed = BeyondARestoreTest.outcome(plan(Layout.ONE_SHARD, 2), unmarked, shop -> {
+        Shop.run(plan(Layout.ONE_SHARD, 2), unmarked, shop -> {
             Backups.Copy copy = shop.world.backups.take();
             change(shop, 0, 1, 2);
             List<Exchange> placed = finished(shop);
+
             shop.world.providers.list(0, 1);
-            return executedForKeysAfterARestore(shop, copy, placed);
-        });
+            shop.world.recoveries.setKnowsAllRegions(false);
+            shop.world.backups.restore(copy);
+            shop.idle(30);
+            assertThat(shop.get("/v1/recovery").at("/shards/0/phase").asString())
+                    .isEqualTo("needs_all_regions_listed");
+            shop.cutPower(() -> shop.world.providers.list(0, 1, 2));
+            shop.post("/v1/recovery", "{\"all_regions_listed\":true}");
+            shop.awaitRecovery();
 
-        KnownFailure.of(() -> assertThat(executed).doesNotContain("capture"));
+            assertChargedOnceAndRefundable(shop, placed);
+        });
     }
 
+    /** The plant stores no former regions during the change, as nodes before cluster version 5 did not. */
     @Test
-    @ExpectedToFail(value = "It looks like a provider that has lost its fences", withExceptions = KnownFailure.class)
-    void aRestoreChargesNoKeyTwiceAtAProviderThatHasReplacedAnother() {
-        List<String> executed = BeyondARestoreTest.outcome(plan(Layout.ONE_SHARD, 1), Plant.NONE, shop -> {
-            Backups.Copy copy = shop.world.backups.take();
+    void earlierOrdersAreRefundedAfterAChangeThatKeptNoFormerRegionsOnceAllAreSearched() {
+        AtomicBoolean forgets = new AtomicBoolean(true);
+        Plant forgetful = new Plant() {
+            @Override
+            public Store store(Store store, Loop loop) {
+                return new SameStore(store) {
+                    @Override
+                    public void put(ByteString key, ByteString value) {
+                        boolean isFence = key.equals(ByteString.copyFrom(new byte[] {0, 'f'}));
+                        super.put(key, isFence && forgets.get() ? withoutFormerRegions(value) : value);
+                    }
+                };
+            }
+        };
+        Shop.run(plan(Layout.ONE_SHARD, 2), forgetful, shop -> {
             List<Exchange> placed = finished(shop);
-            change(shop, 1);
-            return executedForKeysAfterARestore(shop, copy, placed);
-        });
+            change(shop, 1, 0);
+            shop.cutPower(() -> forgets.set(false));
 
-        KnownFailure.of(() -> assertThat(executed).doesNotContain("capture"));
+            searchAllRegions(shop);
+
+            assertChargedOnceAndRefundable(shop, placed);
+        });
     }
 
-    /** Each key is repeated only once, since the shard may stay closed. */
-    private static List<String> executedForKeysAfterARestore(Shop shop, Backups.Copy copy, List<Exchange> placed) {
-        int before = shop.executed().size();
-        shop.world.backups.restore(copy);
-        shop.idle(30);
-        placed.forEach(placing -> shop.askOnce(ArchiveTest.again(placing)));
+    /** Calls from before release 0.4.0 name no shard, so a region may have some although it shows no sign of the shard. */
+    @ParameterizedTest
+    @EnumSource
+    void aSearchOfAllRegionsTakesInThoseThatAShardHasNeverCalledAndARepeatChangesNothing(Layout layout) {
+        run(layout, shop -> {
+            List<Exchange> placed = finished(shop);
+            shop.world.providers.list(0, 1);
+
+            JsonNode searched = searchAllRegions(shop);
+
+            assertThat(shop.world.providers.fences(Provider.PAYMENT))
+                    .allSatisfy(fences -> assertThat(fences).containsPattern("/s0/\\w+/payment-r"));
+            assertThat(searchAllRegions(shop)).isEqualTo(searched);
+            assertChargedOnceAndRefundable(shop, placed);
+        });
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void twoRegionsMayLeadToOneAdapter(Layout layout) {
+        run(layout, 1, shop -> {
+            List<Exchange> placed = new ArrayList<>(finished(shop));
+            change(shop, 0, 0);
+            Backups.Copy copy = shop.world.backups.take();
+            placed.addAll(finished(shop));
+
+            shop.restore(copy);
+
+            assertChargedOnceAndRefundable(shop, placed);
+        });
+    }
+
+    /** Otherwise a node that still went by the old order would have its calls taken at the wrong region. */
+    @Test
+    void afterASwapEachNameHasThePresentFenceAtOneAdapterOnly() {
+        run(Layout.ONE_SHARD, shop -> {
+            finished(shop);
+            change(shop, 1, 0);
+
+            assertThat(shop.world.providers.fences(Provider.PAYMENT).stream()
+                            .flatMap(answer -> JsonMapper.shared()
+                                    .readTree(answer)
+                                    .get("fences")
+                                    .valueStream())
+                            .filter(held -> held.get("caller").asString().contains("/s0/orders/"))
+                            .map(held -> held.get("caller") + " " + held.get("fence")))
+                    .hasSize(4)
+                    .doesNotHaveDuplicates();
+        });
+    }
+
+    private static JsonNode searchAllRegions(Shop shop) {
+        shop.world.fleet.closures().giveCause();
+        shop.post("/v1/recovery", "{\"search_all_regions\":true}");
         shop.idle(5);
-        return shop.executed().stream().skip(before).toList();
+        shop.awaitRecovery();
+        return shop.get("/v1/recovery");
+    }
+
+    private static ByteString withoutFormerRegions(ByteString fence) {
+        return Bytes.decode(StoredFence.parser(), fence).toBuilder()
+                .clearFormerRegions()
+                .clearMovedThrough()
+                .build()
+                .toByteString();
+    }
+
+    private static void assertStopped(Shop shop, String... words) {
+        JsonNode shard = shop.get("/v1/recovery").at("/shards/0");
+        assertThat(shard.get("phase").asString()).isEqualTo("needs_forget_lost_orders");
+        assertThat(shard.get("reason").asString()).contains(words);
     }
 
     private static void assertStaysClosed(Shop shop, Backups.Copy copy) {
@@ -221,8 +400,20 @@ class RegionChangeTest {
 
     /** The manual's steps. */
     private static void change(Shop shop, Integer... regions) {
+        change(shop, () -> shop.world.providers.list(regions));
+    }
+
+    /** The same, to a list of one region and a former one. */
+    private static void retire(Shop shop, int former, int serving) {
+        change(shop, () -> {
+            shop.world.providers.list(serving);
+            shop.world.providers.listAsFormer(former);
+        });
+    }
+
+    private static void change(Shop shop, Runnable edit) {
         shop.world.fleet.closures().giveCause();
-        shop.cutPower(() -> shop.world.providers.list(regions));
+        shop.cutPower(edit);
         shop.world.recoveries.recoverAll();
         shop.awaitRecovery();
     }

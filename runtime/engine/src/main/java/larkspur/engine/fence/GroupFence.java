@@ -1,5 +1,7 @@
 package larkspur.engine.fence;
 
+import static java.util.Objects.requireNonNull;
+
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -10,6 +12,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
 import larkspur.engine.v1.StoredFence;
+import larkspur.platform.Feature;
 import larkspur.platform.Loop;
 import larkspur.platform.ShardRange;
 import larkspur.replication.GroupId;
@@ -57,6 +60,7 @@ public final class GroupFence {
     private final List<RegionFence> regions = new ArrayList<>();
     private final List<Runnable> listeners = new ArrayList<>();
     private final long beganNanos;
+    private final AdapterIds adapterIds;
     private StoredFence row;
     private Fence fence;
     private State state;
@@ -91,6 +95,7 @@ public final class GroupFence {
         this.id = id;
 
         this.loop = loop;
+        this.adapterIds = new AdapterIds(this, loop);
         this.random = random;
         this.lineage = lineage;
         this.beganNanos = loop.nanoTime();
@@ -353,6 +358,46 @@ public final class GroupFence {
         }
     }
 
+    /** See {@link StoredFence#getAdaptersMap}. */
+    public Map<String, String> adapters() {
+        return row.getAdaptersMap();
+    }
+
+    /** See {@link StoredFence#getNamesAdapters}. */
+    public boolean namesAdapters() {
+        return row.getNamesAdapters();
+    }
+
+    /** Whether this is a copy that was restored to call simulators. */
+    public boolean isRehearsal() {
+        return lineage.isRehearsal();
+    }
+
+    /** Takes the ids that a recovery has found, in the entry that opens the group. */
+    public void replaceAdapters(Map<String, String> byRegion, int clusterVersion) {
+        if (Feature.ADAPTER_IDS.isOnAt(clusterVersion) || row.getNamesAdapters()) {
+            StoredFence.Builder next = row.toBuilder().clearAdapters().setNamesAdapters(true);
+            regionNames().stream()
+                    .filter(byRegion::containsKey)
+                    .forEach(region -> next.putAdapters(region, requireNonNull(byRegion.get(region))));
+            save(next);
+        }
+    }
+
+    /** Call it several times a second. */
+    public void learnAdapters(int clusterVersion) {
+        if (isOpen() && Feature.ADAPTER_IDS.isOnAt(clusterVersion)) {
+            if (!row.getNamesAdapters()) {
+                save(row.toBuilder().setNamesAdapters(true));
+            }
+            adapterIds.learn();
+        }
+    }
+
+    void keepAdapter(String region, String id) {
+        save(row.toBuilder().putAdapters(region, id));
+    }
+
     /** The one that the group first started with. */
     public String lineage() {
         return row.getLineage();
@@ -584,7 +629,7 @@ public final class GroupFence {
                 "it has called the regions %s, and this node would call %s",
                 list.ofOwnProviders(before), list.ofOwnProviders(regionNames()));
         closeIfChanged(
-                "its providers had the regions %s, and this node lists %s", row.getListedRegionsList(), list.names());
+                "its providers had the regions %s, and this node lists %s", row.getListedRegionsList(), list.entries());
     }
 
     private void closeIfChanged(String reason, List<String> before, List<String> now) {

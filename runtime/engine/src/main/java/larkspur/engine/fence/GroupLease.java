@@ -84,7 +84,6 @@ final class GroupLease implements RegionLeases.Holder {
                 group.closeAsResumed(region.region());
             } else {
                 acknowledge(sent);
-                region.noteHeard(state.highest());
             }
         });
         group.recordAbsences();

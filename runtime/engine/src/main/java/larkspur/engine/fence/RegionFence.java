@@ -33,7 +33,6 @@ public final class RegionFence {
     private long askedSinceNanos;
     private @Nullable Failure lastFailure;
     private boolean lost;
-    private Optional<Position> lastHeard = Optional.empty();
     private @Nullable Origin origin;
     /** The latest that this leader has given out, or an earlier one may have. */
     private Position position;
@@ -74,11 +73,6 @@ public final class RegionFence {
         return FenceRow.lastTaken(group.fence(), group.claimOf(region));
     }
 
-    /** The highest position that the region has shown this leader. */
-    public Optional<Position> lastHeard() {
-        return lastHeard;
-    }
-
     /** For a request that leaves now. */
     public Origin origin() {
         if (origin == null || group.lastWrite().getIndex() != position.index()) {
@@ -112,10 +106,6 @@ public final class RegionFence {
         }
     }
 
-    void noteHeard(Optional<Position> highest) {
-        lastHeard = highest;
-    }
-
     /** No call that the group knows of has a higher position. */
     Position lastCalledAt() {
         return position;
@@ -144,7 +134,6 @@ public final class RegionFence {
                 .isTaken(current, found.flatMap(Witness.CallerFence::highest));
         if (takes) {
             lost = false;
-            noteHeard(found.flatMap(Witness.CallerFence::highest));
         } else if (!isLoss(current)) {
             group.close(conflict(current));
         }

@@ -20,8 +20,11 @@ public record RegionList(List<Region> called, List<Region> all, List<Region> wit
                 .toList();
     }
 
-    List<String> names() {
-        return all.stream().map(Region::name).toList();
+    /** Two lists with the same entries give each customer the same region. */
+    List<String> entries() {
+        return all.stream()
+                .map(region -> region.serves() ? region.name() : "former " + region.name())
+                .toList();
     }
 
     List<Region> named(List<String> names) {
@@ -30,6 +33,6 @@ public record RegionList(List<Region> called, List<Region> all, List<Region> wit
 
     /** While each provider has one region, a customer can't move without a change in the regions that the group calls. */
     List<String> toStore() {
-        return all.stream().anyMatch(region -> region.number() > 0) ? names() : List.of();
+        return all.stream().anyMatch(region -> region.number() > 0) ? entries() : List.of();
     }
 }

@@ -116,10 +116,13 @@ public interface Witness {
     /** The provider has deleted some of the calls that were asked for. */
     record Forgotten() implements CallsAnswer {}
 
-    /** The unfenced callers have calls but no fence, since the provider has lost that */
-    record Fences(List<CallerFence> fences, List<String> unfenced) implements FencesAnswer {
+    /**
+     * @param unfenced the callers that have calls but no fence, since the provider has lost that
+     * @param adapter the adapter's lasting id, or "" if it declares none
+     */
+    record Fences(List<CallerFence> fences, List<String> unfenced, String adapter) implements FencesAnswer {
         public Fences(List<CallerFence> fences) {
-            this(fences, List.of());
+            this(fences, List.of(), "");
         }
     }
 

@@ -6,6 +6,8 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -19,6 +21,7 @@ import larkspur.engine.v1.RecoveryReply;
 import larkspur.engine.v1.RecoveryRequest;
 import larkspur.spi.Fence;
 import larkspur.spi.Position;
+import larkspur.spi.v1.RecoverShard;
 import larkspur.spi.v1.RecoveryReport.Phase;
 
 /** The first step of recovery. It reads the providers' fences, and replaces them with those of a higher timeline. */
@@ -36,8 +39,14 @@ final class Fencing {
      * From here on, no call of an earlier timeline is accepted.
      *
      * @param listsSuffice false if the providers' lists can't show all that has happened, so that every open order must be looked up
+     * @param adapters the id of each region that was asked
      */
-    record Fenced(int timeline, List<RecoveryReply> groups, List<Caller> callers, boolean listsSuffice) {
+    record Fenced(
+            int timeline,
+            List<RecoveryReply> groups,
+            List<Caller> callers,
+            boolean listsSuffice,
+            Map<String, String> adapters) {
         boolean hasFormerRegions() {
             return groups.stream()
                     .flatMap(group -> group.getCallersList().stream())
@@ -62,6 +71,7 @@ final class Fencing {
 
     void start() {
         run.enter(Phase.CHECKING);
+        run.changeRow(row -> row.getReportBuilder().clearNeedsAllRegionsListed());
         describe();
     }
 
@@ -126,7 +136,10 @@ final class Fencing {
     /** Other shards' regions are asked only if this shard may have called them, so that their outage doesn't keep it closed. */
     private void survey(Consumer<List<Survey>> next) {
         Run.<Region, Survey>inTurn(regions.stream().filter(this::isCalled).toList(), this::survey, own -> {
-            boolean mayHaveMoved = hasMoved(own) || own.stream().anyMatch(this::lacksACaller);
+            boolean mayHaveMoved = hasMoved(own)
+                    || own.stream().anyMatch(this::lacksACaller)
+                    || census(own).gap().isPresent()
+                    || run.row().getAsked().getAllRegionsListed();
             Run.<Region, Survey>inTurn(
                     regions.stream()
                             .filter(region -> mayHaveMoved && !isCalled(region))
@@ -144,10 +157,23 @@ final class Fencing {
     /** Whether some of the shard's calls may be at another region than their customers have now. */
     private boolean hasMoved(List<Survey> surveys) {
         return groups.stream().anyMatch(RecoveryReply::getRegionsChanged)
+                || census(surveys).showsAReplacement()
+                || regions.stream().anyMatch(this::isToBeSearched)
                 || surveys.stream()
                         .anyMatch(survey -> survey.showsAnotherList()
                                 || (!isCalled(survey.region())
                                         && !survey.names().isEmpty()));
+    }
+
+    /** Whether the operator wants every region searched, and the shard does not yet take this one for a former region. */
+    private boolean isToBeSearched(Region region) {
+        return run.row().getAsked().getSearchAllRegions()
+                && regions.stream().anyMatch(other -> other.provider().equals(region.provider()) && other.number() > 0)
+                && callersAt(region, groups).noneMatch(each -> each.getValue().getFormer());
+    }
+
+    private RegionCensus census(List<Survey> surveys) {
+        return new RegionCensus(groups, surveys);
     }
 
     /** Whether the shard may have made calls, since its data was written, at a region that this node's list doesn't lead to. */
@@ -176,9 +202,9 @@ final class Fencing {
     private void survey(Region region, Consumer<Survey> next) {
         region.witness().fences(run.store.fence().names().familyPrefix(), run.whileLive(answer -> {
             switch (answer) {
-                case Witness.Fences(List<CallerFence> fences, List<String> unfenced) -> {
+                case Witness.Fences found -> {
                     run.waitFor("");
-                    next.accept(sort(region, fences, unfenced));
+                    next.accept(sort(region, found));
                 }
                 case Witness.Failed(String error) -> {
                     run.waitFor(region.name() + " gives no list of fences: " + error);
@@ -188,7 +214,9 @@ final class Fencing {
         }));
     }
 
-    private Survey sort(Region region, List<CallerFence> all, List<String> unfenced) {
+    private Survey sort(Region region, Witness.Fences found) {
+        List<CallerFence> all = found.fences();
+        List<String> unfenced = found.unfenced();
         List<CallerFence> family =
                 all.stream().filter(held -> !RegionMarks.isMark(held.caller())).toList();
         CallerNames names = run.store.fence().names();
@@ -209,6 +237,7 @@ final class Fencing {
                 .toList();
         return new Survey(
                 region,
+                found.adapter(),
                 own,
                 usurpers,
                 Stream.concat(family.stream().map(CallerFence::caller), unfenced.stream())
@@ -243,13 +272,21 @@ final class Fencing {
     }
 
     private void check(List<Survey> first) {
-        if (groupsAreSound() && first.stream().noneMatch(this::hasLostAFence)) {
+        RecoverShard asked = run.row().getAsked();
+        Optional<String> gap = census(first).gap();
+        if (groupsAreSound()
+                && first.stream().noneMatch(this::hasLostAFence)
+                && regions.stream().noneMatch(this::isToBeSearched)) {
             leaveOpen();
         } else if (isFromBeforeTheUpgrade(first) && !run.row().getAsked().getForgetLostOrders()) {
             run.finish(
                     Phase.NEEDS_FORGET_LOST_ORDERS,
                     "its data is from before the cluster's upgrade. No provider can list the calls that the earlier release made"
                             + " afterwards, so orders that the shard has lost can't all be found, and a repeat of their keys would be charged again");
+        } else if (gap.isPresent() && !asked.getForgetLostOrders()) {
+            // An open shard shows no stopped recovery, and this one can't make its calls.
+            run.store.fence().close("an operator has begun its recovery");
+            run.finish(Phase.NEEDS_FORGET_LOST_ORDERS, gap.get());
         } else if (lacksARegion(first) && !run.row().getAsked().getForgetLostOrders()) {
             run.finish(
                     Phase.NEEDS_FORGET_LOST_ORDERS,
@@ -260,6 +297,12 @@ final class Fencing {
                     Phase.NEEDS_FORGET_LOST_ORDERS,
                     "no adapter names it, so none would name a shard that was split off it after the backup, whose orders would be charged again."
                             + " Check the adapters' addresses, and that GET /v1/fences lists callers that have calls and no fence");
+        } else if (census(first).needsOperatorsWord() && !asked.getAllRegionsListed() && !asked.getForgetLostOrders()) {
+            run.changeRow(row -> row.getReportBuilder().setNeedsAllRegionsListed(true));
+            run.finish(
+                    Phase.NEEDS_FORGET_LOST_ORDERS,
+                    "its data is from before cluster version 6, when a change of providers or regions could leave no sign."
+                            + " Orders at a region that payment-url and warehouse-url don't list would be charged again");
         } else if (run.row().getAsked().getTakeOver()) {
             raise(first);
         } else {
@@ -333,9 +376,12 @@ final class Fencing {
         if (groups.stream().anyMatch(RecoveryReply::getResumed)) {
             run.changeRow(row -> row.setResumed(true));
         }
-        boolean moved = hasMoved(surveys);
+        RegionCensus census = census(surveys);
+        Set<String> givenUp = census.unreachable();
+        boolean moved = hasMoved(surveys) || census.gap().isPresent();
         List<Survey> used = surveys.stream()
-                .filter(survey -> isCalled(survey.region()) || !survey.names().isEmpty())
+                .filter(survey ->
+                        isCalled(survey.region()) || !survey.names().isEmpty() || isToBeSearched(survey.region()))
                 .toList();
         RecoveryRequest.Builder request = RecoveryRequest.newBuilder()
                 .setRaiseTo(timeline)
@@ -348,6 +394,7 @@ final class Fencing {
                 groups = asKnownHere(raised);
                 mark(
                         moved ? regions : List.of(),
+                        givenUp,
                         () -> Run.<Survey, List<Caller>>inTurn(
                                 used,
                                 (survey, next) -> install(survey, used, next),
@@ -355,26 +402,23 @@ final class Fencing {
                                         timeline,
                                         raised,
                                         callers.stream().flatMap(List::stream).toList(),
-                                        !run.row().getDoubtsAll()))));
+                                        !run.row().getDoubtsAll(),
+                                        census.adapters()))));
             } else {
                 run.startOver("one of its groups has changed its leader");
             }
         }));
     }
 
-    private void mark(List<Region> list, Runnable next) {
+    private void mark(List<Region> list, Set<String> givenUp, Runnable next) {
         String family = run.store.fence().names().familyPrefix();
         Fence fence = run.store.fence().fence();
-        List<Caller> marks = Stream.concat(
-                        list.stream()
-                                .map(region -> new Caller(
-                                        region,
-                                        RegionMarks.member(family, fence, list.indexOf(region)),
-                                        Optional.empty())),
-                        list.stream()
-                                .map(region -> new Caller(
-                                        region, RegionMarks.count(family, fence, list.size()), Optional.empty())))
-                .toList();
+        List<Caller> marks = new ArrayList<>();
+        BiConsumer<Region, String> add = (region, name) -> marks.add(new Caller(region, name, Optional.empty()));
+        list.forEach(region -> add.accept(region, RegionMarks.member(family, fence, list.indexOf(region))));
+        list.forEach(region -> add.accept(region, RegionMarks.count(family, fence, list.size())));
+        givenUp.forEach(
+                adapter -> list.forEach(region -> add.accept(region, RegionMarks.predecessor(family, fence, adapter))));
         Run.<Caller, Caller>inTurn(
                 marks, (mark, done) -> install(mark, fence, Optional.empty(), done), _ -> next.run());
     }
@@ -407,9 +451,10 @@ final class Fencing {
                         each.getKey(),
                         new Caller(survey.region(), each.getValue().getName(), upToOf(each.getValue())))));
         for (String name : namesAt(survey, all)) {
-            if (callers.stream().noneMatch(each -> each.getValue().name.equals(name))) {
+            if (callers.stream().noneMatch(each -> each.getValue().name.equals(name))
+                    && !isOfATwinRegion(name, survey, all)) {
                 callers.add(Map.entry(
-                        run.store.fence().fence(),
+                        fenceFor(name, survey.region()),
                         new Caller(survey.region(), name, lowestUpTo(name).or(() -> startOf(known)))));
             }
         }
@@ -434,6 +479,23 @@ final class Fencing {
                         installed),
                 fenced -> next.accept(
                         Stream.concat(fenced.stream(), onlyListed.stream()).toList()));
+    }
+
+    /**
+     * A name with the number of another adapter's region is left from an earlier order of the list. It gets a fence that nobody calls
+     * under, so that this adapter refuses a node that still goes by that order.
+     */
+    private Fence fenceFor(String name, Region region) {
+        Fence fence = run.store.fence().fence();
+        return name.equals(CallerNames.at(region, name)) ? fence : new Fence(fence.timeline(), 0, fence.random());
+    }
+
+    /** Whether the name is that of another region which leads to the same adapter. It is fenced in that region's turn. */
+    private static boolean isOfATwinRegion(String name, Survey survey, List<Survey> all) {
+        return all.stream()
+                .anyMatch(other -> !other.equals(survey)
+                        && name.equals(CallerNames.at(other.region(), name))
+                        && other.isOfSameAdapterAs(survey));
     }
 
     /** A region that has lost its fences still has the calls of a forgotten child, whose name any other region can give. */

@@ -112,6 +112,8 @@ public final class GroupRecovery {
                 if (restartsStreams) {
                     catchUpWith(request.getOutageClocksMap());
                 }
+                fence.replaceAdapters(
+                        request.getAdaptersMap(), store.world().clusterVersion().getAsInt());
                 fence.open(request.getMovedThrough());
             }
         }
@@ -153,7 +155,11 @@ public final class GroupRecovery {
         }
         fence.leftCallers()
                 .forEach((name, upTo) -> reply.addLeftBuilder().setName(name).setUpTo(upTo));
-        return reply.setFence(fence.fence().text())
+        if (!fence.isRehearsal()) {
+            reply.putAllAdapters(fence.adapters()).setNamesAdapters(fence.namesAdapters());
+        }
+        return reply.setRehearsal(fence.isRehearsal())
+                .setFence(fence.fence().text())
                 .setRegionsChanged(fence.hasRegionsChanged())
                 .setRestored(fence.isRestored())
                 .setResumed(fence.wasResumed())

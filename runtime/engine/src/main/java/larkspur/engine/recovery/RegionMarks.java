@@ -1,6 +1,7 @@
 package larkspur.engine.recovery;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import larkspur.spi.Fence;
@@ -12,6 +13,7 @@ import larkspur.spi.Fence;
  */
 final class RegionMarks {
     private static final Pattern MARK = Pattern.compile("(.*/regions-([0-9a-f-]{34})/)(member|count)-(\\d{1,9})");
+    private static final Pattern PREDECESSOR = Pattern.compile(".*/without-([\\w-]+)/regions-.*");
 
     private RegionMarks() {}
 
@@ -21,6 +23,16 @@ final class RegionMarks {
 
     static String count(String family, Fence recovery, int regions) {
         return family + "regions-" + recovery.text() + "/count-" + regions;
+    }
+
+    /** Tells the listed adapters of one that the recovery goes on without. Release 0.5.0 reads it as a list that it can't complete. */
+    static String predecessor(String family, Fence recovery, String adapter) {
+        return count(family + "without-" + adapter + "/", recovery, 1);
+    }
+
+    /** The id in a mark of that kind. */
+    static Optional<String> predecessorIn(String caller) {
+        return Optional.of(PREDECESSOR.matcher(caller)).filter(Matcher::matches).map(mark -> mark.group(1));
     }
 
     static boolean isMark(String caller) {
@@ -36,6 +48,7 @@ final class RegionMarks {
     /** Whether each count comes with all its members. */
     static boolean areComplete(List<String> marks) {
         return marks.stream()
+                .filter(mark -> predecessorIn(mark).isEmpty())
                 .map(MARK::matcher)
                 .filter(mark -> mark.matches() && mark.group(3).equals("count"))
                 .allMatch(count -> Integer.parseInt(count.group(4))

@@ -193,6 +193,7 @@ public final class ShardRecovery {
     private RecoveryRequest.Builder opening(Transaction tx, Fencing.Fenced fenced) {
         RecoveryRequest.Builder request = RecoveryRequest.newBuilder()
                 .setOpenIn(fenced.timeline())
+                .putAllAdapters(fenced.adapters())
                 .setMovedThrough(fenced.hasFormerRegions() ? rules.lastStamp(tx) : 0);
         if (RecoveryRow.read(tx).getRestartsStreams()) {
             rules.outageClocks(tx).forEach((service, clock) -> request.putOutageClocks(service, clock.toByteString()));

@@ -10,6 +10,7 @@ import larkspur.engine.fence.Witness.CallerFence;
 /**
  * What one region holds of a shard's family.
  *
+ * @param adapter its lasting id, or "" if it declares none
  * @param fences of the shard's own names, and of those that were split off from its buckets in a history that it has forgotten
  * @param usurpers of the shards that it was split off from, if an earlier copy of one may have kept its buckets or taken them back
  * @param ancestors the names of all the shards that it was split off from
@@ -18,6 +19,7 @@ import larkspur.engine.fence.Witness.CallerFence;
  */
 record Survey(
         Region region,
+        String adapter,
         List<CallerFence> fences,
         List<CallerFence> usurpers,
         List<String> ancestors,
@@ -33,6 +35,11 @@ record Survey(
     List<String> names() {
         return Stream.concat(fences.stream().map(CallerFence::caller), unfenced.stream())
                 .toList();
+    }
+
+    /** Several regions' addresses may lead to one adapter. One without an id is told by what it holds. */
+    boolean isOfSameAdapterAs(Survey other) {
+        return adapter.equals(other.adapter) && (!adapter.isEmpty() || fences.equals(other.fences));
     }
 
     /** Whether the region has been in another list than the shard's data knows, or had another number. */

@@ -1,0 +1,45 @@
+# Recovery needs every adapter that has had a shard's calls
+
+## The problem
+
+[Former regions and marks](former-regions.md) left three tests that were expected to fail.
+
+- A provider that replaced another under the same number looked like one that had lost its fences. A restore to before the change found none of the first provider's orders, and charged their keys again.
+- A change of regions under release 0.4.0 left no marks, so a restore with the list of its time did the same.
+- Such a change kept no former regions either, so refunds of earlier orders failed.
+
+Reading the code showed a fourth. A plain `recover` after a change of provider went on without the old one, also while orders had holds there.
+
+## Options
+
+| Option | Why it was or wasn't taken |
+|---|---|
+| The operator tells each adapter its predecessor's id | One more option to forget, and it tells nothing to a restore that lists only the predecessor |
+| Stop only restores at an unknown id | It leaves the fourth case, and the old provider's orders could never be refunded |
+| Require that a change keeps one of the old adapters in the list | The marks would then form a chain. But a region in the list gets customers, which is what a change of provider wants to end |
+| **Every recovery stops at an id that it can't reach, and a list can have regions without customers** | Chosen |
+
+## The design
+
+- From cluster version 6, the fence row keeps the id of each region's adapter (`AdapterIds`). It is taken only from an answer that also shows the group's present fence, or from a recovery.
+- A recovery stops if no listed region has one of those ids (`RegionCensus`). A region that is written as `former:URL` satisfies it, keeps the shard's fence, and gets no new orders.
+  The old adapter is thus present at the change and gets the marks, so a later restore that lists only it stops too.
+- If the operator gives an adapter up with `--forget-lost-orders`, the recovery tells its successors by a mark with that id. A restore of data that names no adapter then still stops.
+- Data from before version 6 names no adapter, and nothing anywhere can show a change that an earlier release made without marks: the data and the listed providers are the same whether or not
+  another provider ever had calls. So its recovery stops until the operator gives `--all-regions-listed`.
+- `--search-all-regions` makes every listed region a former one for all orders so far. Doing that at every upgrade would need no operator, but every shard of every cluster with regions would
+  then depend on all regions at each cold start, for a change that few have made.
+
+## Wrong guesses
+
+- I wanted a new phase for the operator's word. The report is stored, and release 0.5.0 can't read a new value, so it is a flag beside the old phase, and only the API names it apart.
+- A stop at an unknown id first left the shard open, since a lost fence closes nothing. An open shard reports `open`, so `recover` would have said that all was well. The stop now closes it.
+- The check of a new address took a successor for an old copy of its predecessor, because it had a later fence and fewer calls. It now compares positions only under the same fence.
+
+## Cost
+
+An order pays nothing. A group makes one request and one commit for each region, once. A former region must answer at each recovery and cold start, and each call about an earlier order
+first asks it whether it knows that order.
+
+If both providers are given up at once with `--forget-lost-orders`, neither old adapter gets a mark. A later restore that lists only those two then can't learn of their successors.
+That is one more reason to keep former regions listed for as long as their backups.
