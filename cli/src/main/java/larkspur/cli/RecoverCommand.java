@@ -50,6 +50,12 @@ final class RecoverCommand implements Callable<Integer> {
     private boolean forgetLostOrders;
 
     @Option(
+            names = "--accept-loss",
+            description =
+                    "Go on although the backup lacks orders that are not from its last seconds, as when its store is an old copy.")
+    private boolean acceptLoss;
+
+    @Option(
             names = "--replay",
             negatable = true,
             description =
@@ -121,15 +127,15 @@ final class RecoverCommand implements Callable<Integer> {
 
     /** Returns when no shard is at work any more, or none has made progress for too long. */
     private RecoveryProgress follow(Api api, boolean needed) throws InterruptedException {
-        String options = Json.MAPPER.writeValueAsString(Map.of(
-                "take_over",
-                takeOver,
-                "forget_lost_orders",
-                forgetLostOrders,
-                "all_regions_listed",
-                allRegionsListed,
-                "search_all_regions",
-                searchAllRegions));
+        ObjectNode asked = Json.MAPPER
+                .createObjectNode()
+                .put("take_over", takeOver)
+                .put("forget_lost_orders", forgetLostOrders)
+                .put("all_regions_listed", allRegionsListed)
+                .put("search_all_regions", searchAllRegions)
+                .put("accept_loss", acceptLoss);
+        // Only what is asked for is sent, since a node of release 0.5.0 refuses a field that it does not know.
+        String options = asked.removeIf(option -> !option.asBoolean()).toString();
         Set<Integer> started = new HashSet<>();
         RecoveryProgress now = note(api.post(PATH, options));
         started.addAll(now.answered());

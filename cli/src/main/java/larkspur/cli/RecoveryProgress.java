@@ -110,6 +110,9 @@ record RecoveryProgress(JsonNode json) {
                 "Use a later backup, or add --forget-lost-orders to give those orders up";
             case "needs_all_regions_listed" ->
                 "Check that they list every region that the cluster has had since, and add --all-regions-listed";
+            case "needs_accept_loss" -> "Restore every founder from a later copy of the store, or add --accept-loss";
+            case "needs_settings" ->
+                "Give each its latest value with `larkspur settings NAME=VALUE`, and run this again";
             case "needs_whole_restore" -> "Stop the nodes, and do so";
             default -> "The nodes keep trying, and this command follows them again";
         };

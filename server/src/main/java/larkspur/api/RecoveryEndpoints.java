@@ -14,9 +14,8 @@ import tools.jackson.core.JsonGenerator;
 final class RecoveryEndpoints {
     static final String PATH = "/v1/recovery";
 
-    private static final String TAKE_OVER = "take_over";
-    private static final Shape OPTIONS =
-            Shape.requiring().allowing(TAKE_OVER, "forget_lost_orders", "all_regions_listed", "search_all_regions");
+    private static final Shape OPTIONS = Shape.requiring()
+            .allowing("take_over", "forget_lost_orders", "all_regions_listed", "search_all_regions", "accept_loss");
 
     private final Shards shards;
 
@@ -28,14 +27,12 @@ final class RecoveryEndpoints {
         RecoverShard.Builder asked = RecoverShard.newBuilder().setStart(true);
         JsonInput in = call.json();
         in.document(OPTIONS, field -> {
-            if (field.equals(TAKE_OVER)) {
-                asked.setTakeOver(in.flag());
-            } else if (field.equals("all_regions_listed")) {
-                asked.setAllRegionsListed(in.flag());
-            } else if (field.equals("search_all_regions")) {
-                asked.setSearchAllRegions(in.flag());
-            } else {
-                asked.setForgetLostOrders(in.flag());
+            switch (field) {
+                case "take_over" -> asked.setTakeOver(in.flag());
+                case "accept_loss" -> asked.setAcceptLoss(in.flag());
+                case "all_regions_listed" -> asked.setAllRegionsListed(in.flag());
+                case "search_all_regions" -> asked.setSearchAllRegions(in.flag());
+                default -> asked.setForgetLostOrders(in.flag());
             }
         });
         return () -> askAll(call, asked.build(), 202);

@@ -47,7 +47,10 @@ record SettingsEndpoints(Cluster cluster) {
                 case Topology.NoAnswer _ ->
                     call.fail(Problem.unavailable((texts.containsKey("backlog_limit")
                                     ? "The change may have been made, but the directory did not confirm it, or not every shard keeps to the new backlog_limit yet."
-                                    : "The directory did not confirm the change, and may have made it.")
+                                    : texts.keySet().stream()
+                                                    .anyMatch(name -> name.matches("(storefront|operator|token)_key"))
+                                            ? "The change may have been made, but the directory did not confirm it, or no provider has a record of it yet, so that a restore could undo it."
+                                            : "The directory did not confirm the change, and may have made it.")
                             + " Send the request again."));
             }
         };

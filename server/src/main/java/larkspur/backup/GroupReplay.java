@@ -18,6 +18,7 @@ import larkspur.platform.ShardMap;
 import larkspur.platform.ShardRange;
 import larkspur.replication.LogTail;
 import larkspur.replication.RestoredStore;
+import larkspur.spi.v1.BackupEnd;
 import larkspur.storage.Position;
 import org.jspecify.annotations.Nullable;
 
@@ -133,7 +134,7 @@ final class GroupReplay implements AutoCloseable {
     }
 
     /** Makes the rows durable, with their shard closed, here and in the other folders. Returns their last entry. */
-    Position finish(List<Restore.Folder> others) throws DamagedBackup {
+    Position finish(List<Restore.Folder> others, BackupEnd end) throws DamagedBackup {
         GroupFolder source = point.chain().folder();
         int shard = source.group().shard();
         if ((shard >= shards.founded() && !RestoredFence.nameIn(store::get).startsWith(shard + "."))
@@ -148,7 +149,7 @@ final class GroupReplay implements AutoCloseable {
             // segment.
             store.replace(Promises.KEY, point.state().getPromise().toByteString());
         }
-        RestoredFence.close(store::get, store::finish);
+        RestoredFence.close(store::get, end, store::finish);
         others.forEach(other -> store.copyTo(other.disk(), other.engine()));
         return store.end();
     }

@@ -16,6 +16,7 @@ import larkspur.engine.fence.RestoredFence;
 import larkspur.platform.ShardMap;
 import larkspur.replication.GroupId;
 import larkspur.replication.RestoredStore;
+import larkspur.spi.v1.BackupEnd;
 import larkspur.storage.Position;
 import larkspur.storage.StoreFolder;
 
@@ -41,6 +42,7 @@ final class ShardRestore {
     private final Map<GroupId, RestorePoint> latest;
     private final Map<GroupId, RestorePoint> points;
     private final Restore.Choice choice;
+    private final BackupEnd backupEnd;
     private final ShardMap shards;
     private final StoredSplits splits;
     private final Function<GroupId, List<Restore.Folder>> holders;
@@ -53,6 +55,7 @@ final class ShardRestore {
     ShardRestore(
             Map<GroupId, RestorePoint> points,
             Restore.Choice choice,
+            BackupEnd backupEnd,
             ShardMap shards,
             StoredSplits splits,
             Function<GroupId, List<Restore.Folder>> holders,
@@ -61,6 +64,7 @@ final class ShardRestore {
         this.latest = points;
         this.points = new LinkedHashMap<>(points);
         this.choice = choice;
+        this.backupEnd = backupEnd;
         this.shards = shards;
         this.splits = splits;
         this.holders = holders;
@@ -193,13 +197,15 @@ final class ShardRestore {
     private Outcome finish(Map<GroupId, GroupReplay> replays) throws DamagedBackup {
         Map<GroupId, Position> ends = new LinkedHashMap<>();
         StringBuilder shortfall = new StringBuilder();
+        // An operator who skips damage has been told of it, and has accepted what that loses.
+        BackupEnd expected = metDamage || metDamagedLog ? BackupEnd.getDefaultInstance() : backupEnd;
         for (var replay : replays.entrySet()) {
             if ((metDamage || metDamagedLog) && !replay.getValue().isAt(requireNonNull(latest.get(replay.getKey())))) {
                 shortfall.append('\n').append(replay.getValue().place());
             }
             List<Restore.Folder> folders = holders.apply(replay.getKey());
             if (!folders.isEmpty()) {
-                ends.put(replay.getKey(), replay.getValue().finish(folders.subList(1, folders.size())));
+                ends.put(replay.getKey(), replay.getValue().finish(folders.subList(1, folders.size()), expected));
             }
         }
         return new Outcome(

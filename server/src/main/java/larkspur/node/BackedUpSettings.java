@@ -5,9 +5,11 @@ import java.util.Map;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import larkspur.archive.StoreAddress;
+import larkspur.backup.Restore;
 import larkspur.directory.ClusterMap;
 import larkspur.directory.v1.Setting;
 import larkspur.directory.v1.Settings;
+import larkspur.engine.fence.Lineage;
 import larkspur.platform.ClusterSecret;
 
 /** The settings that a restored cluster begins with. Those that lead to the backup itself are {@linkplain FormerBackup kept apart}. */
@@ -15,9 +17,10 @@ public record BackedUpSettings(Settings row) {
     /** Marks the settings of a rehearsal's copy. */
     static final String DETACHED = "detached";
 
-    static BackedUpSettings of(ClusterMap map) {
+    static BackedUpSettings of(ClusterMap map, Lineage lineage) {
         Settings.Builder row =
                 Settings.newBuilder().addAllChanges(map.settings().getChangesList());
+        row.putByName(Restore.LINEAGE_OF_SETTINGS, SettingCodec.encodePlain(SettingMarks.lineageOf(map, lineage)));
         Map<String, Setting> current = map.settings().getByNameMap();
         for (ClusterOption option : ClusterOption.values()) {
             String flag = option.flag;

@@ -16,9 +16,11 @@ import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.EnumMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import larkspur.api.AcceptedKeys;
@@ -32,6 +34,7 @@ import larkspur.directory.Directory;
 import larkspur.directory.FounderAgreement;
 import larkspur.directory.v1.Setting;
 import larkspur.directory.v1.Settings;
+import larkspur.engine.fence.Witness;
 import larkspur.feed.FeedSettings;
 import larkspur.intake.feed.FeedMode;
 import larkspur.platform.Loop;
@@ -76,6 +79,8 @@ public final class LiveSettings {
 
     /** Whether the feed was off when it caught up, and the directory has yet to confirm that. */
     private boolean doubtsFeedOff;
+    /** By the region that says so, the keys that were replaced after this node's folder was written, with the values that it has. */
+    private final Map<Witness, Map<ClusterOption, String>> replaced = new LinkedHashMap<>();
 
     private long loggedNumber;
     private List<String> loggedDiffering = List.of();
@@ -230,6 +235,13 @@ public final class LiveSettings {
                                     + " --old-cluster-secret. If that is lost, set them all again with `larkspur settings --use-cluster-secret`.")
                             .formatted(flagsOf(unreadable())));
         }
+        List<ClusterOption> outdated =
+                ClusterOption.API_KEYS.stream().filter(this::isReplaced).toList();
+        if (!outdated.isEmpty()) {
+            return Optional.of(
+                    "Node %d has an older %s than the providers have a record of, as after a restore. Set the latest with `larkspur settings --use-cluster-secret`."
+                            .formatted(own.id(), flagsOf(outdated)));
+        }
         return disputed.isEmpty()
                 ? ClusterOption.API_KEYS.stream()
                         .filter(option -> directory.isDisputedByMostFounders(option.flag))
@@ -241,6 +253,19 @@ public final class LiveSettings {
                         ("Node %d was started with a key in %s that the cluster has never had, and a restart replaces no key."
                                         + " Set the key with `larkspur settings --use-cluster-secret`, or correct the option and restart this node.")
                                 .formatted(own.id(), flagsOf(disputed.keySet())));
+    }
+
+    /** Takes none of these keys, until they change or the region says otherwise. */
+    void distrust(Witness region, Set<ClusterOption> keys) {
+        Map<ClusterOption, String> values = keys.stream().collect(Collectors.toMap(key -> key, this::text));
+        if (!values.equals(replaced.getOrDefault(region, Map.of()))) {
+            replaced.put(region, values);
+            review();
+        }
+    }
+
+    private boolean isReplaced(ClusterOption key) {
+        return replaced.values().stream().anyMatch(values -> text(key).equals(values.get(key)));
     }
 
     static String flagsOf(Collection<ClusterOption> options) {
@@ -337,7 +362,7 @@ public final class LiveSettings {
     }
 
     private List<String> accepted(ClusterOption option) {
-        List<String> clusters = ClusterOption.keysIn(text(option));
+        List<String> clusters = isReplaced(option) ? List.of() : ClusterOption.keysIn(text(option));
         if (disputed.containsKey(option)) {
             return clusters.stream()
                     .filter(ClusterOption.keysIn(option.textIn(own.cluster()))::contains)

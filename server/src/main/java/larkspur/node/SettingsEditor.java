@@ -20,13 +20,17 @@ import static larkspur.node.ClusterOption.TOKEN_KEY;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import larkspur.api.SettingsAccess;
 import larkspur.api.Topology;
 import larkspur.archive.Archive;
@@ -53,6 +57,7 @@ record SettingsEditor(
         AddressCheck addresses,
         Adapters adapters,
         LoweredLimit loweredLimit,
+        SettingMarks marks,
         InstantSource clock)
         implements SettingsAccess {
     /** Tries a new value out, and calls back with why it can't be used, if it can't. */
@@ -138,11 +143,28 @@ record SettingsEditor(
             // A node that was cut off may learn only now that the caller's key has been replaced.
             boolean keyStands = asFounder || checkedAgainst.equals(live.text(ClusterOption.OPERATOR_KEY));
             if (current && keyStands && !live.awaitsFounder()) {
-                check(texts, asFounder, then);
+                check(texts, asFounder, result -> markIfDone(texts.keySet(), result, then));
             } else {
                 then.accept(new Topology.NoAnswer());
             }
         });
+    }
+
+    /** A replaced key must stay replaced through any restore, so that change is answered only once a provider has its mark. */
+    private void markIfDone(Set<String> names, Topology.Result result, Consumer<Topology.Result> then) {
+        if (!(result instanceof Topology.Done)) {
+            then.accept(result);
+            return;
+        }
+        Set<ClusterOption> changed = Stream.of(ClusterOption.values())
+                .filter(option -> names.contains(named(option.flag)))
+                .collect(Collectors.toSet());
+        marks.mark(
+                changed,
+                marked -> then.accept(
+                        marked || Collections.disjoint(changed, ClusterOption.API_KEYS)
+                                ? result
+                                : new Topology.NoAnswer()));
     }
 
     private void check(Map<String, String> texts, boolean asFounder, Consumer<Topology.Result> then) {

@@ -60,6 +60,8 @@ final class KeyedCluster {
     final Simulation simulation = new Simulation(1);
     ClusterSecret secret = ClusterSecret.of("secret");
 
+    final MarkKeeper marks = new MarkKeeper();
+
     private final SimulatedCluster cluster = new SimulatedCluster(simulation, this::boot);
     private final int founders;
     private final Map<Integer, List<String>> options = new HashMap<>();
@@ -215,7 +217,8 @@ final class KeyedCluster {
         ClusterSettings settings = settings(keys.isEmpty() ? List.of(FIRST_KEY) : keys);
         clock = clock.minus(Duration.ofDays(1));
         InstantSource wallClock = InstantSource.fixed(clock);
-        HttpClient silent = (_, _, _) -> {};
+        HttpClient provider = (request, _, then) ->
+                marks.answer(request).ifPresent(answer -> process.loop().execute(() -> then.accept(answer)));
         Node node = Node.start(
                 Releases.CURRENT,
                 new NodeSettings(
@@ -231,7 +234,7 @@ final class KeyedCluster {
                         number, process.loop(), process.ticker(), process.network(), wallClock, simulation.newRandom()),
                 stores,
                 cluster.disk(number),
-                (_, _, _) -> new ProviderConnector.Connection(silent),
+                (_, _, _) -> new ProviderConnector.Connection(provider),
                 new LoadSignals(Integer.MAX_VALUE, () -> false, () -> false),
                 new Archive.Setup(StoreAddress::open, Sizes.PRODUCTION, Runnable::run, Runnable::run),
                 KafkaSink::new,

@@ -14,13 +14,11 @@ import larkspur.directory.RestoreCount;
 import larkspur.directory.v1.Command;
 import larkspur.directory.v1.Declaration;
 import larkspur.platform.ClusterSecret;
-import larkspur.testkit.KnownFailure;
 import larkspur.testkit.SimulatedDisk;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.json.JsonMapper;
 
 /** Which keys the nodes accept as they come and go with new and old options and disks. The other settings travel in the same way. */
@@ -210,7 +208,6 @@ class LiveSettingsTest {
     }
 
     @Test
-    @ExpectedToFail(value = "Nothing that is left has heard of the change", withExceptions = KnownFailure.class)
     void copiesOfAllFoldersWithTheOptionsOfTheirTimeBringNoKeyBack() {
         KeyedCluster cluster = new KeyedCluster(3);
         List<SimulatedDisk> copies =
@@ -222,7 +219,25 @@ class LiveSettingsTest {
 
         List<Integer> statuses = cluster.watch(15, FOUNDERS, OLD).get(OLD);
 
-        KnownFailure.of(() -> assertThat(statuses).doesNotContain(200));
+        assertThat(statuses).doesNotContain(200);
+        cluster.setKeys(0, THIRD);
+        assertOnlyKey(cluster, FOUNDERS, THIRD, OLD);
+    }
+
+    @Test
+    void aKeyIsReplacedAtOnceButAnsweredOnlyWhenAProviderHasItsMark() {
+        KeyedCluster cluster = new KeyedCluster(3);
+        cluster.marks.down = true;
+
+        assertThat(cluster.changeSettings(0, "{'storefront_key': '" + NEW + "'}")
+                        .status())
+                .isEqualTo(503);
+        cluster.run(1);
+        assertOnlyKey(cluster, FOUNDERS, NEW, OLD);
+        assertThat(cluster.changeSettings(0, "{'key_window': '9h'}").status()).isEqualTo(200);
+
+        cluster.marks.down = false;
+        cluster.setKeys(0, NEW);
     }
 
     @Test

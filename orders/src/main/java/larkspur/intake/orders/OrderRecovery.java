@@ -1,6 +1,7 @@
 package larkspur.intake.orders;
 
 import com.google.protobuf.ByteString;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
@@ -47,6 +48,7 @@ import larkspur.spi.RecoveryRules.ListedCall;
 import larkspur.spi.Subject;
 import larkspur.spi.Transaction;
 import larkspur.spi.UnreadableException;
+import larkspur.spi.v1.BackupEnd;
 import larkspur.spi.v1.OutageClock;
 import larkspur.spi.v1.RecoveryFindings;
 import larkspur.spi.v1.StoredRecovery;
@@ -57,6 +59,9 @@ public final class OrderRecovery implements RecoveryRules {
     private static final int LETTERS_AT_A_TIME = 256;
     private static final int ORDERS_AT_A_TIME = 512;
     private static final int KEY_DIGEST_DIGITS = 28;
+
+    /** A backup is about a second behind. The rest allows for an election, and for the clocks. */
+    private static final Duration LAST_SECONDS = Duration.ofSeconds(10);
 
     /** Which of two orders keeps a key that both have, from the worst claim to the best. */
     private enum Claim {
@@ -178,9 +183,19 @@ public final class OrderRecovery implements RecoveryRules {
         }
         RecoveryRow.change(tx, row -> {
             RecoveryFindings.Builder findings = row.getReportBuilder().getFindingsBuilder();
-            findings.setLost(findings.getLost() + 1);
+            findings.setLost(findings.getLost() + 1)
+                    .setLostUnexpectedly(
+                            findings.getLostUnexpectedly() + (isExpectedLoss(ref, row.getBackupEnd()) ? 0 : 1));
         });
         return order;
+    }
+
+    /** A sound backup lacks only the orders of the cluster's last seconds, and those after the time that the operator has chosen. */
+    private static boolean isExpectedLoss(OrderRef order, BackupEnd backup) {
+        long acceptedAt = Stamps.millis(order.stamp());
+        return backup.getEndMillis() == 0
+                || Math.abs(acceptedAt - backup.getEndMillis()) <= LAST_SECONDS.toMillis()
+                || acceptedAt >= backup.getBeforeMillis() - LAST_SECONDS.toMillis();
     }
 
     /** Two orders have one key if the copy holds an order that the cluster dropped, or if two copies have run. */

@@ -37,8 +37,9 @@ public final class StepPlans {
         put(effect, Action.CALL, "");
     }
 
+    /** An effect that stands is parked as a call in doubt, which is what it was to the shard. */
     public void park(Effect effect) {
-        put(effect, Action.PARK, "");
+        put(effect, Action.PARK, ledger.standing(effect).map(Verdict::getKey).orElse(""));
     }
 
     /** The step keeps its effect, if that stands, until an event has it undone. */

@@ -8,6 +8,7 @@ import larkspur.engine.calls.LedgerSource;
 import larkspur.engine.calls.Provider;
 import larkspur.engine.calls.ProviderBinding;
 import larkspur.engine.gate.Gate;
+import larkspur.engine.recovery.OutsideRecords;
 import larkspur.spi.Caller;
 import larkspur.spi.Service;
 
@@ -16,9 +17,10 @@ import larkspur.spi.Service;
  *
  * @param ledgers the providers at which recovery looks its subjects up
  */
-public record Participant(Service service, Optional<ProviderBinding> binding, List<LedgerSource> ledgers) {
+public record Participant(
+        Service service, Optional<ProviderBinding> binding, List<LedgerSource> ledgers, OutsideRecords records) {
     public static Participant of(Service service) {
-        return new Participant(service, Optional.empty(), List.of());
+        return new Participant(service, Optional.empty(), List.of(), OutsideRecords.NONE);
     }
 
     public static Participant calling(Caller caller, Provider provider, Gate gate, Duration retryBudget) {
@@ -28,10 +30,18 @@ public record Participant(Service service, Optional<ProviderBinding> binding, Li
     /** Likewise, with a budget that may change. */
     public static Participant calling(Caller caller, Provider provider, Gate gate, Supplier<Duration> retryBudget) {
         return new Participant(
-                caller, Optional.of(new ProviderBinding(caller, provider, gate, retryBudget)), List.of());
+                caller,
+                Optional.of(new ProviderBinding(caller, provider, gate, retryBudget)),
+                List.of(),
+                OutsideRecords.NONE);
     }
 
     public Participant consulting(LedgerSource... sources) {
-        return new Participant(service, binding, List.of(sources));
+        return new Participant(service, binding, List.of(sources), records);
+    }
+
+    /** Recovery also holds the restored state against these. */
+    public Participant checking(OutsideRecords others) {
+        return new Participant(service, binding, ledgers, others);
     }
 }

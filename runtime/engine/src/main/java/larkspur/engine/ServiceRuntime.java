@@ -18,6 +18,7 @@ import larkspur.engine.messaging.LocalDelivery;
 import larkspur.engine.messaging.Outbox;
 import larkspur.engine.messaging.ServiceRoster;
 import larkspur.engine.recovery.DroppedWork;
+import larkspur.engine.recovery.OutsideRecords;
 import larkspur.engine.recovery.ShardRecovery;
 import larkspur.engine.routing.LeaderRouter;
 import larkspur.engine.transactions.GroupStore;
@@ -66,6 +67,7 @@ final class ServiceRuntime implements ServiceStore.Outputs {
     final Inbox inbox;
     private final @Nullable Dispatcher dispatcher;
     private final List<LedgerSource> ledgers;
+    private final OutsideRecords records;
     private final List<RowAges> rowAges;
     private @Nullable ShardRecovery recovery;
     private boolean written = true;
@@ -86,6 +88,7 @@ final class ServiceRuntime implements ServiceStore.Outputs {
         this.outbox = new Outbox(store, router, local, setup.subscribers(), setup.roster());
         this.inbox = new Inbox(store, router);
         this.ledgers = participant.ledgers();
+        this.records = participant.records();
         this.rowAges = Stream.concat(Stream.of(Outbox.WORK, Inbox.WORK), participant.service().workTables().stream())
                 .map(RowAges::new)
                 .toList();
@@ -124,7 +127,7 @@ final class ServiceRuntime implements ServiceStore.Outputs {
     /** If this service has the rules for it. The others are one store of each of the shard's other groups. */
     void startRecovery(List<StoreId> others, LeaderRouter router, boolean coldStart) {
         if (store.service().recovery().orElse(null) instanceof RecoveryRules rules) {
-            recovery = new ShardRecovery(store, rules, ledgers, others, router);
+            recovery = new ShardRecovery(store, rules, ledgers, records, others, router);
             recovery.start(coldStart);
         }
     }

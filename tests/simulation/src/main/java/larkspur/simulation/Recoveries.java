@@ -39,6 +39,7 @@ final class Recoveries {
     private boolean attending = true;
     private boolean forgetsLostOrders;
     private boolean replays = true;
+    private boolean confirmsSettings = true;
     /** The reasons whose dead letters it has yet to replay. Below cluster version 6, recovery gives the reason {@code delayed}. */
     private final SortedSet<String> toReplay = new TreeSet<>();
 
@@ -71,6 +72,11 @@ final class Recoveries {
     /** From now on it turns down the replay that the command offers. */
     void leaveParked() {
         replays = false;
+    }
+
+    /** From now on it leaves it to the script to set what recovery finds outdated. */
+    void leaveSettings() {
+        confirmsSettings = false;
     }
 
     void attend() {
@@ -173,6 +179,21 @@ final class Recoveries {
                                 _ -> session.askAgainNanos = 0));
     }
 
+    /** It sets each one that the reason names to the value that it has now. A script that has changed a secret must set that itself. */
+    private void confirmSettings(String reason) {
+        List<String> names = List.of(
+                reason.substring(reason.lastIndexOf(": ") + 2).replace('-', '_').split(", ", -1));
+        clients.operate("GET", "/v1/settings", "", settings -> {
+            if (settings != null && confirmsSettings) {
+                clients.operate(
+                        "PATCH",
+                        "/v1/settings",
+                        settings.asObject().retain(names).toString(),
+                        _ -> {});
+            }
+        });
+    }
+
     private void hear(int shard, Session session, RecoveryReport report) {
         if (reports.isEmpty() || !reports.getLast().equals(report)) {
             reports.add(report);
@@ -191,6 +212,15 @@ final class Recoveries {
             case NEEDS_TAKE_OVER -> {
                 story.count("recoveries that took over", 1);
                 session.next.setStart(true).setTakeOver(true);
+            }
+            case NEEDS_ACCEPT_LOSS -> {
+                story.count("recoveries that met an unexpected loss", 1);
+                session.next.setStart(true).setAcceptLoss(true);
+            }
+            case NEEDS_SETTINGS -> {
+                story.count("recoveries that met outdated settings", 1);
+                session.next.setStart(true);
+                confirmSettings(report.getReason());
             }
             case NEEDS_FORGET_LOST_ORDERS -> {
                 if (report.getNeedsAllRegionsListed()) {

@@ -619,23 +619,30 @@ class ErasureTest {
     }
 
     @Test
-    @ExpectedToFail(value = "No file of the backup is ever rewritten", withExceptions = KnownFailure.class)
-    void erasedDataLeavesTheBackup() {
-        BackupStore store = BeyondARestoreTest.outcome(PLAN, Plant.NONE, shop -> {
+    void erasedDataStaysInTheBackupUntilItsFilesExpire() {
+        Shop.run(PLAN, Plant.NONE, shop -> {
             eraseWithinAMinute(shop);
             BackupTest.turnOn(shop, Duration.ofDays(7), false);
             place(shop, ERASED, 1);
             shop.awaitRest();
             assertThat(erase(shop, ERASED).getHttpStatus()).isEqualTo(202);
             shop.idle(3 * WITHIN_SECONDS);
-            return shop.world.backupStore;
+            assertThat(backedUpFilesWithErasedData(shop)).isNotEmpty();
+
+            assertThat(FeedTest.change(shop, Map.of("backup_keep", "1m"))).isEqualTo(new Topology.Done());
+            for (int hour = 0; hour < 3; hour++) {
+                shop.idle(120);
+                place(shop, Fleet.POISONED_CUSTOMER, 1);
+            }
+            assertThat(backedUpFilesWithErasedData(shop)).isEmpty();
         });
-        List<String> holding = store.files().entrySet().stream()
+    }
+
+    private static List<String> backedUpFilesWithErasedData(Shop shop) {
+        return shop.world.backupStore.files().entrySet().stream()
                 .filter(file -> backedUpText(file.getKey(), file.getValue()).contains(secretOf(ERASED)))
                 .map(Map.Entry::getKey)
                 .toList();
-
-        KnownFailure.of(() -> assertThat(holding).isEmpty());
     }
 
     @Test

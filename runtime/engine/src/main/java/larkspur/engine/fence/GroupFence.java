@@ -19,9 +19,11 @@ import larkspur.replication.GroupId;
 import larkspur.replication.Store;
 import larkspur.replication.v1.Fork;
 import larkspur.replication.v1.LogPosition;
+import larkspur.spi.Bytes;
 import larkspur.spi.Fence;
 import larkspur.spi.Half;
 import larkspur.spi.Position;
+import larkspur.spi.v1.BackupEnd;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -333,6 +335,11 @@ public final class GroupFence {
         return regionsChanged;
     }
 
+    /** Empty unless the group has been restored from the backup, and not yet recovered. */
+    public BackupEnd backupEnd() {
+        return Bytes.decode(BackupEnd.parser(), row.getBackupEnd());
+    }
+
     /** Whether the group has been restored, other than for a rehearsal, and not yet recovered. */
     public boolean isRestored() {
         return row.getRestored() && !lineage.isRehearsal();
@@ -530,6 +537,7 @@ public final class GroupFence {
                 .clearClosedReason()
                 .clearClaims()
                 .clearRestored()
+                .clearBackupEnd()
                 .clearResumed()
                 .setChecked(true)
                 .clearAbsentWitnesses()

@@ -11,6 +11,7 @@ import java.util.function.Function;
 import larkspur.engine.v1.StoredFence;
 import larkspur.spi.Bytes;
 import larkspur.spi.Fence;
+import larkspur.spi.v1.BackupEnd;
 import org.jspecify.annotations.Nullable;
 
 /** Makes a group that has been rebuilt from a backup start closed. */
@@ -19,7 +20,7 @@ public final class RestoredFence {
 
     /** Reads the group's fence, and writes it back. The count of marks starts again, since the new cluster's folders have none. */
     public static void close(
-            Function<ByteString, @Nullable ByteString> rows, BiConsumer<ByteString, ByteString> write) {
+            Function<ByteString, @Nullable ByteString> rows, BackupEnd end, BiConsumer<ByteString, ByteString> write) {
         StoredFence stored = Bytes.decode(
                 StoredFence.parser(), requireNonNull(rows.apply(FenceRow.KEY), "a restored group has no fence"));
         write.accept(
@@ -27,6 +28,7 @@ public final class RestoredFence {
                 stored.toBuilder()
                         .clearRestores()
                         .setRestored(true)
+                        .setBackupEnd(end.toByteString())
                         .setClosedReason("it was restored from a backup")
                         .build()
                         .toByteString());
@@ -45,7 +47,7 @@ public final class RestoredFence {
                 .setName(name)
                 .putAllChildren(children)
                 .build();
-        close(_ -> row.toByteString(), write);
+        close(_ -> row.toByteString(), BackupEnd.getDefaultInstance(), write);
     }
 
     /** The shards that the group has split off. */

@@ -352,7 +352,25 @@ final class Fencing {
         return groups.stream().anyMatch(group -> group.getFence().equals(fence.text()));
     }
 
+    /** A restored cluster may have a key that was replaced since, and must not serve with it. */
     private void raise(List<Survey> surveys) {
+        run.records.outdatedSettings(run.whileLive(answer -> {
+            switch (answer) {
+                case OutsideRecords.Found(List<String> names) when names.isEmpty() -> raiseTimeline(surveys);
+                case OutsideRecords.Found(List<String> names) ->
+                    run.finish(
+                            Phase.NEEDS_SETTINGS,
+                            "these settings were changed after its data was written, and have their old values: "
+                                    + String.join(", ", names));
+                case OutsideRecords.Failed(String cause) -> {
+                    run.waitFor(cause);
+                    run.after(Run.RETRY, this::describe);
+                }
+            }
+        }));
+    }
+
+    private void raiseTimeline(List<Survey> surveys) {
         run.enter(Phase.FENCING);
         int timeline = 1
                 + Stream.concat(

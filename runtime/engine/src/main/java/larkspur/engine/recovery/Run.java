@@ -38,6 +38,8 @@ final class Run {
     final RecoveryRules rules;
     /** Payment's provider, and then the warehouse. */
     final List<LedgerSource> providers;
+
+    final OutsideRecords records;
     /** One store of each of the shard's groups. This leader's own group is last. */
     final List<StoreId> groups;
 
@@ -49,11 +51,13 @@ final class Run {
             ServiceStore store,
             RecoveryRules rules,
             List<LedgerSource> providers,
+            OutsideRecords records,
             List<StoreId> groups,
             LeaderRouter router) {
         this.store = store;
         this.rules = rules;
         this.providers = providers;
+        this.records = records;
         this.groups = groups;
         this.router = router;
     }

@@ -1,6 +1,7 @@
 package larkspur.engine.recovery;
 
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Supplier;
@@ -42,8 +43,12 @@ public final class ShardRecovery {
     /** For so long a shard stays closed for keys that a provider fails to close. It outlasts a call's time-out, and {@code recover} outlasts it. */
     private static final Duration PATIENCE_WITH_KEYS = Duration.ofSeconds(30);
 
-    private static final Set<Phase> STOPPED =
-            Set.of(Phase.NEEDS_TAKE_OVER, Phase.NEEDS_FORGET_LOST_ORDERS, Phase.NEEDS_WHOLE_RESTORE);
+    private static final Set<Phase> STOPPED = Set.of(
+            Phase.NEEDS_TAKE_OVER,
+            Phase.NEEDS_FORGET_LOST_ORDERS,
+            Phase.NEEDS_WHOLE_RESTORE,
+            Phase.NEEDS_SETTINGS,
+            Phase.NEEDS_ACCEPT_LOSS);
 
     private final ServiceStore store;
     private final GroupFence fence;
@@ -58,6 +63,7 @@ public final class ShardRecovery {
             ServiceStore store,
             RecoveryRules rules,
             List<LedgerSource> providers,
+            OutsideRecords records,
             List<StoreId> others,
             LeaderRouter router) {
         this.store = store;
@@ -65,7 +71,7 @@ public final class ShardRecovery {
         this.rules = rules;
         List<StoreId> groups =
                 Stream.concat(others.stream(), Stream.of(store.id())).toList();
-        this.newRun = () -> new Run(store, rules, providers, groups, router);
+        this.newRun = () -> new Run(store, rules, providers, records, groups, router);
     }
 
     /** Call it before the shard serves a request. */
@@ -144,7 +150,8 @@ public final class ShardRecovery {
             if (row.getUnfinishedSince() == 0) {
                 row.setUnfinishedSince(fenced.timeline()).getReportBuilder().clearFindings();
             }
-            row.getReportBuilder()
+            row.setBackupEnd(fence.backupEnd())
+                    .getReportBuilder()
                     .setTimeline(fenced.timeline())
                     .getFindingsBuilder()
                     .setEarlierRelease(fence.isUpgrading());
@@ -157,9 +164,24 @@ public final class ShardRecovery {
                         !fenced.listsSuffice()
                                 || run.row().getReport().getFindings().getForgotLostOrders(),
                         () -> {
-                            run.enter(Phase.DECIDING);
-                            decide(run, fenced, store.elapsedMillis());
+                            decideIfLossIsAccepted(run, fenced);
                         }));
+    }
+
+    /** A store that has gone back looks like the sound backup of an earlier time, and only the providers' calls show the difference. */
+    private void decideIfLossIsAccepted(Run run, Fencing.Fenced fenced) {
+        StoredRecovery row = run.row();
+        long unexpected = row.getReport().getFindings().getLostUnexpectedly();
+        if (unexpected > 0 && !row.getAsked().getAcceptLoss()) {
+            run.finish(
+                    Phase.NEEDS_ACCEPT_LOSS,
+                    ("the backup ends at %s, and lacks orders (%d) that are not from its last seconds. So it lagged, or its store is an old"
+                                    + " copy. Those orders would lose their baskets, and others that no provider heard of would be gone")
+                            .formatted(Instant.ofEpochMilli(row.getBackupEnd().getEndMillis()), unexpected));
+        } else {
+            run.enter(Phase.DECIDING);
+            decide(run, fenced, store.elapsedMillis());
+        }
     }
 
     /** Has every subject decided. Since the given time the providers have answered all look-ups that close no key. */
@@ -207,6 +229,7 @@ public final class ShardRecovery {
                     .clearDoubtsAll()
                     .clearRestartsStreams()
                     .clearResumed()
+                    .clearBackupEnd()
                     .clearUpgrading());
             RecoveryReport report = run.row().getReport();
             LOG.info(
