@@ -35,7 +35,15 @@ Only the option in bold was built.
 ## Cost
 
 Without `backup-wait` an order costs nothing more. With it, each segment costs two commits and one listing, which all its orders share, beside the write and read-back of two copies.
-MEASURED
+
+I ran `load --workload plain --rate 100 --duration 20s` twice on each build, in turn, with `backup-wait`, three nodes, three shards and a local folder. All shared three cores of a busy machine, so only the comparison means anything. This build also makes the dispatch call.
+
+| | 0.5.0 | This build |
+|---|---|---|
+| Accept p99, ms | 118, 105 | 322, 235 |
+| Files written for 2,000 orders | 1,920, 1,920 | 3,272, 4,136 |
+
+So the wait more than doubles. Writing the two copies side by side would win part of that back, and was not tried.
 
 ## Tests
 

@@ -118,8 +118,14 @@ class BackupIT {
             cluster.storefront(0).place("ada", Basket.PLAIN);
             assertThat(cluster.run("down").err()).contains("node-0", "The backup may lack the latest orders");
 
-            Process node = cluster.startByHand(0, Map.of(), word -> word);
-            await().atMost(Run.PATIENCE).until(() -> cluster.run("status").out().contains(backup.toString()));
+            Files.move(elsewhere.resolve("away"), backup);
+            cluster.run("up").succeeded();
+            cluster.kill(0);
+            Process node = cluster.startByHand(0);
+            cluster.awaitReady(0);
+            place(cluster, 60);
+            Files.move(backup, elsewhere.resolve("away"));
+            cluster.storefront(0).place("bob", Basket.PLAIN);
             node.destroy();
             assertThat(node.waitFor()).isEqualTo(75);
 

@@ -6,6 +6,7 @@ import java.util.LinkedHashSet;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import larkspur.platform.Loop;
 
@@ -46,17 +47,14 @@ public final class LastFlush {
         poll(loop.nanoTime(), then);
     }
 
-    /** Whether the store is known to have all that this node's groups have committed so far. */
-    private boolean isDone() {
-        awaited.addAll(leading.get());
-        return !isOpening.getAsBoolean() && awaited.stream().allMatch(Shipper::isFlushed);
+    private boolean all(Predicate<Shipper> test) {
+        return !isOpening.getAsBoolean() && awaited.stream().allMatch(test);
     }
 
     private void poll(long sinceNanos, Consumer<Boolean> then) {
-        if (isDone()) {
-            then.accept(true);
-        } else if (loop.nanoTime() - sinceNanos >= LONGEST.toNanos()) {
-            then.accept(false);
+        awaited.addAll(leading.get());
+        if (all(Shipper::isHandedOver) || loop.nanoTime() - sinceNanos >= LONGEST.toNanos()) {
+            then.accept(all(Shipper::isFlushed));
         } else {
             awaited.forEach(Shipper::flush);
             loop.schedule(POLL, () -> poll(sinceNanos, then));

@@ -93,7 +93,12 @@ final class Shipper {
     private OptionalLong leftToHeir = OptionalLong.empty();
 
     private boolean seekingHeir;
-    private boolean heirHasShipped;
+
+    /** What had committed at the first flush after the term, or 0. */
+    private long heirBegunIndex;
+
+    /** How far the store has been seen to reach since the term. */
+    private long storeIndex;
 
     Shipper(Destination to, LedGroup group, LogTail tail) {
         this.to = to;
@@ -183,9 +188,19 @@ final class Shipper {
     /** Whether a node that stops has nothing of this group to wait for. A closed group ships nothing. */
     boolean isFlushed() {
         if (!isLive()) {
-            return heirHasShipped || !leaveToHeir();
+            return !leaveToHeir() || storeIndex >= leftToHeir.orElseThrow();
         }
         return !group.fence().isServing() || hasStored(tail.end().index());
+    }
+
+    /**
+     * Whether a node that stops may go. An heir needs a majority to begin its chain, so this also waits until the heir has shipped its own
+     * first entries. Otherwise the last node to stop could never tell that the store lacks nothing.
+     */
+    boolean isHandedOver() {
+        return isLive()
+                ? isFlushed()
+                : !group.fence().isServing() || (heirBegunIndex > 0 && storeIndex >= heirBegunIndex);
     }
 
     /** Call it once the term is over. Returns whether the store may lack what had committed at the first call. */
@@ -202,14 +217,14 @@ final class Shipper {
     void flush() {
         if (isLive()) {
             advance();
-        } else if (!seekingHeir && !isFlushed()) {
+        } else if (!seekingHeir && !isHandedOver()) {
             seekingHeir = true;
-            long index = leftToHeir.orElseThrow();
+            heirBegunIndex = heirBegunIndex > 0 ? heirBegunIndex : tail.end().index();
             to.segments().run(folder::syncedLatest, outcome -> {
                 seekingHeir = false;
-                heirHasShipped = outcome.flatMap(latest -> latest)
-                        .filter(latest -> latest.state().getLast().getIndex() >= index)
-                        .isPresent();
+                outcome.flatMap(latest -> latest)
+                        .ifPresent(
+                                latest -> storeIndex = latest.state().getLast().getIndex());
             });
         }
     }

@@ -46,6 +46,7 @@ final class BackupStore implements ObjectStore {
     private Trouble trouble = Trouble.NONE;
     private List<String> refused = List.of();
     private Duration bulkDelay = Duration.ZERO;
+    private Duration segmentDelay = Duration.ZERO;
 
     BackupStore(Dice dice) {
         this.dice = dice;
@@ -87,6 +88,11 @@ final class BackupStore implements ObjectStore {
         bulkDelay = delay;
     }
 
+    /** For each write of a segment, among other work. */
+    void delaySegments(Duration delay) {
+        segmentDelay = delay;
+    }
+
     /** Ends any trouble. The calls that are under way never return. */
     void remount() {
         mounts++;
@@ -102,7 +108,7 @@ final class BackupStore implements ObjectStore {
         BooleanSupplier hangs = () -> trouble == Trouble.HANGING;
         return new Backup.Setup(
                 _ -> barred.contains(node) ? unreachable() : this,
-                new SimulatedThreads(loop, this::delay, hangs, () -> mounts),
+                new SimulatedThreads(loop, () -> delay().plus(segmentDelay), hangs, () -> mounts),
                 new SimulatedThreads(loop, () -> delay().plus(bulkDelay), hangs, () -> mounts));
     }
 
