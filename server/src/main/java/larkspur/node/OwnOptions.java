@@ -11,6 +11,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import larkspur.directory.ClusterMap;
 import larkspur.directory.Directory;
+import larkspur.directory.FounderAgreement;
 import larkspur.directory.v1.Command;
 import larkspur.directory.v1.Declaration;
 import larkspur.directory.v1.Declaration.Option;
@@ -148,10 +149,17 @@ final class OwnOptions {
         options.forEach((name, option) -> declaration.addOptions(
                 option.toBuilder().setSetting(fillings.getOrDefault(name, option.getSetting()))));
         directory.submit(Command.newBuilder().setDeclare(declaration), outcome -> {
-            if (!(outcome instanceof Directory.Done)) {
-                loop.schedule(PAUSE, this::submit);
-            }
+            loop.schedule(PAUSE, outcome instanceof Directory.Done ? this::awaitAgreement : this::submit);
         });
+    }
+
+    /** The directory looks for an agreement only when a node declares. So if the founder that it waited for leaves, the others declare again. */
+    private void awaitAgreement() {
+        if (FounderAgreement.obstacle(directory.clusterMap()).isPresent()) {
+            loop.schedule(PAUSE, this::awaitAgreement);
+        } else if (!FounderAgreement.isReached(directory.clusterMap())) {
+            submit();
+        }
     }
 
     private Map<String, Setting> settings() {

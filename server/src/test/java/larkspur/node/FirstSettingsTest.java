@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import larkspur.directory.v1.Command;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -36,6 +37,16 @@ class FirstSettingsTest {
         assertThat(cluster.statuses(THREE, MISTYPED)).containsOnly(401);
         THREE.forEach(founder ->
                 assertThat(cluster.get(founder, "/readyz", "").status()).isEqualTo(200));
+    }
+
+    @Test
+    void theOthersGoOnOnceAFounderThatNeverStartedHasBeenDrained() {
+        KeyedCluster cluster = new KeyedCluster(4, List.of(FIRST_KEY, FIRST_KEY, FIRST_KEY));
+
+        cluster.submit(Command.newBuilder().setDrain(3));
+        cluster.run(5);
+
+        assertThat(cluster.statuses(THREE, FIRST_KEY)).containsOnly(200);
     }
 
     /** Nodes 0 to 2 hold the directory and three of the shards, so they could work without the others. */
