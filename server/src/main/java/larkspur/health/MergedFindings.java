@@ -75,7 +75,7 @@ final class MergedFindings {
                 .map(Merged::finding)
                 .sorted(Comparator.comparing(Finding::getSeverity)
                         .reversed()
-                        .thenComparing(finding -> kinds.indexOf(finding.getKind()))
+                        .thenComparingInt(finding -> kinds.indexOf(finding.getKind()))
                         .thenComparing(Finding::getSubject))
                 .toList();
     }

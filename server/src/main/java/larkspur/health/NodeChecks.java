@@ -43,7 +43,7 @@ public final class NodeChecks {
         }
     }
 
-    /** @param ageRatio how long erased data may have stayed in this node's files, as a share of {@code erase-within} */
+    /** Takes how long erased data may have stayed in this node's files, as a share of {@code erase-within}. */
     public static void judgePurge(double ageRatio, Findings findings) {
         findings.measure("purge_age_ratio", ageRatio);
         if (ageRatio > 1) {
