@@ -34,9 +34,6 @@ public final class ProviderWatch {
     /** In a larger cluster each node probes less often, so that a region gets as many probes as from this many nodes. */
     private static final int PROBING_NODES = 4;
 
-    /** No service makes it as a call of its own, but any call in doubt needs it. */
-    private static final String LOOK_UP = "lookup";
-
     private static final Headers UNCACHED = Headers.of("cache-control", "no-cache");
 
     private final Loop loop;
@@ -62,7 +59,8 @@ public final class ProviderWatch {
     /** Sends the probes that are due, and reports on every region. */
     List<OperationHealth> look(Collection<ProviderOperation> called, int nodes) {
         Set<ProviderOperation> needed = new LinkedHashSet<>(called);
-        called.forEach(each -> needed.add(new ProviderOperation(each.provider(), each.region(), LOOK_UP)));
+        called.forEach(
+                each -> needed.add(new ProviderOperation(each.provider(), each.region(), WatchedRegion.LOOK_UP)));
         dueNanos.keySet().retainAll(needed);
         needed.forEach(operation -> probeIfDue(operation, nodes));
 

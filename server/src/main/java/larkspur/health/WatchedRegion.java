@@ -7,8 +7,11 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import larkspur.api.v1.OperationHealth;
 import larkspur.api.v1.OperationHealth.Probe;
+import larkspur.events.Operation;
 import larkspur.platform.Loop;
 import larkspur.transport.HttpClient;
 import larkspur.transport.HttpRequest;
@@ -20,6 +23,15 @@ import larkspur.transport.HttpResponse;
  */
 final class WatchedRegion implements HttpClient {
     static final String PATHS = "/v1/";
+
+    /** No service makes it as a call of its own, but any call in doubt needs it. */
+    static final String LOOK_UP = "lookup";
+
+    /** A GET of one of these paths is a health check. Any other GET is a call in its own right. */
+    private static final Set<String> HEALTH_CHECKS = Stream.concat(
+                    Stream.of(Operation.values()).map(Operation::word), Stream.of(LOOK_UP))
+            .map(PATHS::concat)
+            .collect(Collectors.toUnmodifiableSet());
 
     /** The protocol's own ways to say no: a key that is in use, a list that has gone, and a fence that is not held. */
     private static final Set<Integer> REFUSALS_BY_PROTOCOL = Set.of(409, 410, 412);
@@ -46,7 +58,7 @@ final class WatchedRegion implements HttpClient {
     public void send(HttpRequest request, Duration timeout, Consumer<Result> callback) {
         OperationRecord record = recordAt(request.path());
         boolean reads = request.method().equals("GET");
-        boolean probes = reads && request.query().isEmpty();
+        boolean probes = reads && HEALTH_CHECKS.contains(request.path());
         long sentNanos = loop.recentNanos();
         if (!probes) {
             record.sent(sentNanos);

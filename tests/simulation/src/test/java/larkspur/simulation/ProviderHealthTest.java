@@ -37,6 +37,11 @@ class ProviderHealthTest {
         return Stream.concat(FAILURES.stream(), Stream.of("slow")).map(Arguments::of);
     }
 
+    static Stream<Arguments> faultsOfRecovery() {
+        return faults().flatMap(fault ->
+                Stream.of("adapter", "fences", "calls").map(operation -> Arguments.of(fault.get()[0], operation)));
+    }
+
     @ParameterizedTest
     @MethodSource("operations")
     void aFailureIsNamedBesideHealthyTraffic(Provider provider, String operation) {
@@ -106,27 +111,30 @@ class ProviderHealthTest {
         });
     }
 
-    /** Nodes read the fences every few seconds, for the provider's time of day. */
+    /** Nodes renew their leases every second. */
     @ParameterizedTest
     @MethodSource("faults")
-    void aFaultOfTheListOfFencesIsNamed(String fault) {
+    void aFaultOfTheLeasesIsNamed(String fault) {
         Watch.run(watch -> {
             watch.sell();
             watch.shop.idle(13);
-            play(watch, Provider.PAYMENT, "fences", rule(fault, "fences", ""));
+            play(watch, Provider.PAYMENT, "leases", rule(fault, "leases", ""));
         });
     }
 
-    /** Only a recovery lists calls. */
+    /** A cluster that is running makes none of these requests. */
     @ParameterizedTest
-    @MethodSource("faults")
-    void aFaultOfTheListOfCallsIsNamedInARecovery(String fault) {
+    @MethodSource("faultsOfRecovery")
+    void aFaultOfARequestThatARecoveryMakesIsNamed(String fault, String operation) {
         Watch.run(watch -> {
             watch.shop.place(6);
             watch.shop.awaitRest();
-            watch.world.backups.restore(watch.world.backups.take(), () -> watch.shop.fail(fault + " calls"));
-            watch.shop.awaitNodes();
-            watch.awaitFinding(fault, blames("payment-r0", "calls"));
+            watch.world.backups.restore(
+                    watch.world.backups.take(),
+                    () -> watch.world.providers.put(
+                            Provider.PAYMENT, "faults", "[" + rule(fault, operation, "") + "]"));
+            watch.shop.idle(1);
+            watch.awaitFinding(fault, blames("payment-r0", operation));
             watch.shop.heal();
             watch.shop.awaitRecovery();
             watch.awaitAllClear();
