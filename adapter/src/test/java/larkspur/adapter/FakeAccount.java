@@ -141,6 +141,8 @@ public final class FakeAccount {
         if (step.equals("list")) {
             return page(
                     intents.values().stream()
+                            .filter(intent -> given.getOrDefault("customer", text(intent, "customer"))
+                                    .equals(text(intent, "customer")))
                             .map(intent -> shown(intent, given))
                             .sorted(Comparator.comparing(
                                     intent -> intent.path("created").asLong(0)))
