@@ -85,6 +85,8 @@ final class Api {
         var answerLost = new AtomicBoolean();
         try {
             return result(call(method, path, body, () -> answerLost.set(true)));
+        } catch (KeysUnconfirmed e) {
+            throw e;
         } catch (Failure e) {
             throw answerLost.get() ? new Failure(e.getMessage() + ". " + doubt) : e;
         }
@@ -113,6 +115,11 @@ final class Api {
                     var request = request(method, URI.create(node + path), body, TIMEOUT)
                             .header("Idempotency-Key", idempotencyKey);
                     var answer = send(request);
+                    // A repeat could only fail, if the request has replaced the key that it came with.
+                    if (answer.statusCode() == 503
+                            && json(answer).path("code").asString("").equals(KeysUnconfirmed.CODE)) {
+                        throw new KeysUnconfirmed(problem(answer));
+                    }
                     if (isUndecided(answer) || (answer.statusCode() >= 500 && !isProblem(json(answer)))) {
                         answerLost.run();
                     }

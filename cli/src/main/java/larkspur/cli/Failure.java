@@ -1,7 +1,7 @@
 package larkspur.cli;
 
 /** A command can't go on, for a reason that its user can act on. The message is shown as one line. */
-final class Failure extends RuntimeException {
+sealed class Failure extends RuntimeException permits KeysUnconfirmed {
     private static final long serialVersionUID = 1;
 
     Failure(String message) {

@@ -155,8 +155,8 @@ final class LocalCluster {
         for (Member member : absent) {
             member.requireFreePorts();
         }
-        Map<String, String> lastKeys = Secrets.keepLast(dir);
         save();
+        List<Map<String, String>> lastKeys = Secrets.beforeEdits(dir);
         if (!founded && nodes().stream().map(Member::dataDir).noneMatch(DataFolder::hasId)) {
             DataFolder.found(nodes().getFirst().dataDir());
         }
@@ -182,10 +182,10 @@ final class LocalCluster {
                     () -> {
                         sendNewKeys(lastKeys);
                         return Optional.of("no node has taken the keys in " + ClusterFile.in(dir))
-                                .filter(_ -> !keysCompared && secrets.hasOtherKeysThan(lastKeys));
+                                .filter(_ -> !keysCompared && !lastKeys.isEmpty());
                     },
                     startup);
-            Secrets.forgetLast(dir);
+            Secrets.forgetEdits(dir);
             startNeeded(startup, false);
             setStrangersAside(startup, out);
             require(() -> readiness().obstacleToOrders(), startup);
@@ -200,7 +200,7 @@ final class LocalCluster {
     }
 
     /** Once a node can tell, gives the cluster the keys that were edited in cluster.json. One that it has replaced stays replaced. */
-    private void sendNewKeys(Map<String, String> lastKeys) throws IOException, InterruptedException {
+    private void sendNewKeys(List<Map<String, String>> lastKeys) throws IOException, InterruptedException {
         // The nodes answer before they have sealed their settings under a new secret.
         ClusterSecret secret = ClusterSecret.of(secrets.clusterSecret(), secrets.oldClusterSecrets(dir));
         for (URI url : plan.nodeUrls()) {
@@ -215,7 +215,11 @@ final class LocalCluster {
                     .collect(Collectors.toMap(
                             key -> key.flag, key -> key.textIn(options).replace(' ', ',')));
             if (!keys.isEmpty()) {
-                var _ = SettingsCommand.change(bySecret, keys);
+                try {
+                    var _ = SettingsCommand.change(bySecret, keys);
+                } catch (KeysUnconfirmed _) {
+                    // Those nodes have yet to be started, and check no key until they have their peers' settings.
+                }
             }
             keysCompared = map.isPresent();
             if (keysCompared && api().isRefusedBy(url)) {

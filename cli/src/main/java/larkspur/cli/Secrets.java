@@ -4,9 +4,12 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import larkspur.load.ClusterOptions;
@@ -14,7 +17,7 @@ import larkspur.load.ClusterOptions;
 /** A local cluster's keys. Other users can read a command line, so its processes read them from a file. */
 record Secrets(String storefrontKey, String operatorKey, String tokenKey, String clusterSecret) {
     private static final SecureRandom RANDOM = new SecureRandom();
-    private static final String LAST = "last-secrets.properties";
+    private static final String EARLIER = "last-secrets";
 
     static Secrets fresh() {
         return freshBut(draw("cluster"));
@@ -62,20 +65,32 @@ record Secrets(String storefrontKey, String operatorKey, String tokenKey, String
         return read(file(dir));
     }
 
-    /** The same, but kept through later writes until {@link #forgetLast}, so that an {@code up} that fails loses no edit. */
-    static Map<String, String> keepLast(Path dir) throws IOException {
-        Path kept = dir.resolve(LAST);
-        if (Files.notExists(kept) && Files.exists(file(dir))) {
-            ClusterFile.writePrivately(kept, Files.readString(file(dir)));
+    /**
+     * What they were given before each edit of a key that no {@code up} has yet compared with the cluster. The cluster may have any of these
+     * lists, since an {@code up} can fail before or after it has sent an edit.
+     */
+    static List<Map<String, String>> beforeEdits(Path dir) throws IOException {
+        List<Map<String, String>> earlier = new ArrayList<>();
+        for (Path file : earlierFiles(dir)) {
+            earlier.add(read(file));
         }
-        return read(kept);
+        return earlier;
     }
 
-    static void forgetLast(Path dir) throws IOException {
-        Files.deleteIfExists(dir.resolve(LAST));
+    static void forgetEdits(Path dir) throws IOException {
+        for (Path file : earlierFiles(dir)) {
+            Files.delete(file);
+        }
     }
 
-    boolean hasOtherKeysThan(Map<String, String> last) {
+    private static List<Path> earlierFiles(Path dir) throws IOException {
+        try (Stream<Path> files = Files.list(dir)) {
+            return files.filter(file -> file.getFileName().toString().matches(EARLIER + ".*\\.properties"))
+                    .toList();
+        }
+    }
+
+    private boolean hasOtherKeysThan(Map<String, String> last) {
         return !last.getOrDefault("--storefront-key", storefrontKey).equals(storefrontKey)
                 || !last.getOrDefault("--operator-key", operatorKey).equals(operatorKey)
                 || !last.getOrDefault("--token-key", tokenKey).equals(tokenKey);
@@ -95,6 +110,10 @@ record Secrets(String storefrontKey, String operatorKey, String tokenKey, String
     }
 
     void write(Path dir, Map<String, String> nodeOptions) throws IOException {
+        if (hasOtherKeysThan(lastWritten(dir))) {
+            ClusterFile.writePrivately(
+                    dir.resolve(EARLIER + "-" + UUID.randomUUID() + ".properties"), Files.readString(file(dir)));
+        }
         Map<String, String> variables = variables(nodeOptions);
         variables.put("LARKSPUR_OLD_CLUSTER_SECRET", oldClusterSecrets(dir));
         variables.remove("LARKSPUR_OLD_CLUSTER_SECRET", "");

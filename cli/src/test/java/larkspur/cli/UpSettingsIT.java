@@ -3,6 +3,9 @@ package larkspur.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
@@ -56,6 +59,28 @@ class UpSettingsIT {
             cluster.run("up").failedWith("node-0.log");
             Files.delete(log);
             cluster.run("up").succeeded();
+
+            cluster.run("status", "--operator-key=" + old).failedWith("401");
+        }
+    }
+
+    /** That `up` stores its new option, and with it the edited keys, before it finds the port taken. */
+    @Test
+    void aKeyThatWasTakenOutOfTheListIsRemovedThoughAnUpWithANewOptionFails() throws Exception {
+        try (var cluster = TestCluster.up(dir, "--nodes=1", "--shards=1")) {
+            String old = cluster.file().path("operator_key").asString();
+            Path file = ClusterFile.in(dir);
+            cluster.run("down").succeeded();
+            Files.writeString(file, Files.readString(file).replace(old, "a-new-operator-key, " + old));
+            cluster.run("up").succeeded();
+            cluster.run("down").succeeded();
+
+            Files.writeString(file, Files.readString(file).replace(", " + old, ""));
+            int port = URI.create(cluster.node(0).path("url").asString()).getPort();
+            try (var _ = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
+                cluster.run("up", "--backlog-limit=1000000").failedWith(Integer.toString(port));
+            }
+            cluster.run("up", "--backlog-limit=1000000").succeeded();
 
             cluster.run("status", "--operator-key=" + old).failedWith("401");
         }

@@ -183,8 +183,11 @@ public final class HttpApi implements HttpHandler {
             guard.checkFreshness(call, route);
             call.readQuery(route);
             if (call.waits()) {
-                // Its key may be removed, or its token expire, while it waits.
-                call.checkBeforeAnswer(() -> guard.check(call, route));
+                // Its key may be removed, its token expire, or this node lose touch, while it waits.
+                call.checkBeforeAnswer(() -> {
+                    guard.check(call, route);
+                    guard.checkFreshness(call, route);
+                });
             }
             Runnable endpoint = route.endpoint().prepare(call);
             if (route.access() != Access.ANYONE) {

@@ -180,6 +180,16 @@ final class Problem extends RuntimeException {
         };
     }
 
+    static Problem keysUnconfirmed(List<Integer> nodes) {
+        return new Problem(
+                        503,
+                        "keys_unconfirmed",
+                        "The change is made, but nodes " + nodes
+                                + " have not confirmed it, and may still take a replaced key. Start them or mend their links, or declare them gone if they are lost."
+                                + " Then send the request again, with the new operator key if it has replaced that.")
+                .retryAfter(5, 30);
+    }
+
     static Problem keyReused(String owner) {
         return new Problem(422, "key_reused", "This Idempotency-Key belongs to " + owner + " with other content.")
                 .in(IdempotencyKey.NAME);

@@ -3,6 +3,7 @@ package larkspur.api;
 import static java.util.Objects.requireNonNull;
 
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import tools.jackson.core.JsonGenerator;
@@ -44,6 +45,7 @@ record SettingsEndpoints(Cluster cluster) {
                                     ? Problem.invalid(nameAndCause[0], nameAndCause[1])
                                     : Problem.invalid("body", "is refused: " + reason));
                 }
+                case Topology.Unconfirmed(List<Integer> nodes) -> call.fail(Problem.keysUnconfirmed(nodes));
                 case Topology.NoAnswer _ ->
                     call.fail(Problem.unavailable((texts.containsKey("backlog_limit")
                                     ? "The change may have been made, but the directory did not confirm it, or not every shard keeps to the new backlog_limit yet."

@@ -70,4 +70,7 @@ public record Topology(long version, long era, List<Node> nodes, List<Group> gro
 
     /** The directory did not answer within a few seconds. It may have acted. */
     public record NoAnswer() implements Result {}
+
+    /** The directory has made a change of keys, but these nodes were not seen to have it. */
+    public record Unconfirmed(List<Integer> nodes) implements Result {}
 }

@@ -22,17 +22,23 @@ public record KeyHistory(ClusterMap map, ClusterSecret secret) {
                 .toList();
     }
 
-    /** Those, and the ones whose list has been edited while the cluster still has the last list, so that no later change is undone. */
-    public Stream<ClusterOption> editsIn(ClusterSettings options, Map<String, String> lastByFlag) {
+    /**
+     * Those, and the ones whose list has been edited while the cluster still has a list from before an edit, so that no later change is undone.
+     *
+     * @param beforeEdits the earlier options, each by flag
+     */
+    public Stream<ClusterOption> editsIn(ClusterSettings options, List<Map<String, String>> beforeEdits) {
         return ClusterOption.API_KEYS.stream().filter(option -> {
-            Set<String> last =
-                    Set.copyOf(List.of(lastByFlag.getOrDefault(option.flag, "").split(FounderOptions.COMMA, -1)));
             String text = option.textIn(options);
+            List<Set<String>> edited = beforeEdits.stream()
+                    .map(earlier -> Set.copyOf(
+                            List.of(earlier.getOrDefault(option.flag, "").split(FounderOptions.COMMA, -1))))
+                    .filter(earlier -> !earlier.equals(Set.copyOf(ClusterOption.keysIn(text))))
+                    .toList();
             return !explains(option, text)
-                    || (!last.equals(Set.copyOf(ClusterOption.keysIn(text)))
-                            && Stream.ofNullable(map.settings().getByNameMap().get(option.flag))
-                                    .flatMap(setting -> new SettingCodec(secret).decode(option, setting).stream())
-                                    .anyMatch(current -> last.equals(Set.copyOf(ClusterOption.keysIn(current)))));
+                    || Stream.ofNullable(map.settings().getByNameMap().get(option.flag))
+                            .flatMap(setting -> new SettingCodec(secret).decode(option, setting).stream())
+                            .anyMatch(current -> edited.contains(Set.copyOf(ClusterOption.keysIn(current))));
         });
     }
 

@@ -58,6 +58,7 @@ record SettingsEditor(
         Adapters adapters,
         LoweredLimit loweredLimit,
         SettingMarks marks,
+        KeyConfirmation keyConfirmation,
         InstantSource clock)
         implements SettingsAccess {
     /** Tries a new value out, and calls back with why it can't be used, if it can't. */
@@ -206,13 +207,14 @@ record SettingsEditor(
         // The same limit again may be the repeat of a request that lowered it.
         boolean lowersLimit = texts.containsKey(named(BACKLOG_LIMIT.flag))
                 && next.backlogLimit() <= Long.parseLong(live.text(BACKLOG_LIMIT));
+        Consumer<Topology.Result> confirm = mayRemoveAKey(texts, next) ? result -> confirmKeys(result, then) : then;
         Runnable submit = () -> directory.submit(Command.newBuilder().setChangeSettings(command), outcome -> {
             if (lowersLimit && outcome instanceof Directory.Done) {
                 loweredLimit.await(
                         next.backlogLimit(),
-                        holds -> then.accept(holds ? new Topology.Done() : new Topology.NoAnswer()));
+                        holds -> confirm.accept(holds ? new Topology.Done() : new Topology.NoAnswer()));
             } else {
-                then.accept(resultOf(outcome));
+                confirm.accept(resultOf(outcome));
             }
         });
         List<Probe> probes = new ArrayList<>();
@@ -249,6 +251,26 @@ record SettingsEditor(
                     provider.setting.flag, answer -> addresses.probe(provider, present, provider.in(next), answer)));
         }
         pass(probes.iterator(), then, submit);
+    }
+
+    /** The same list again may be the repeat of a request that removed a key, so only a longer list that has all the old keys removes none. */
+    private boolean mayRemoveAKey(Map<String, String> texts, ClusterSettings next) {
+        return ClusterOption.API_KEYS.stream()
+                .filter(option -> texts.containsKey(named(option.flag)))
+                .anyMatch(option -> {
+                    List<String> before = ClusterOption.keysIn(live.text(option));
+                    List<String> after = ClusterOption.keysIn(option.textIn(next));
+                    return !after.containsAll(before) || before.containsAll(after);
+                });
+    }
+
+    private void confirmKeys(Topology.Result result, Consumer<Topology.Result> then) {
+        if (result instanceof Topology.Done) {
+            keyConfirmation.await(
+                    awaited -> then.accept(awaited.isEmpty() ? result : new Topology.Unconfirmed(awaited)));
+        } else {
+            then.accept(result);
+        }
     }
 
     private static void pass(Iterator<Probe> probes, Consumer<Topology.Result> onRefusal, Runnable then) {

@@ -7,6 +7,9 @@ import static larkspur.api.Rig.json;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicReference;
 import larkspur.events.v1.Reason;
 import larkspur.events.v1.Step;
 import larkspur.intake.orders.HistoryEntries;
@@ -73,6 +76,24 @@ class ReadingTest {
         rig.simulation.runUntil(() -> !exchange.responses().isEmpty(), Duration.ofMinutes(2));
 
         Rig.assertProblem(exchange.responses().getFirst(), 401, "unauthorized");
+    }
+
+    @Test
+    void aNodeThatLosesTouchWhileAReadWaitsShowsNothing() {
+        var freshness = new AtomicReference<>(AcceptedKeys.Freshness.FRESH);
+        Keys keys = Keys.of("shop-key", "ops-key");
+        rig.cluster.latency = Duration.ofSeconds(20);
+        var exchange = new RecordedExchange(HttpRequest.get(ORDERS + "/o1?after_version=3&wait=60s", Rig.STOREFRONT));
+        rig.simulation.loop().execute(() -> {
+            rig.api.replaceKeys(new AcceptedKeys(
+                    keys.storefront(), keys.operator(), keys.token(), List.of(), Optional::empty, freshness::get));
+            rig.api.handle(exchange);
+            assertThat(exchange.responses()).isEmpty();
+            freshness.set(AcceptedKeys.Freshness.CUT_OFF);
+        });
+        rig.simulation.runUntil(() -> !exchange.responses().isEmpty(), Duration.ofMinutes(2));
+
+        Rig.assertProblem(exchange.responses().getFirst(), 503, "unavailable");
     }
 
     @ParameterizedTest

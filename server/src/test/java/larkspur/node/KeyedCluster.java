@@ -173,6 +173,12 @@ final class KeyedCluster {
         run(1);
     }
 
+    /** For a change that removes a key while some node is down or cut off. */
+    void setKeysUnconfirmed(int node, String... storefrontKeys) {
+        HttpResponse answer = changeSettings(node, "{'storefront_key': '" + String.join(",", storefrontKeys) + "'}");
+        assertThat(answer.text()).contains("keys_unconfirmed");
+    }
+
     HttpResponse changeSettings(int node, String json) {
         return changeSettings(node, OPERATOR_KEY, json);
     }

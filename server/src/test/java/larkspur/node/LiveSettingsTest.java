@@ -248,13 +248,78 @@ class LiveSettingsTest {
             cluster.network().cut(other, 2);
         }
         cluster.run(5);
-        cluster.setKeys(0, NEW);
+        cluster.setKeysUnconfirmed(0, NEW);
         cluster.run(60);
         assertOnlyKey(cluster, List.of(0, 1), NEW, OLD);
 
         List<Integer> statuses = cluster.statuses(List.of(2), OLD);
 
         assertThat(statuses).doesNotContain(200);
+    }
+
+    /** The node takes the old key for its first seconds apart, and the operator's for its status for as long as the cut lasts. */
+    @ParameterizedTest
+    @ValueSource(strings = {"storefront_key", "operator_key", "token_key"})
+    void aReplacementIsConfirmedOnlyOnceANodeThatWasCutOffHasIt(String setting) {
+        KeyedCluster cluster = new KeyedCluster(3);
+        assertThat(cluster.changeSettings(0, "{'token_key': '" + "t".repeat(40) + "'}")
+                        .status())
+                .isEqualTo(200);
+        String key = "n".repeat(40);
+        String change = "{'" + setting + "': '" + key + "'}";
+        String operator = setting.equals("operator_key") ? key : KeyedCluster.OPERATOR_KEY;
+        cluster.network().isolate(2);
+        cluster.run(3);
+
+        assertThat(cluster.changeSettings(0, change).text()).contains("keys_unconfirmed", "nodes [2]");
+        cluster.run(60);
+        assertThat(cluster.changeSettings(0, operator, change).status()).isEqualTo(503);
+
+        cluster.network().heal();
+        cluster.run(2);
+        assertThat(cluster.changeSettings(0, operator, change).status()).isEqualTo(200);
+        assertThat(cluster.clusterMap(2).settings())
+                .isEqualTo(cluster.clusterMap(0).settings());
+    }
+
+    @Test
+    void noNodeTakesAKeyOnceItsReplacementIsConfirmedThoughOneHeardOfItLate() {
+        KeyedCluster cluster = new KeyedCluster(3);
+        cluster.join(3);
+        cluster.network().isolate(3);
+        cluster.simulation.loop().schedule(Duration.ofSeconds(2), cluster.network()::heal);
+
+        assertThat(cluster.changeSettings(0, "{'storefront_key': '" + NEW + "'}")
+                        .status())
+                .isEqualTo(200);
+
+        assertThat(cluster.statuses(List.of(3, 2, 1, 0), OLD)).containsOnly(401);
+    }
+
+    @Test
+    void aDrainedNodeThatIsSwitchedOffIsNotWaitedForOnceItIsDeclaredGone() {
+        KeyedCluster cluster = new KeyedCluster(3);
+        cluster.join(3);
+        cluster.drain(3);
+        cluster.stop(3);
+        cluster.setKeysUnconfirmed(0, NEW);
+
+        assertThat(cluster.write(0, "POST", "/v1/nodes/3/gone", KeyedCluster.OPERATOR_KEY, "")
+                        .status())
+                .isEqualTo(202);
+
+        cluster.setKeys(0, NEW);
+    }
+
+    @Test
+    void aKeyIsAddedWhileANodeIsDown() {
+        KeyedCluster cluster = new KeyedCluster(3);
+        cluster.stop(2);
+        cluster.run(5);
+
+        cluster.setKeys(0, OLD, NEW);
+
+        assertThat(cluster.statuses(List.of(0, 1), NEW)).containsOnly(200);
     }
 
     @Test
@@ -293,7 +358,7 @@ class LiveSettingsTest {
         KeyedCluster cluster = new KeyedCluster(3);
         cluster.network().isolate(2);
         cluster.run(5);
-        cluster.setKeys(0, NEW);
+        cluster.setKeysUnconfirmed(0, NEW);
         cluster.run(10);
         assertThat(cluster.get(2, "/v1/cluster", OPERATOR_KEY).status()).isEqualTo(200);
         cluster.network().heal();
@@ -340,8 +405,8 @@ class LiveSettingsTest {
         KeyedCluster cluster = new KeyedCluster(3);
         cluster.network().isolate(2);
         cluster.run(5);
-        assertThat(cluster.changeSettings(0, "{'operator_key': '" + NEW + "'}").status())
-                .isEqualTo(200);
+        assertThat(cluster.changeSettings(0, "{'operator_key': '" + NEW + "'}").text())
+                .contains("keys_unconfirmed");
         cluster.run(60);
         cluster.simulation.loop().schedule(Duration.ofMillis(500), cluster.network()::heal);
         return cluster;
@@ -419,7 +484,8 @@ class LiveSettingsTest {
             cluster.stop(founder);
             cluster.disk(founder).wipe();
         }
-        replaceKey(cluster, JOINED, NEW);
+        cluster.setKeysUnconfirmed(JOINED.getFirst(), NEW);
+        cluster.roll(JOINED, NEW);
         assertOnlyKey(cluster, JOINED, NEW, OLD);
 
         cluster.roll(List.of(4), OLD);
@@ -431,7 +497,8 @@ class LiveSettingsTest {
         KeyedCluster cluster = withoutFounders();
         cluster.stop(1);
         cluster.stop(2);
-        replaceKey(cluster, List.of(0), NEW);
+        cluster.setKeysUnconfirmed(0, NEW);
+        cluster.roll(List.of(0), NEW);
         cluster.disk(2).wipe();
         cluster.roll(List.of(1, 2), OLD);
 
