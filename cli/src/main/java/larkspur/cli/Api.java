@@ -18,10 +18,10 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.UUID;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
 import javax.net.ssl.SSLHandshakeException;
+import larkspur.client.IdempotencyKeys;
 import larkspur.transport.TlsTrouble;
 import larkspur.transport.Trust;
 import tools.jackson.core.JacksonException;
@@ -104,7 +104,7 @@ final class Api {
     /** Repeats the request while its outcome is undecided. One key covers the repeats, so they start one job. */
     private HttpResponse<String> call(String method, String path, String body, Runnable answerLost)
             throws InterruptedException {
-        String idempotencyKey = UUID.randomUUID().toString();
+        String idempotencyKey = IdempotencyKeys.next();
         var deadline = new Deadline(PATIENCE);
         while (true) {
             String trouble = "";
@@ -113,7 +113,8 @@ final class Api {
                 URI node = nodes.getFirst();
                 try {
                     var request = request(method, URI.create(node + path), body, TIMEOUT)
-                            .header("Idempotency-Key", idempotencyKey);
+                            .header("Idempotency-Key", idempotencyKey)
+                            .header(FENCING_TOKEN, "0");
                     var answer = send(request);
                     // A repeat could only fail, if the request has replaced the key that it came with.
                     if (answer.statusCode() == 503
@@ -150,13 +151,13 @@ final class Api {
                 && !json(answer).path("code").asString("").equals("order_unknown");
     }
 
-    /** If the answer that refused this key was lost, the shard decides anew only with its token. */
+    /** A shard that may have refused this key, or has been recovered, decides only with the token that it then gives. */
     private HttpResponse<String> send(HttpRequest.Builder request) throws IOException, InterruptedException {
         var answer = trust.blockingClient().send(authorized(request), BodyHandlers.ofString());
         Optional<String> token = answer.headers().firstValue(FENCING_TOKEN);
         return answer.statusCode() == 409 && token.isPresent()
                 ? trust.blockingClient()
-                        .send(request.header(FENCING_TOKEN, token.get()).build(), BodyHandlers.ofString())
+                        .send(request.setHeader(FENCING_TOKEN, token.get()).build(), BodyHandlers.ofString())
                 : answer;
     }
 

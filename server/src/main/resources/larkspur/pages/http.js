@@ -22,8 +22,7 @@ export async function request(path, options = {}) {
   const headers = {
     ...(bearer && { authorization: `Bearer ${bearer}` }),
     ...(body && { "content-type": "application/json" }),
-    ...(key && { "idempotency-key": key }),
-    ...(fencingToken && { "fencing-token": fencingToken }),
+    ...(key && { "idempotency-key": key, "fencing-token": fencingToken ?? "0" }),
     ...(known && { "if-none-match": `"${known.version}"` }),
   };
   let response;
@@ -44,7 +43,7 @@ export async function request(path, options = {}) {
   // The header is cut to whole seconds, so a small difference means nothing.
   const skew = Date.parse(response.headers.get("date")) - Date.now();
   skewMs = Math.abs(skew) > 5000 ? skew + 1000 : 0;
-  // The key was refused before, and the server wants to know that this try is no old one.
+  // The key may have been refused before, and the server wants to know that this try is no old one.
   if (json?.code === "stale_token" && !fencingToken) {
     return request(path, { ...options, fencingToken: response.headers.get("fencing-token") ?? "0" });
   }

@@ -10,8 +10,8 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.UUID;
 import java.util.stream.Collectors;
+import larkspur.client.IdempotencyKeys;
 import larkspur.client.Problem;
 import larkspur.client.Router;
 import larkspur.load.Workload.Simulator;
@@ -146,7 +146,7 @@ final class Controls {
     private void replay(JsonNode filter) throws IOException {
         Headers headers = Requests.bearer(target.operatorKey())
                 .with("content-type", "application/json")
-                .with("idempotency-key", UUID.randomUUID().toString());
+                .with("idempotency-key", IdempotencyKeys.next());
         List<String> failures = new ArrayList<>();
         for (String node : router.topology().nodes()) {
             HttpClient.Result result = send(

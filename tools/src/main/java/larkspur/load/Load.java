@@ -7,6 +7,7 @@ import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -29,8 +30,6 @@ import org.jspecify.annotations.Nullable;
 public final class Load {
     private static final Duration LONGEST_SHUTDOWN = Duration.ofSeconds(30);
     private static final Duration LONGEST_WAIT = Duration.ofDays(1);
-    /** Any JSON reader holds a seed below this exactly. */
-    private static final long SEED_BOUND = 1L << 53;
 
     /**
      * What to run.
@@ -71,7 +70,9 @@ public final class Load {
         RandomGenerator seeds = options.startAt() == null
                 ? new SecureRandom()
                 : new SplittableRandom(options.startAt().toEpochMilli());
-        this.seed = options.seed() != null ? options.seed() : seeds.nextLong(SEED_BOUND);
+        this.seed = options.seed() != null
+                ? options.seed()
+                : Visits.newSeed(Objects.requireNonNullElseGet(options.startAt(), Instant::now), seeds);
     }
 
     /** Ends the run within a few seconds, from any thread. It still clears its faults and completes its history. */

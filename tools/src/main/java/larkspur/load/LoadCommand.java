@@ -59,7 +59,7 @@ public final class LoadCommand implements Callable<Integer> {
     @Option(
             names = "--seed",
             paramLabel = "N",
-            description = "Sends the same orders, under the same keys, as any run with this seed.")
+            description = "Sends the same orders, under the same keys, as any run with this seed and rate.")
     private @Nullable Long seed;
 
     @Option(

@@ -124,7 +124,7 @@ final class Shoppers {
             sent++;
             if (underWay + agenda.size() < MOST_OPEN) {
                 caller.meter.offered(due, caller.clock.micros());
-                Shopper.arrive(this, visits.draw(nextOrder), nextOrder, due);
+                Shopper.arrive(this, visits.draw(nextOrder, due - startMicros), nextOrder, due);
             } else {
                 caller.meter.count(due, Tally.SKIPPED);
             }

@@ -1,13 +1,15 @@
 package larkspur.load;
 
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
-import java.util.UUID;
+import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
+import larkspur.client.IdempotencyKeys;
 import larkspur.load.v1.Contents;
 import larkspur.load.v1.Place;
 import org.apache.commons.rng.UniformRandomProvider;
@@ -26,12 +28,14 @@ final class Visits {
     private static final Duration CANCELLING = Duration.ofSeconds(1);
 
     private static final double WALK_SHARE = 0.1;
+    private static final int SEED_RANDOM_BITS = 21;
     private static final HexFormat HEX = HexFormat.of();
 
     private record Who(String customer, List<Workload.Mark> marks) {}
 
     private final Workload workload;
     private final long firstSeed;
+    private final long startMillis;
     private final SharedStateDiscreteSampler customers;
     private final SharedStateDiscreteSampler skus;
     private final SharedStateDiscreteSampler extraLines;
@@ -41,6 +45,7 @@ final class Visits {
 
     Visits(Workload workload, long seed) {
         this.workload = workload;
+        this.startMillis = Integer.toUnsignedLong((int) (seed >>> SEED_RANDOM_BITS)) * 1_000;
         // The name takes part, or two workloads with one seed would send different orders under the same keys.
         SplittableRandom random =
                 new SplittableRandom(seed ^ (long) workload.name().hashCode() << 32);
@@ -95,7 +100,14 @@ final class Visits {
         return new Who(customer, marks);
     }
 
-    Visit draw(long number) {
+    /** A seed that holds this time, by which its run's keys are dated. It is below 2^53, so any JSON reader holds it exactly. */
+    static long newSeed(Instant now, RandomGenerator random) {
+        return now.getEpochSecond() << SEED_RANDOM_BITS | random.nextLong(1L << SEED_RANDOM_BITS);
+    }
+
+    /** @param dueMicros how long after the run's start the order is due. Its key is a UUIDv7 of that time, as a storefront's should be */
+    Visit draw(long number, long dueMicros) {
+        long madeMillis = startMillis + dueMicros / 1_000;
         UniformRandomProvider random = random(number);
         Who who = who(number, random);
         String customer = who.customer();
@@ -119,9 +131,10 @@ final class Visits {
             address.setPostalCode(UNDELIVERABLE);
         }
         Place.Builder place = Place.newBuilder()
-                .setKey(new UUID(random.nextLong(), random.nextLong()).toString())
-                .setPaymentToken(
-                        tokenPrefix + "_" + HEX.toHexDigits(random.nextLong()) + HEX.toHexDigits(random.nextInt()))
+                .setKey(IdempotencyKeys.of(madeMillis, random::nextLong))
+                // A run with the same seed and another rate has other keys, and so must have other cards.
+                .setPaymentToken(tokenPrefix + "_" + HEX.toHexDigits(random.nextLong() ^ madeMillis)
+                        + HEX.toHexDigits(random.nextInt()))
                 .setContents(contents.setShipTo(address));
         if (workload.marketplace()) {
             SharedStateDiscreteSampler ranks = skus.withUniformRandomProvider(random);

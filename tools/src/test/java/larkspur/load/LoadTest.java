@@ -228,7 +228,9 @@ class LoadTest {
                     lead);
         }
 
-        Visits whole = new Visits(WorkloadFile.read(workload, 100.0, Duration.ofSeconds(2), steps), 7);
+        Workload read = WorkloadFile.read(workload, 100.0, Duration.ofSeconds(2), steps);
+        Visits whole = new Visits(read, 7);
+        Schedule schedule = new Schedule(read);
         List<String> keys = new ArrayList<>();
         for (Summary part : parts) {
             History history = History.open(Path.of(part.run().history()));
@@ -245,7 +247,9 @@ class LoadTest {
         }
         assertThat(keys)
                 .containsExactlyInAnyOrderElementsOf(LongStream.range(0, 400)
-                        .mapToObj(number -> whole.draw(number).place().getKey())
+                        .mapToObj(number -> whole.draw(number, schedule.dueMicros(number))
+                                .place()
+                                .getKey())
                         .toList());
 
         assertThat(merge(dir.toString())).isZero();

@@ -7,7 +7,10 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
+import java.util.Random;
+import java.util.UUID;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -43,7 +46,7 @@ class VisitsTest {
     void anOrdersBucketIsItsCustomersInWhateverOrderItIsAsked() {
         for (long number : new long[] {5, 127, 128, 5 + 128 * 4096, 5, 3_000_000_000L}) {
             assertThat(FLASH.bucket(number))
-                    .isEqualTo(Buckets.of(FLASH.draw(number).customer()));
+                    .isEqualTo(Buckets.of(FLASH.draw(number, 0).customer()));
         }
     }
 
@@ -209,6 +212,22 @@ class VisitsTest {
     }
 
     private static List<Visit> draw(Visits visits, int count) {
-        return LongStream.range(0, count).mapToObj(visits::draw).toList();
+        return LongStream.range(0, count)
+                .mapToObj(number -> visits.draw(number, 0))
+                .toList();
+    }
+
+    @Test
+    void aKeyIsAUuidOfVersionSevenFromWhenItsOrderIsDue() {
+        Instant start = Instant.parse("2030-01-01T00:00:00Z");
+        Workload flash = WorkloadFile.read("flash", null, null, List.of());
+
+        UUID key = UUID.fromString(new Visits(flash, Visits.newSeed(start, new Random(1)))
+                .draw(5, 2_500_000)
+                .place()
+                .getKey());
+
+        assertThat(List.of(key.version(), key.variant())).containsExactly(7, 2);
+        assertThat(key.getMostSignificantBits() >>> 16).isEqualTo(start.toEpochMilli() + 2_500);
     }
 }
