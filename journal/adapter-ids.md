@@ -34,6 +34,8 @@ Reading the code showed a fourth. A plain `recover` after a change of provider w
 
 - I wanted a new phase for the operator's word. The report is stored, and release 0.5.0 can't read a new value, so it is a flag beside the old phase, and only the API names it apart.
 - A stop at an unknown id first left the shard open, since a lost fence closes nothing. An open shard reports `open`, so `recover` would have said that all was well. The stop now closes it.
+- A group learns an id a moment after the region has taken its fence. To cover that moment, recovery at first also stopped at a region without an id that didn't name the shard. Seed 77 lost a region's
+  fences before the id was known, and never recovered. A group now counts as naming its adapters only once it has every id, and is treated as older data until then.
 - The check of a new address took a successor for an old copy of its predecessor, because it had a later fence and fewer calls. It now compares positions only under the same fence.
 
 ## Cost

@@ -394,7 +394,7 @@ public final class GroupFence {
     /** Call it several times a second. */
     public void learnAdapters(int clusterVersion) {
         if (isOpen() && Feature.ADAPTER_IDS.isOnAt(clusterVersion)) {
-            if (!row.getNamesAdapters()) {
+            if (!row.getNamesAdapters() && row.getAdaptersMap().keySet().containsAll(regionNames())) {
                 save(row.toBuilder().setNamesAdapters(true));
             }
             adapterIds.learn();

@@ -301,7 +301,7 @@ final class Fencing {
             run.changeRow(row -> row.getReportBuilder().setNeedsAllRegionsListed(true));
             run.finish(
                     Phase.NEEDS_FORGET_LOST_ORDERS,
-                    "its data is from before cluster version 6, when a change of providers or regions could leave no sign."
+                    "its data names no adapter, as before cluster version 6, so a later change of providers or regions may have left no sign."
                             + " Orders at a region that payment-url and warehouse-url don't list would be charged again");
         } else if (run.row().getAsked().getTakeOver()) {
             raise(first);

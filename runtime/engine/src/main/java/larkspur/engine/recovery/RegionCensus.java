@@ -38,8 +38,9 @@ record RegionCensus(List<RecoveryReply> groups, List<Survey> surveys) {
 
     /** Why the list can't be trusted to lead to all of the shard's calls, as a clause about the shard. */
     Optional<String> gap() {
-        Stream<String> named = unreachable().stream().map(id -> "the adapter with the id " + id);
-        List<String> missing = Stream.concat(named, unnamedAndMissing()).toList();
+        List<String> missing = unreachable().stream()
+                .map(id -> "the adapter with the id " + id)
+                .toList();
         return missing.isEmpty()
                 ? Optional.empty()
                 : Optional.of(("it has called %s, which payment-url and warehouse-url don't lead to. Orders that only"
@@ -49,7 +50,7 @@ record RegionCensus(List<RecoveryReply> groups, List<Survey> surveys) {
     }
 
     /**
-     * Whether the shard's data is from before cluster version 6, and something has happened since. An earlier release left no sign of some
+     * Whether the shard's data doesn't name its adapters, as before cluster version 6, and something has happened since. An earlier release left no sign of some
      * changes of regions, so only the operator can know that the list has them all.
      */
     boolean needsOperatorsWord() {
@@ -71,17 +72,5 @@ record RegionCensus(List<RecoveryReply> groups, List<Survey> surveys) {
         return surveys.stream()
                 .flatMap(survey -> survey.fences().stream())
                 .anyMatch(held -> held.fence().timeline() > timeline);
-    }
-
-    /** A group learns an adapter's id a moment after that has taken its fence. Until then, only its name there tells the adapter. */
-    private Stream<String> unnamedAndMissing() {
-        return groups.stream()
-                .filter(RecoveryReply::getNamesAdapters)
-                .flatMap(group ->
-                        group.getCallersList().stream().filter(caller -> !group.containsAdapters(caller.getRegion())))
-                .filter(caller -> (caller.getHeld() || !caller.getUpTo().isEmpty())
-                        && surveys.stream().noneMatch(survey -> survey.names().contains(caller.getName())))
-                .map(caller -> "an adapter as " + caller.getRegion())
-                .distinct();
     }
 }
