@@ -179,18 +179,15 @@ inline learnEpochIf(condition, x) {
 #endif
 
 /*
- * An empty replica with one witness waits for an operator, who does not let it go by a process that was replaced. An old disk may look
- * like a sound one, so that helps only with -DEMPTY_AGAIN, where each disk after the first is lost as a whole.
+ * A replica with one witness waits for an operator, who does not let it go by a process that was replaced. With ONLY_EMPTY_WAITS it
+ * waits only if its disk is empty, and an old disk then passes for a sound one.
  */
-#if defined(TWIN) && !defined(NO_OPERATOR)
+#if defined(ONLY_EMPTY_WAITS)
 #define isKeptWaiting(x) (logs[x] == 0 && required == only(twin) && !has(knowSecond, x))
+#elif defined(TWIN) && !defined(NO_OPERATOR)
+#define isKeptWaiting(x) (required == only(twin) && !has(knowSecond, x))
 #else
 #define isKeptWaiting(x) false
-#endif
-#ifdef EMPTY_AGAIN
-#define mayBeLeft(log) (losses == 0 || (log) == 0)
-#else
-#define mayBeLeft(log) true
 #endif
 
 /* These sets narrow a search: who may lose a disk, and who may be removed. */
@@ -523,7 +520,7 @@ active proctype group() {
          p = (end(b, b) > 0 -> b * SPAN + end(b, b) : 0); anyPrefix();
          d_step {
            if
-           :: mayBeLeft(p) && termOf(p) <= term[a] && (holds(logs[a], p) || has(members[effective[p]], a) && !holds(committed, p)) ->
+           :: termOf(p) <= term[a] && (holds(logs[a], p) || has(members[effective[p]], a) && !holds(committed, p)) ->
                 liveOn(a) losses++; lostDisk = a; logs[a] = p; term[a] = termOf(p); map[a] = 0; restart(a)
            :: else
            fi

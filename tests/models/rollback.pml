@@ -7,7 +7,8 @@
  * Holds lapse and are renewed, and orders get stuck and are cancelled. With OLD_ROWS the adapters begin without the guard.
  *
  * Raft and fences are taken for granted, so a recovery is one step that ends all requests on their way. An undo or a capture is one step.
- * Bookings, notes, refunds, dismissals, splits and an adapter that loses rows are left out.
+ * A booking is part of the step that confirms an order, and the adapter blocks it if the goods have been released.
+ * Notes, refunds, dismissals, splits and an adapter that loses rows are left out.
  */
 #ifndef ORDERS
 #define ORDERS 2
@@ -236,13 +237,24 @@ inline judge(kind) {
 #define STEP (shard.phase[me] - HOLDING)
 #define CALLING ((IN(HOLDING) || IN(RESERVING)) && TRIES(me, STEP) < KEYS)
 #define MINE CURRENT(me, STEP)
+#define IS_RELEASED (STEP == GOODS && state[MINE] == UNDONE)
+#ifdef NO_BLOCK_AFTER_RELEASE
+#define MAY_BOOK true
+#else
+#define MAY_BOOK !IS_RELEASED
+#endif
 
 proctype Order(byte me) {
   do
   :: d_step { !closed && !shard.hasKey && placed == me -> placed++; shard.hasKey = true; shard.holder = me; shard.phase[me] = HOLDING }
   :: d_step { CALLING && state[MINE] == FREE && !onItsWay[MINE] -> onItsWay[MINE] = true }
+#ifndef NO_BLOCK_AFTER_RELEASE
+     /* Only a shard that has forgotten the release asks for such a booking, so the refusal closes it. */
+  :: d_step { CALLING && IS_RELEASED -> assert(resumed || forgot); closed = true }
+#endif
   :: d_step {
-       CALLING && SUCCEEDED(MINE) ->
+       CALLING && SUCCEEDED(MINE) && MAY_BOOK ->
+       assert(!IS_RELEASED);
 #ifdef WANT_FRESH_VERDICTS
        assert(state[MINE] != UNDONE);
 #endif
