@@ -19,6 +19,11 @@ record FenceStatus(JsonNode cluster) {
         return entries("closed_shards").map(FenceStatus::shard).collect(toCollection(TreeSet::new));
     }
 
+    /** Those that have served nothing since a cold start, and have not closed. */
+    Set<Integer> waitingShards() {
+        return entries("waiting_shards").map(FenceStatus::shard).collect(toCollection(TreeSet::new));
+    }
+
     boolean needsRecovery() {
         return !closedShards().isEmpty() || missing(true).findAny().isPresent();
     }

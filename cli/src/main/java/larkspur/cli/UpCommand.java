@@ -343,19 +343,23 @@ final class UpCommand implements Callable<Integer> {
         JsonNode status = StatusCommand.read(cluster.api());
         var fences = new FenceStatus(status);
         int closed = fences.closedShards().size();
+        int waiting = fences.waitingShards().size();
         out.printf(
                 "%s. The keys are in %s%n",
-                closed == 0
+                closed + waiting == 0
                         ? "Orders are accepted"
-                        : "%d of %d shards are closed"
-                                .formatted(closed, cluster.plan().shards()),
+                        : "%d of %d shards are %s"
+                                .formatted(
+                                        closed > 0 ? closed : waiting,
+                                        cluster.plan().shards(),
+                                        closed > 0 ? "closed" : "waiting"),
                 ClusterFile.in(dir));
         StatusCommand.describeDifferingOptions(NodeStatus.all(status), out);
         var versions = new VersionStatus(status);
         if (!versions.isCurrent()) {
             versions.print(out);
         }
-        if (fences.needsRecovery()) {
+        if (fences.needsRecovery() || waiting > 0) {
             fences.print(out, "larkspur recover --dir " + dir);
         }
         if (backup != null && !backup.equals("off")) {

@@ -84,7 +84,6 @@ class RecoveryIT {
         try (var cluster = TestCluster.up(dir, SMALL[0], SMALL[1], "--retry-budget=2s")) {
             placeAndCharge(cluster, 0, 10);
             cluster.payment().setFaults(DOWN);
-            cluster.warehouse().setFaults(DOWN);
             List<JsonNode> stuck = place(cluster, 10, 110).stream()
                     .map(order -> cluster.storefront(0).awaitField(order, "status", "stuck"))
                     .toList();
@@ -98,7 +97,6 @@ class RecoveryIT {
             assertThat(cluster.run("recover").succeeded().out()).doesNotContain("Recovered");
 
             cluster.payment().setFaults("[]");
-            cluster.warehouse().setFaults("[]");
             cluster.awaitPaymentUp();
             cluster.run("dead-letters", "replay", "--yes").succeeded();
             for (JsonNode order : stuck) {

@@ -158,6 +158,10 @@ final class Shipper {
         });
     }
 
+    boolean hasShipped() {
+        return nextSegment > 0;
+    }
+
     boolean hasBase() {
         return stored.hasBase();
     }

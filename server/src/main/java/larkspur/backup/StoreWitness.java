@@ -22,11 +22,11 @@ record StoreWitness(Supplier<BackupSettings> settings, Supplier<Optional<Shipper
 
     /** With {@code backup-wait} the store is the one witness that has heard of every accepted order. */
     @Override
-    public boolean mayBeLeftOut() {
+    public boolean mayBeLeftOut(boolean wasLeftOut) {
         return isOn()
                 && !settings.get().waits()
                 && shipper.get()
-                        .map(each -> each.lag().compareTo(SILENT_AFTER) > 0)
+                        .map(each -> each.lag().compareTo(SILENT_AFTER) > 0 || (wasLeftOut && !each.hasShipped()))
                         .orElse(true);
     }
 

@@ -11,7 +11,9 @@ import larkspur.events.OrderRef;
 import larkspur.load.v1.Exchange;
 import larkspur.load.v1.ListPage;
 import larkspur.load.v1.SeenOrder;
+import larkspur.platform.Loop;
 import larkspur.simulators.Provider;
+import larkspur.transport.HttpClient;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -88,8 +90,7 @@ class SilentWitnessTest {
 
     @ParameterizedTest
     @CsvSource({"PAYMENT, refuse, false", "PAYMENT, hang, false", "WAREHOUSE, refuse, false", "PAYMENT, refuse, true"})
-    void afterAPowerCutInAnOutageOrdersAreAcceptedReadListedAndDenied(
-            Provider down, String fault, boolean servicesApart) {
+    void afterAPowerCutInAnOutageOrdersAreAcceptedReadAndListed(Provider down, String fault, boolean servicesApart) {
         Shop.run(servicesApart ? Shop.apart(BUDGET, 4) : SMALL, Plant.NONE, shop -> {
             SeenOrder order = shop.placeHeldUpBy();
             shop.world.providers.put(down, "faults", "[{'fault':'" + fault + "'}]");
@@ -98,12 +99,44 @@ class SilentWitnessTest {
             for (int cuts = 0; cuts < 2; cuts++) {
                 shop.cutPower(() -> {});
                 assertThat(readAndList(shop, order)).containsOnly(200);
-                assertThat(shop.readOnce(madeUpBefore(order)).getHttpStatus()).isEqualTo(404);
                 assertThat(shop.askOnce(shop.world.shoppers.newOrder(Fleet.POISONED_CUSTOMER))
                                 .getHttpStatus())
                         .isEqualTo(202);
             }
             shop.heal();
+        });
+    }
+
+    /** The next leader has yet to hear from any witness when it loses power too. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anOutageIsRememberedThoughTheNodesGoDownOneAfterAnother(boolean ofTheStore) {
+        Plant slowLeases = new Plant() {
+            @Override
+            public HttpClient providerClient(HttpClient client, Loop loop) {
+                return (request, timeout, then) -> loop.schedule(
+                        Duration.ofMillis(request.path().equals(HeardLeases.PATH) ? 600 : 0),
+                        () -> client.send(request, timeout, then));
+            }
+        };
+        Shop.run(SMALL, slowLeases, shop -> {
+            BackupTest.turnOn(shop, Duration.ofDays(7), false);
+            SeenOrder order = shop.placeHeldUpBy();
+            if (ofTheStore) {
+                shop.world.backupStore.setTrouble(BackupStore.Trouble.DOWN);
+            } else {
+                shop.takeDown(PAYMENT);
+            }
+            shop.idle(5);
+            shop.world.fleet.cluster().kill(CutLinkTest.leaderOf(shop, "intake", List.of(0, 1, 2)));
+            shop.read(order);
+            shop.world.simulation.runFor(Duration.ofMillis(300));
+
+            shop.cutPower(() -> {});
+
+            assertThat(readAndList(shop, order)).containsOnly(200);
+            shop.heal();
+            shop.world.backupStore.setTrouble(BackupStore.Trouble.NONE);
         });
     }
 

@@ -13,7 +13,11 @@ import java.util.stream.Stream;
 final class Absences {
     private Absences() {}
 
-    static List<String> among(List<RegionFence> regions, BackupWitness backup) {
+    /** @param before what is recorded. A new leader keeps that until it has found out for itself, since it may lose power first */
+    static List<String> among(List<RegionFence> regions, BackupWitness backup, List<String> before) {
+        if (!regions.stream().allMatch(region -> region.isRenewing() || region.isSilent())) {
+            return before;
+        }
         if (regions.stream().noneMatch(RegionFence::isRenewing)) {
             return List.of();
         }
@@ -21,7 +25,8 @@ final class Absences {
                         regions.stream()
                                 .filter(RegionFence::isSilent)
                                 .map(region -> region.region().name()),
-                        Stream.of(BackupWitness.NAME).filter(_ -> backup.mayBeLeftOut()))
+                        Stream.of(BackupWitness.NAME)
+                                .filter(_ -> backup.mayBeLeftOut(before.contains(BackupWitness.NAME))))
                 .toList();
     }
 }

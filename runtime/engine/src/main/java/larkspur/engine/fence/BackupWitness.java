@@ -15,7 +15,7 @@ public interface BackupWitness {
         }
 
         @Override
-        public boolean mayBeLeftOut() {
+        public boolean mayBeLeftOut(boolean wasLeftOut) {
             return false;
         }
 
@@ -27,8 +27,12 @@ public interface BackupWitness {
 
     boolean isOn();
 
-    /** Whether the store has taken nothing for some seconds, and no answer has been promised to be in it. */
-    boolean mayBeLeftOut();
+    /**
+     * Whether the store has taken nothing for some seconds, and no answer has been promised to be in it.
+     *
+     * @param wasLeftOut the store then counts as silent until it has taken a segment in this term
+     */
+    boolean mayBeLeftOut(boolean wasLeftOut);
 
     /** Reads the store, and closes the group if the store has a later history of it. Calls back with false if the store can't be read. */
     void compare(Consumer<Boolean> answered);

@@ -459,7 +459,8 @@ public final class GroupFence {
         if (!isServing()) {
             return;
         }
-        List<String> absent = leases.areEverywhere() ? Absences.among(regions, backup) : List.of();
+        List<String> absent =
+                leases.areEverywhere() ? Absences.among(regions, backup, row.getAbsentWitnessesList()) : List.of();
         // The store keeps no lease. While it is the only witness left, regular writes make every copy of the group an
         // old one.
         boolean touches = backup.isOn()
