@@ -76,7 +76,7 @@ public final class BulkJobs {
     }
 
     /** What bounds the job, unless it takes what matches now. A shard that starts late and has lost its count takes nothing. */
-    private static Optional<Previewed> takeBound(Transaction tx, JobBook.Builder book, Request request) {
+    private static Optional<Previewed> takeBound(JobBook.Builder book, Request request) {
         int place = book.getCountedList().stream()
                 .map(JobBook.Counted::getId)
                 .toList()
@@ -108,7 +108,7 @@ public final class BulkJobs {
             }
             long matched = DeadLetters.count(tx, spec.getFilter());
             long lastNumber = LetterNumbers.last(tx);
-            Optional<Previewed> bound = takeBound(tx, book, request);
+            Optional<Previewed> bound = takeBound(book, request);
             if (bound.isPresent()) {
                 lastNumber = bound.get().getLastNumber();
                 matched = LetterNumbers.wasIssued(tx, lastNumber)
