@@ -38,3 +38,5 @@ Try these in a sandbox.
 | A restricted key that may not read events gets 403 | The general meaning of 403 | Any error is logged. An empty list would hide returned refunds |
 | A 403 or 404 is not saved under the request's key | Nothing | The refund stays `pending`, and is parked |
 | Two refunds at once can't together pass the charge | The limit is documented, but not the race | A refund of over half the charge relies on its key, as before |
+
+Later [every answer that Stripe's API allows](stripe-answers.md) was gone through. A refusal of unknown cause now parks its order, where it used to read as an outage.

@@ -58,3 +58,5 @@ A void or capture names no Stripe customer. If its `of` has sent nothing by the 
 
 **What is left.** [The search](https://docs.stripe.com/search) usually trails by under a minute, and by up to an hour in an outage. Accounts in India have none (`aLostHoldIsVoidedInAnAccountWithoutSearch`).
 The nodes could send the payment token with each void, so that the list serves. That was not tried. Nor does recovery send a void for a hold that neither the nodes nor the adapter remember.
+
+The search and the customers' lists were later replaced by [a copy of the account's list](../stripe-lost-holds.md), which leaves none of this.

@@ -4,4 +4,9 @@
 
 **Cause.** That release's plans lack `guard`, so `RefundAction.takeTurn` never sends them again, even for the whole charge.
 
-**Open.** No fix has been tried. The changelog says to let refunds settle before the upgrade.
+**Fix.** Such a plan now follows the rule of every other refund that may have been sent. The adapter reads what was charged. A refund of more than half of that is sent again, however late, since Stripe refuses a second.
+A smaller one is [not sent twice](bug-late-refund-is-paid-twice.md), and gets a dead letter that names it.
+
+**Turned down.** The adapter could refuse to start while such a refund is in doubt. That makes one order's trouble an outage of payment, and an operator could settle the refund only with an adapter that runs.
+
+**Test.** `StripeAdapterTest.aLargeRefundInDoubtIsPaidOnceHoweverLateItsLookUpComes`.

@@ -144,7 +144,7 @@ public final class FakeAccount {
                             .filter(intent -> given.getOrDefault("customer", text(intent, "customer"))
                                     .equals(text(intent, "customer")))
                             .map(intent -> shown(intent, given))
-                            .sorted(Comparator.comparing(
+                            .sorted(Comparator.comparingLong(
                                     intent -> intent.path("created").asLong(0)))
                             .toList()
                             .reversed(),

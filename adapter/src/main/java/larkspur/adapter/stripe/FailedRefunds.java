@@ -54,7 +54,7 @@ record FailedRefunds(EventService events, Account account, IntentCopy intents, L
                 return event.getCreated();
             }
 
-            /** Each refund has been committed by itself while its page was read. */
+            // Each refund has been committed by itself while its page was read.
             @Override
             public void store(Database.Transaction tx, List<Event> page) {}
         });
