@@ -27,7 +27,11 @@ record BackupRestore(World world, long beforeMillis) {
     }
 
     private void skipWhatTheStoreDamaged(DamagedBackup damage) throws DamagedBackup {
-        if (!world.backupStore.hasDamaged(String.valueOf(damage.getMessage()).replace(" is damaged", ""))) {
+        if (beforeMillis < Long.MAX_VALUE && String.valueOf(damage.getMessage()).contains("no provider confirmed")) {
+            // The operator goes by the node's clock, as the refusal offers. No file is left out.
+            world.story.count("restores to a time that no provider had confirmed", 1);
+        } else if (!world.backupStore.hasDamaged(
+                String.valueOf(damage.getMessage()).replace(" is damaged", ""))) {
             throw damage;
         }
     }

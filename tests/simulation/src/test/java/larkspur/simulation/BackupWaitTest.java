@@ -7,6 +7,7 @@ import static larkspur.simulation.BackupTest.turnOn;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -111,8 +112,15 @@ class BackupWaitTest {
             SegmentFiles.write(files, foreign, SegmentFiles.read(files, last));
             byte[] written = files.get(foreign);
 
-            assertThat(shop.sell(8)).isNotEmpty().noneMatch(placing -> placing.getHttpStatus() == 202);
+            // So densely that some order is confirmed just as the shard closes.
+            List<Exchange> answers = new ArrayList<>();
+            for (int order = 0; order < 2500; order++) {
+                shop.world.clients.shop(shop.world.shoppers.newOrder("customer-" + order), answers::add);
+                shop.world.simulation.runFor(Duration.ofNanos(200_000));
+            }
+            shop.idle(8);
 
+            assertThat(answers).isNotEmpty().noneMatch(placing -> placing.getHttpStatus() == 202);
             assertThat(shop.world.fleet.closures().closedShards()).hasSize(1);
             assertThat(files.get(foreign)).isEqualTo(written);
             return foreign;
