@@ -164,10 +164,12 @@ final class Backups {
         story.count("rollbacks of one service", 1);
     }
 
-    /** The service's founders that the copy has, and that have not left since. */
+    /** The service's nodes that the copy has, and that have not left since. One that has joined and is left out would rightly stop. */
     List<Integer> nodesOf(String service, Copy copy) {
-        return world.plan.nodesOf(service).stream()
-                .filter(node -> fleet.isInService(node) && copy.disks.containsKey(node))
+        List<Integer> founders = world.plan.nodesOf(service);
+        return copy.disks.keySet().stream()
+                .filter(node -> fleet.isInService(node)
+                        && (founders.contains(node) || fleet.profile(node).getServicesList().contains(service)))
                 .toList();
     }
 
