@@ -68,8 +68,7 @@ public final class Database implements AutoCloseable {
                 UNIQUE (order_id, key));
             CREATE TABLE IF NOT EXISTS identity (
                 single boolean PRIMARY KEY DEFAULT true CHECK (single),
-                id text NOT NULL DEFAULT gen_random_uuid(),
-                predecessor text);
+                id text NOT NULL DEFAULT gen_random_uuid());
             INSERT INTO identity DEFAULT VALUES ON CONFLICT DO NOTHING;
             CREATE TABLE IF NOT EXISTS barrier ()""";
 

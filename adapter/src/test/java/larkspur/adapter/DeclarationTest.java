@@ -3,7 +3,6 @@ package larkspur.adapter;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import java.io.IOException;
 import java.io.InputStream;
@@ -19,23 +18,16 @@ class DeclarationTest {
     private static final String NOTE = "'of':'unused','reason':'shipment','memo':'%s'";
 
     @Test
-    void theIdAndThePredecessorStayWithTheDatabase() throws IOException {
+    void theIdStaysWithTheDatabase() throws IOException {
         try (var postgres = new Postgres()) {
             String url = postgres.createDatabase();
             String id;
             try (var adapter = new TestAdapter(new ExampleWarehouse(), url)) {
                 id = adapter.get("adapter").field("id");
-                assertThat(adapter.get("adapter").body().required("predecessor").isNull())
-                        .isTrue();
-                Declaration declaration = new Declaration(adapter.database);
-                declaration.namePredecessor("earlier");
-                assertThatIllegalArgumentException().isThrownBy(() -> declaration.namePredecessor(id));
-                assertThatIllegalArgumentException().isThrownBy(() -> declaration.namePredecessor("http://old"));
             }
             try (var again = new TestAdapter(new ExampleWarehouse(), url);
                     var other = new TestAdapter(new ExampleWarehouse(), postgres.createDatabase())) {
                 assertThat(again.get("adapter").field("id")).isNotEmpty().isEqualTo(id);
-                assertThat(again.get("adapter").field("predecessor")).isEqualTo("earlier");
                 assertThat(again.get("fences").field("adapter_id")).isEqualTo(id);
                 assertThat(other.get("adapter").field("id")).isNotEqualTo(id);
             }

@@ -60,7 +60,7 @@ class OrdersIT {
             assertThat(settled.path("status").asString()).isEqualTo("confirmed");
             assertThat(settled.path("tracking_number").stringValue()).isNotBlank();
             assertThat(cluster.payment().executed(order)).containsExactly("authorize", "capture");
-            assertThat(cluster.warehouse().executed(order)).containsExactly("reserve", "book");
+            assertThat(cluster.warehouse().executed(order)).containsExactly("reserve", "book", "dispatch");
         }
     }
 

@@ -100,8 +100,10 @@ final class Storefront {
     }
 
     /** Reads an order until a field has this value. */
+    /** A charged order changes once more when it is dispatched, so a wait for the charge waits for that too. */
     JsonNode awaitField(JsonNode order, String field, String value) {
-        Predicate<JsonNode> reached = seen -> seen.path(field).asString("").equals(value);
+        Predicate<JsonNode> reached = seen -> seen.path(field).asString("").equals(value)
+                && !(value.equals("charged") && seen.has("awaits_dispatch"));
         return await().atMost(Run.PATIENCE).pollDelay(Duration.ZERO).until(() -> read(order), reached);
     }
 

@@ -1,7 +1,5 @@
 package larkspur.providers;
 
-import java.util.List;
-import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -12,7 +10,7 @@ import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
-/** Reads what an adapter declares at {@code GET /v1/adapter}: its id, its abilities and its predecessor. */
+/** Reads what an adapter declares at {@code GET /v1/adapter}: its id and its abilities. */
 final class Declarations {
     static final HttpRequest REQUEST = HttpRequest.get("/v1/adapter", HttpWitness.UNCACHED);
 
@@ -36,20 +34,15 @@ final class Declarations {
         } catch (JacksonException _) {
             return flawed(AnswerReader.UNREADABLE);
         }
-        for (String field : body.hasNonNull("predecessor") ? List.of("id", "predecessor") : List.of("id")) {
-            if (!ID.matcher(body.path(field).stringValue("")).matches()) {
-                return flawed("the answer's " + field + " is not 1 to 64 letters, digits, hyphens or underscores");
-            }
+        if (!ID.matcher(body.path("id").stringValue("")).matches()) {
+            return flawed("the answer's id is not 1 to 64 letters, digits, hyphens or underscores");
         }
         JsonNode abilities = body.path("abilities");
         if (!abilities.isArray() || !abilities.valueStream().allMatch(JsonNode::isString)) {
             return flawed("the answer's abilities is not a list of strings");
         }
         Set<String> names = abilities.valueStream().map(JsonNode::stringValue).collect(Collectors.toUnmodifiableSet());
-        return new Witness.Declaration(
-                body.path("id").stringValue(),
-                names,
-                Optional.ofNullable(body.path("predecessor").stringValue(null)));
+        return new Witness.Declaration(body.path("id").stringValue(), names);
     }
 
     private static Witness.Failed flawed(String flaw) {

@@ -66,15 +66,14 @@ class HttpWitnessTest {
 
     @Test
     void anAdapterDeclaresItselfUnlessItIsOfAnEarlierRelease() {
-        answering(200, "{'id':'a-1','abilities':['memo','wings'],'predecessor':'a-0','new':1}")
-                .describe(answers::add);
-        answering(200, "{'id':'a-1','abilities':[],'predecessor':null}").describe(answers::add);
+        answering(200, "{'id':'a-1','abilities':['memo','wings'],'new':1}").describe(answers::add);
+        answering(200, "{'id':'a-1','abilities':[]}").describe(answers::add);
         answering(404, "").describe(answers::add);
 
         assertThat(answers)
                 .containsExactly(
-                        new Witness.Declaration("a-1", Set.of("memo", "wings"), Optional.of("a-0")),
-                        new Witness.Declaration("a-1", Set.of(), Optional.empty()),
+                        new Witness.Declaration("a-1", Set.of("memo", "wings")),
+                        new Witness.Declaration("a-1", Set.of()),
                         new Witness.Undeclared());
     }
 
@@ -86,7 +85,6 @@ class HttpWitnessTest {
                 "200 | <html> | can't be read",
                 "200 | {'abilities':[]} | id is not",
                 "200 | {'id':'a b','abilities':[]} | id is not",
-                "200 | {'id':'a','abilities':[],'predecessor':7} | predecessor is not",
                 "200 | {'id':'a','abilities':'memo'} | abilities is not a list",
                 "503 | {'id':'a','abilities':[]} | was answered 503"
             })

@@ -2,24 +2,20 @@ package larkspur.simulators;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.fasterxml.jackson.annotation.JsonInclude;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.UUID;
 import java.util.random.RandomGenerator;
 import larkspur.transport.HttpResponse;
-import org.jspecify.annotations.Nullable;
 
 /** What a simulator says of itself at {@code GET /v1/adapter}. */
 record Declaration(Provider provider, Books books, Conditions conditions, InstantSource clock, RandomGenerator random) {
-    @JsonInclude
-    private record Body(
-            String id, List<String> abilities, @Nullable String predecessor) {}
+    private record Body(String id, List<String> abilities) {}
 
     HttpResponse answer() {
         Settings settings = conditions.settings;
         return Answers.json(new Body(
-                id(), provider.abilities().stream().filter(settings::has).toList(), settings.predecessor()));
+                id(), provider.abilities().stream().filter(settings::has).toList()));
     }
 
     String id() {

@@ -23,13 +23,11 @@ class DeclarationTest {
     }
 
     @Test
-    void settingsTakeAbilitiesAwayAndNameAPredecessor() {
+    void aSettingTakesAbilitiesAway() {
         assertThat(declared(warehouse).required("abilities").toString()).contains("dispatch", "last_guard", "memo");
-        assertThat(declared(warehouse).required("predecessor").isNull()).isTrue();
 
-        warehouse.settings("'lacks':['dispatch'],'predecessor':'earlier'");
+        warehouse.settings("'lacks':['dispatch']");
         assertThat(declared(warehouse).required("abilities").toString()).doesNotContain("dispatch");
-        assertThat(declared(warehouse).required("predecessor").asString()).isEqualTo("earlier");
         assertThat(warehouse
                         .send("PUT", "/sim/settings", null, "{'lacks':['wings']}")
                         .detail())

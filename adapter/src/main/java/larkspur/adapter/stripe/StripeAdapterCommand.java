@@ -10,7 +10,6 @@ import java.util.concurrent.CountDownLatch;
 import java.util.logging.LogManager;
 import larkspur.adapter.AdapterServer;
 import larkspur.adapter.Database;
-import larkspur.adapter.Declaration;
 import larkspur.adapter.Plans;
 import larkspur.transport.Identity;
 import larkspur.transport.Urls;
@@ -67,12 +66,6 @@ public final class StripeAdapterCommand implements Callable<Integer> {
     private boolean allowPlaintext;
 
     @Option(
-            names = "--predecessor",
-            paramLabel = "ID",
-            description = "The id of the adapter that this one replaces, from its GET /v1/adapter. It is stored.")
-    private @Nullable String predecessor;
-
-    @Option(
             names = {"-h", "--help"},
             usageHelp = true,
             description = "Show this help.")
@@ -111,7 +104,7 @@ public final class StripeAdapterCommand implements Callable<Integer> {
         String stripeKey = variable("LARKSPUR_STRIPE_KEY");
         requireKey("LARKSPUR_STRIPE_KEY", stripeKey);
         Identity identity = tlsDir == null ? null : new Identity(tlsDir);
-        try (Database database = openDatabase()) {
+        try (Database database = new Database(variable("LARKSPUR_DATABASE_URL"))) {
             StripeBackend stripe = new StripeBackend(stripeUrl, stripeKey, new Plans(database));
             try (var server =
                     new AdapterServer(stripe, database, new InetSocketAddress(listen, port), identity, keys)) {
@@ -123,14 +116,6 @@ public final class StripeAdapterCommand implements Callable<Integer> {
             }
         }
         return ExitCode.OK;
-    }
-
-    private Database openDatabase() {
-        Database database = new Database(variable("LARKSPUR_DATABASE_URL"));
-        if (predecessor != null) {
-            new Declaration(database).namePredecessor(predecessor);
-        }
-        return database;
     }
 
     private static String variable(String name) {

@@ -169,7 +169,8 @@ final class Backups {
         List<Integer> founders = world.plan.nodesOf(service);
         return copy.disks.keySet().stream()
                 .filter(node -> fleet.isInService(node)
-                        && (founders.contains(node) || fleet.profile(node).getServicesList().contains(service)))
+                        && (founders.contains(node)
+                                || fleet.profile(node).getServicesList().contains(service)))
                 .toList();
     }
 

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
+import java.util.stream.LongStream;
 import larkspur.load.v1.Exchange;
 import larkspur.testkit.KnownFailure;
 import org.junit.jupiter.api.Test;
@@ -42,7 +44,7 @@ class CutLinkTest {
             withExceptions = KnownFailure.class)
     void noAcceptTakesTwoSecondsThoughTheLeadersLinkTurnsSlow() {
         Plan plan = Shop.small(Duration.ofMinutes(15), Duration.ofSeconds(10), 2 * Shop.ORDERS_A_SECOND + 1);
-        long slowestMicros = Shop.outcome(plan, Plant.NONE, shop -> {
+        Function<Shop, Long> slowestAccept = shop -> {
             shop.sell(1);
             int leader = leaderOf(shop, "intake", INTAKE);
             shop.world.simulation.network().delay(leader, Duration.ofMillis(400));
@@ -54,7 +56,12 @@ class CutLinkTest {
                     .mapToLong(placing -> placing.getAnsweredMicros() - placing.getSentMicros())
                     .max()
                     .orElseThrow();
-        });
+        };
+        // Whether an order meets the worst moment depends on the run.
+        long slowestMicros = LongStream.rangeClosed(1, 4)
+                .map(seed -> Shop.outcome(seed, plan, Plant.NONE, slowestAccept))
+                .max()
+                .orElseThrow();
 
         KnownFailure.of(() -> assertThat(slowestMicros).isLessThan(2_000_000));
     }

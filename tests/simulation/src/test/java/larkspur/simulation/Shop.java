@@ -60,7 +60,11 @@ final class Shop {
     }
 
     static void run(Plan plan, Plant plant, Consumer<Shop> script) {
-        SeedsTest.assertPassed(Run.of(1, plan, plant, world -> {
+        run(1, plan, plant, script);
+    }
+
+    private static void run(long seed, Plan plan, Plant plant, Consumer<Shop> script) {
+        SeedsTest.assertPassed(Run.of(seed, plan, plant, world -> {
             Shop shop = new Shop(world);
             shop.awaitNodes();
             script.accept(shop);
@@ -69,8 +73,12 @@ final class Shop {
 
     /** Returns what the script found, once every promise has been judged. */
     static <T> T outcome(Plan plan, Plant plant, Function<Shop, T> script) {
+        return outcome(1, plan, plant, script);
+    }
+
+    static <T> T outcome(long seed, Plan plan, Plant plant, Function<Shop, T> script) {
         List<T> outcome = new ArrayList<>();
-        run(plan, plant, shop -> outcome.add(script.apply(shop)));
+        run(seed, plan, plant, shop -> outcome.add(script.apply(shop)));
         return outcome.getFirst();
     }
 

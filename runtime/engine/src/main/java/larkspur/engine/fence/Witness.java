@@ -64,9 +64,8 @@ public interface Witness {
      *
      * @param id names the adapter's records, at whatever address they are served
      * @param abilities may have names that this release does not know
-     * @param predecessor the id of the adapter that served the region before this one
      */
-    record Declaration(String id, Set<String> abilities, Optional<String> predecessor) implements DescribeAnswer {}
+    record Declaration(String id, Set<String> abilities) implements DescribeAnswer {}
 
     /** The adapter was written for release 0.5.0 or earlier, so it has no id and declares no ability. */
     record Undeclared() implements DescribeAnswer {}
