@@ -18,12 +18,12 @@ class RecoveredVersionsTest {
     /** The charged order is taken because a lost order has its key. The shard opens before payment's answer about it is usable. */
     @Test
     void aChargedOrdersVersionDoesNotFallWhenItIsDecidedAfterItsShardHasOpened() {
-        run(shop -> {
+        Shop.run(SMALL, new AbsentWitnesses(), shop -> {
             Backups.Copy empty = shop.world.backups.take();
             Exchange placing = shop.place(1).getFirst();
             shop.awaitRest();
             Backups.Copy charged = shop.world.backups.take();
-            shop.world.backups.rollBack(empty, () -> shop.takeDown(PAYMENT, WAREHOUSE));
+            shop.world.backups.rollBackUnheard(empty, () -> shop.takeDown(PAYMENT, WAREHOUSE));
             shop.awaitNodes();
             shop.repeat(placing);
             shop.heal();

@@ -67,11 +67,11 @@ class UncheckedClockTest {
             SeenOrder order = shop.place(1).getFirst().getOrders(0);
             shop.idle(1);
             shop.fail("refuse reserve", "hang authorize", "hang lookup");
-            // A node asks for the time by reading the fences.
+            // A node learns the time from the fences that it reads and the leases that it renews.
             shop.world.providers.put(
                     Provider.PAYMENT,
                     "faults",
-                    "[{'fault':'hang','operation':'authorize'},{'fault':'hang','operation':'lookup'},{'fault':'hang','operation':'fences'}]");
+                    "[{'fault':'hang','operation':'authorize'},{'fault':'hang','operation':'lookup'},{'fault':'hang','operation':'fences'},{'fault':'hang','operation':'leases'}]");
             shop.world.fleet.stepClock(0, 1);
             shop.world.fleet.cluster().kill(0);
             shop.world.fleet.startIfDead(0);

@@ -37,7 +37,7 @@ public interface MapLease {
     /** No witness answers. */
     record Silent() implements Finding {}
 
-    /** @param furthest of the maps that the witnesses which answer have heard of */
+    /** Nobody renews the lease. The extent is the furthest that a witness which answers has heard of. */
     record RunOut(Optional<Extent> furthest) implements Finding {}
 
     /** Reads the lease, and changes nothing, until it is stopped. */
