@@ -22,18 +22,19 @@ public final class RecentLatency {
         seconds = Stream.generate(RecentLatency::empty).limit(windowSeconds).toArray(Histogram[]::new);
     }
 
-    public void record(long startNanos, long nowNanos) {
-        long second = TimeUnit.NANOSECONDS.toSeconds(nowNanos);
-        Histogram current = seconds[Math.floorMod(second, seconds.length)];
-        if (current.getStartTimeStamp() != second) {
-            current.reset();
-            current.setStartTimeStamp(second);
-        }
-        current.recordValue(Math.min(TimeUnit.NANOSECONDS.toMicros(nowNanos - startNanos), LONGEST_MICROS));
+    void record(long startNanos, long nowNanos) {
+        recordIn(TimeUnit.NANOSECONDS.toSeconds(nowNanos), nowNanos - startNanos);
     }
 
-    public long count(long nowNanos) {
-        return inWindow(nowNanos).mapToLong(Histogram::getTotalCount).sum();
+    /**
+     * Counts it in the second in which it began. Otherwise the slowest, which end last, would be all that the window holds just after
+     * the traffic has stopped.
+     */
+    public void recordByStart(long startNanos, long nowNanos) {
+        long second = TimeUnit.NANOSECONDS.toSeconds(startNanos);
+        if (second > TimeUnit.NANOSECONDS.toSeconds(nowNanos) - seconds.length) {
+            recordIn(second, nowNanos - startNanos);
+        }
     }
 
     public ByteString encode(long nowNanos) {
@@ -59,6 +60,15 @@ public final class RecentLatency {
     /** How many took about this long or longer. */
     public static long countFrom(Histogram histogram, Duration time) {
         return histogram.getCountBetweenValues(time.toNanos() / 1000, LONGEST_MICROS);
+    }
+
+    private void recordIn(long second, long tookNanos) {
+        Histogram current = seconds[Math.floorMod(second, seconds.length)];
+        if (current.getStartTimeStamp() != second) {
+            current.reset();
+            current.setStartTimeStamp(second);
+        }
+        current.recordValue(Math.min(TimeUnit.NANOSECONDS.toMicros(tookNanos), LONGEST_MICROS));
     }
 
     private Stream<Histogram> inWindow(long nowNanos) {

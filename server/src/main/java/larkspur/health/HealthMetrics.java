@@ -93,7 +93,7 @@ public final class HealthMetrics implements MultiCollector {
                 byOperation(
                         health,
                         "p99_seconds",
-                        "The 99th percentile of the answered calls of the last 10 s",
+                        "The 99th percentile of the answered calls that began in the last 15 s",
                         each -> RecentLatency.sumOf(Stream.of(each.getLatency()))
                                         .getValueAtPercentile(99)
                                 / 1e6));

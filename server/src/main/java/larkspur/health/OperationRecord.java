@@ -18,7 +18,11 @@ final class OperationRecord {
     /** A call that has been open for this long is reported without waiting for its time-out. */
     static final int HANGING_SECONDS = 5;
 
-    private final RecentLatency answered = new RecentLatency(WINDOW_SECONDS);
+    /** It counts from a call's start, so it must be longer to hold as many slow calls. */
+    private static final int LATENCY_WINDOW_SECONDS = 15;
+
+    private final RecentLatency latency = new RecentLatency(LATENCY_WINDOW_SECONDS);
+    private final RecentCount answered = new RecentCount(WINDOW_SECONDS);
     private final RecentCount failed = new RecentCount(WINDOW_SECONDS);
     private final RecentCount throttled = new RecentCount(WINDOW_SECONDS);
     private final RecentCount openAndYoung = new RecentCount(HANGING_SECONDS + 1);
@@ -42,7 +46,8 @@ final class OperationRecord {
     }
 
     void answered(long sentNanos, long nowNanos) {
-        answered.record(sentNanos, nowNanos);
+        latency.recordByStart(sentNanos, nowNanos);
+        answered.add(nowNanos);
         answeredNanos = nowNanos;
         hasBeenAnswered = true;
         failedProbes = 0;
@@ -85,11 +90,11 @@ final class OperationRecord {
         long throttles = throttled.sum(nowNanos);
         Probe lately = nowNanos - probedNanos < PROBE_COUNTS_FOR.toNanos() ? probe : Probe.NONE_LATELY;
         return OperationHealth.newBuilder()
-                .setCalls(answered.count(nowNanos) + failures + throttles)
+                .setCalls(answered.sum(nowNanos) + failures + throttles)
                 .setFailures(failures)
                 .setHanging(open - openAndYoung.sum(nowNanos))
                 .setThrottled(throttles)
-                .setLatency(answered.encode(nowNanos))
+                .setLatency(latency.encode(nowNanos))
                 .setProbe(lately)
                 .setError(failures > 0 || lately == Probe.FAILED ? error : "");
     }

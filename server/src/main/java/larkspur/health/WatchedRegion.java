@@ -27,8 +27,8 @@ final class WatchedRegion implements HttpClient {
     /** No service makes it as a call of its own, but any call in doubt needs it. */
     static final String LOOK_UP = "lookup";
 
-    /** A GET of one of these paths is a health check. Any other GET is a call in its own right. */
-    private static final Set<String> HEALTH_CHECKS = Stream.concat(
+    /** The paths of the calls for an order. A GET of one is a health check. Any other GET is a call in its own right. */
+    private static final Set<String> OF_ORDERS = Stream.concat(
                     Stream.of(Operation.values()).map(Operation::word), Stream.of(LOOK_UP))
             .map(PATHS::concat)
             .collect(Collectors.toUnmodifiableSet());
@@ -36,7 +36,7 @@ final class WatchedRegion implements HttpClient {
     /** The protocol's own ways to say no: a key that is in use, a list that has gone, and a fence that is not held. */
     private static final Set<Integer> REFUSALS_BY_PROTOCOL = Set.of(409, 410, 412);
 
-    /** An adapter need not have health checks, or the lists that are optional. */
+    /** An adapter need not have health checks, or what a later release has added. If the cluster needs that, its own finding says so. */
     private static final Set<Integer> NOT_OFFERED = Set.of(404, 405, 501);
 
     private final Loop loop;
@@ -56,9 +56,9 @@ final class WatchedRegion implements HttpClient {
 
     @Override
     public void send(HttpRequest request, Duration timeout, Consumer<Result> callback) {
-        OperationRecord record = recordAt(request.path());
-        boolean reads = request.method().equals("GET");
-        boolean probes = reads && HEALTH_CHECKS.contains(request.path());
+        String path = request.path();
+        OperationRecord record = recordAt(path);
+        boolean probes = request.method().equals("GET") && OF_ORDERS.contains(path);
         long sentNanos = loop.recentNanos();
         if (!probes) {
             record.sent(sentNanos);
@@ -67,7 +67,7 @@ final class WatchedRegion implements HttpClient {
             if (probes) {
                 noteProbe(record, result, sentNanos);
             } else {
-                noteCall(record, result, reads, sentNanos);
+                noteCall(record, result, path, sentNanos);
             }
             callback.accept(result);
         });
@@ -109,7 +109,7 @@ final class WatchedRegion implements HttpClient {
         return record != null ? record : byPath.computeIfAbsent(path, _ -> new OperationRecord());
     }
 
-    private void noteCall(OperationRecord record, Result result, boolean reads, long sentNanos) {
+    private void noteCall(OperationRecord record, Result result, String path, long sentNanos) {
         record.ended(sentNanos);
         long now = loop.recentNanos();
         int status = statusOf(result);
@@ -118,7 +118,7 @@ final class WatchedRegion implements HttpClient {
         } else if (status == 429) {
             record.throttled(now);
         } else if (!REFUSALS_BY_PROTOCOL.contains(status)
-                && !(reads && NOT_OFFERED.contains(status))
+                && (OF_ORDERS.contains(path) || !NOT_OFFERED.contains(status))
                 && !isOwnFault(result, sentNanos)) {
             record.failed(causeOf(result), now);
         }

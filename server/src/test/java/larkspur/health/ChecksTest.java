@@ -153,7 +153,7 @@ class ChecksTest {
     private static RecentLatency latency(int requests, Duration each) {
         RecentLatency latency = new RecentLatency(5);
         for (int count = 0; count < requests; count++) {
-            latency.record(-each.toNanos(), 0);
+            latency.recordByStart(0, each.toNanos());
         }
         return latency;
     }
