@@ -53,11 +53,11 @@ class StatusTest {
                   {"kind": "provider_failing", "severity": "critical", "summary": "Refunds fail.", "detail": "503.", "provider": "payment",
                    "nodes": [], "shards": [2, 7], "runbook": "docs/runbook.md#provider-down"},
                   {"kind": "of_a_later_release", "severity": "warning", "summary": "News.", "detail": null, "provider": null,
-                   "nodes": [0], "shards": [], "runbook": "docs/later.md"}]}""", "\"ready\": true");
+                   "nodes": [0], "shards": [], "runbook": "docs/health.md"}]}""", "\"ready\": true");
 
         assertThat(text)
                 .contains("CRITICAL  Refunds fail.", "503. Shards 2, 7. See docs/runbook.md#provider-down")
-                .contains("WARNING   News.", "Node 0. See docs/later.md")
+                .contains("WARNING   News.", "Node 0. See docs/health.md")
                 .containsPattern("ready .* failing +ok")
                 .doesNotContain("Nothing needs attention");
     }

@@ -33,6 +33,7 @@ final class OperationRecord {
     private long probedNanos;
     private long answeredNanos;
     private boolean hasBeenAnswered;
+    private boolean hasPassed;
 
     void sent(long nowNanos) {
         open++;
@@ -63,7 +64,10 @@ final class OperationRecord {
         throttled.add(nowNanos);
     }
 
-    void probed(Probe result, String cause, long nowNanos) {
+    /** A health check that was offered and no longer is has failed, as when a proxy has lost its route to the adapter. */
+    void probed(Probe answer, String cause, long nowNanos) {
+        hasPassed |= answer == Probe.PASSED;
+        Probe result = hasPassed && answer == Probe.NOT_OFFERED ? Probe.FAILED : answer;
         failedProbes = result == Probe.FAILED ? Math.min(failedProbes + 1, FAILED_PROBES_OF_AN_OUTAGE) : 0;
         error = result == Probe.FAILED ? cause : error;
         if (!isSuspect()) {

@@ -1,5 +1,6 @@
 package larkspur.health;
 
+import larkspur.api.v1.OperationHealth.Probe;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -58,6 +59,22 @@ class WatchedRegionTest {
             simulation.runFor(Duration.ofSeconds(1));
             assertThat(kinds()).isEmpty();
         }
+    }
+
+    @Test
+    void aHealthCheckMayBeAbsentButMayNotGoAway() {
+        assertThat(probeTwice(404)).isEqualTo(Probe.NOT_OFFERED);
+        assertThat(probeTwice(200)).isEqualTo(Probe.PASSED);
+        assertThat(probeTwice(404)).isEqualTo(Probe.FAILED);
+    }
+
+    private Probe probeTwice(int answered) {
+        status = answered;
+        for (int count = 0; count < 2; count++) {
+            region.send(HttpRequest.get("/v1/refund", Headers.NONE), Duration.ofSeconds(3), _ -> {});
+            simulation.runFor(Duration.ofSeconds(1));
+        }
+        return region.report(Set.of("refund")).getFirst().getProbe();
     }
 
     private void call(String operation) {
