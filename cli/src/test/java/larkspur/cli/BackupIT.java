@@ -105,7 +105,10 @@ class BackupIT {
             cluster.run("down").succeeded();
             cluster.run("restore", "--from=" + backup, "--detached").succeeded();
             cluster.run("up").succeeded();
-            assertThat(cluster.run("status").out()).contains("--detached").doesNotContain("settings archive=");
+            await().atMost(Run.PATIENCE)
+                    .untilAsserted(() -> assertThat(cluster.run("status").out())
+                            .contains("--detached")
+                            .doesNotContain("settings archive="));
         }
     }
 

@@ -106,9 +106,12 @@ class MembershipIT {
             }
             cluster.startByHand(0);
             await().atMost(Run.PATIENCE)
-                    .untilAsserted(() -> assertThat(
-                                    cluster.run("status").succeeded().out())
-                            .contains("The directory has no leader", "Node 0 waits for node 1, 2", "directory-0"));
+                    .untilAsserted(
+                            () -> assertThat(cluster.run("status").succeeded().out())
+                                    .contains(
+                                            "The directory has no leader",
+                                            "before 4 replicas can take part",
+                                            "It waits for nodes [1, 2]. Start them, and stop no other node. Node 0."));
 
             cluster.run("up").succeeded();
             assertThat(cluster.run("nodes", "drain", "5").succeeded().out()).contains("can be switched off");

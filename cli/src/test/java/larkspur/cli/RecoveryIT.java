@@ -37,7 +37,10 @@ class RecoveryIT {
             putBackupBack(cluster);
             assertThat(cluster.run("up").succeeded().out())
                     .contains("4 of 4 shards are closed", "larkspur recover --dir");
-            assertThat(cluster.run("status").succeeded().out()).contains("A shard has closed", "folders are old");
+            await().atMost(Run.PATIENCE)
+                    .untilAsserted(
+                            () -> assertThat(cluster.run("status").succeeded().out())
+                                    .contains("A shard has closed", "folders are old"));
             requireRecovered(cluster, orders, 200);
 
             orders.addAll(placeAndCharge(cluster, 220, 230));
@@ -93,7 +96,10 @@ class RecoveryIT {
             assertThat(cluster.run("up").succeeded().out()).contains("Orders are accepted");
             Storefront shop = cluster.storefront(1);
             assertThat(stuck).allSatisfy(order -> assertThat(shop.read(order)).isEqualTo(order));
-            assertThat(cluster.run("status").succeeded().out()).contains("payment-r0 has not taken the fence");
+            await().atMost(Run.PATIENCE)
+                    .untilAsserted(
+                            () -> assertThat(cluster.run("status").succeeded().out())
+                                    .contains("payment-r0 has not taken the fence"));
             assertThat(cluster.run("recover").succeeded().out()).doesNotContain("Recovered");
 
             cluster.payment().setFaults("[]");

@@ -1,6 +1,5 @@
 package larkspur.health;
 
-import larkspur.api.v1.OperationHealth.Probe;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -8,6 +7,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import larkspur.api.v1.Finding;
+import larkspur.api.v1.OperationHealth.Probe;
 import larkspur.testkit.Simulation;
 import larkspur.transport.Headers;
 import larkspur.transport.HttpRequest;
