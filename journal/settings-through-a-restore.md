@@ -16,6 +16,7 @@ A mark is the fence of a caller that never calls, so adapters of 0.4.0 and 0.5.0
 
 Our first version named the marks after the cluster's id, and recovery found none, because a restored cluster has a new id. The backup's settings now carry the name.
 The second stopped only `recover`, and left the old operator key good for everything else. So each node also asks as it starts, and refuses a key whose mark has a later revision.
+On real processes the old key still got 200 for 5 s, because the node had asked before its route to the providers was open. It now asks when that opens, and on restored data takes no key until then.
 
 A change of a key is answered only once one adapter has its mark. Other settings are answered without, since an operator must be able to raise a limit while both providers are down. The node keeps trying until every region has the mark, so such a change is unmarked only if that node stops first.
 A node whose adapters are all silent takes its restored keys until one answers. Refusing them would lock the operator out after every power cut in an outage.

@@ -87,7 +87,7 @@ final class RecoverCommand implements Callable<Integer> {
         RecoveryProgress after = follow(api, needed);
         RecoveryOutcome outcome = new RecoveryOutcome(firstSeen, after);
         boolean nothingToDo = !needed && outcome.recovered().isEmpty() && after.isOnlyChecking();
-        operator.printForPeople(out -> outcome.print(out, nothingToDo));
+        operator.printForPeople(out -> outcome.print(out, nothingToDo && !Boolean.TRUE.equals(replay)));
         ObjectNode json = outcome.json();
         if (after.isDone()) {
             offerReplay(api, json);

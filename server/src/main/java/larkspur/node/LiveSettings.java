@@ -79,6 +79,8 @@ public final class LiveSettings {
 
     /** Whether the feed was off when it caught up, and the directory has yet to confirm that. */
     private boolean doubtsFeedOff;
+
+    private boolean withholdsKeys;
     /** By the region that says so, the keys that were replaced after this node's folder was written, with the values that it has. */
     private final Map<Witness, Map<ClusterOption, String>> replaced = new LinkedHashMap<>();
 
@@ -235,6 +237,11 @@ public final class LiveSettings {
                                     + " --old-cluster-secret. If that is lost, set them all again with `larkspur settings --use-cluster-secret`.")
                             .formatted(flagsOf(unreadable())));
         }
+        if (withholdsKeys) {
+            return Optional.of(
+                    "Node %d has restored data, and checks no key until it has asked the providers for later ones."
+                            .formatted(own.id()));
+        }
         List<ClusterOption> outdated =
                 ClusterOption.API_KEYS.stream().filter(this::isReplaced).toList();
         if (!outdated.isEmpty()) {
@@ -253,6 +260,13 @@ public final class LiveSettings {
                         ("Node %d was started with a key in %s that the cluster has never had, and a restart replaces no key."
                                         + " Set the key with `larkspur settings --use-cluster-secret`, or correct the option and restart this node.")
                                 .formatted(own.id(), flagsOf(disputed.keySet())));
+    }
+
+    void withholdKeys(boolean withheld) {
+        if (withheld != withholdsKeys) {
+            withholdsKeys = withheld;
+            review();
+        }
     }
 
     /** Takes none of these keys, until they change or the region says otherwise. */
@@ -362,7 +376,7 @@ public final class LiveSettings {
     }
 
     private List<String> accepted(ClusterOption option) {
-        List<String> clusters = isReplaced(option) ? List.of() : ClusterOption.keysIn(text(option));
+        List<String> clusters = withholdsKeys || isReplaced(option) ? List.of() : ClusterOption.keysIn(text(option));
         if (disputed.containsKey(option)) {
             return clusters.stream()
                     .filter(ClusterOption.keysIn(option.textIn(own.cluster()))::contains)

@@ -11,6 +11,9 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -149,19 +152,37 @@ record SettingMarks(Loop loop, Lineage lineage, LiveSettings live, Directory dir
         });
     }
 
-    /** Call it at the node's start. Old folders may have a key that was replaced since, and the node then takes it from nobody. */
-    void watchKeys() {
-        regions.forEach(this::watchKeys);
+    /**
+     * Call it at the node's start. Old folders may have a key that was replaced since, and the node then takes it from nobody. On folders
+     * that are known to be restored it takes no key until each region has answered or failed once.
+     *
+     * @param reachable whether the node sends anything to the providers yet
+     */
+    void watchKeys(BooleanSupplier reachable) {
+        // A folder that knows no cluster has no old key either.
+        AtomicBoolean due = new AtomicBoolean(directory.clusterMap().hasCluster());
+        live.follow(() -> {
+            if (reachable.getAsBoolean() && due.getAndSet(false)) {
+                askEachRegion();
+            }
+        });
+    }
+
+    private void askEachRegion() {
+        live.withholdKeys(
+                directory.wasMarked() || directory.clusterMap().settings().containsByName(Restore.LINEAGE_OF_SETTINGS));
+        AtomicInteger awaited = new AtomicInteger(regions.size());
+        regions.forEach(region -> watchKeys(region, () -> {
+            if (awaited.decrementAndGet() == 0) {
+                live.withholdKeys(false);
+            }
+        }));
     }
 
     /** It asks until the region has answered, and again for as long as that region knows of a later key. */
-    private void watchKeys(Witness region) {
-        Runnable again = () -> loop.schedule(RETRY, () -> watchKeys(region));
-        if (!directory.clusterMap().hasCluster()) {
-            // A folder that knows no cluster has no old key either.
-            return;
-        }
+    private void watchKeys(Witness region, Runnable afterFirstTry) {
         region.fences(prefix(), answer -> {
+            boolean settled = false;
             if (answer instanceof Witness.Fences marks) {
                 Set<ClusterOption> replaced = ClusterOption.API_KEYS.stream()
                         .filter(option -> markOf(option, marks.fences())
@@ -170,11 +191,12 @@ record SettingMarks(Loop loop, Lineage lineage, LiveSettings live, Directory dir
                                 .isPresent())
                         .collect(Collectors.toSet());
                 live.distrust(region, replaced);
-                if (replaced.isEmpty()) {
-                    return;
-                }
+                settled = replaced.isEmpty();
             }
-            again.run();
+            afterFirstTry.run();
+            if (!settled) {
+                loop.schedule(RETRY, () -> watchKeys(region, () -> {}));
+            }
         });
     }
 
