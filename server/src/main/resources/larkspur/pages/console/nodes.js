@@ -118,7 +118,7 @@ export const nodes = {
       ${cursor ? html`<a href="#/nodes">First nodes</a>` : ""}
       ${page.next_cursor ? html`<a href=${url`#/nodes/${page.next_cursor}`}>Next nodes</a>` : ""}
     </p>`;
-    return html`${section("States and gates", html`${nodeTable(page.nodes, health.report)}${cursor || page.next_cursor ? paging : ""}`, zones(page.nodes))}
+    return html`${section("States and gates", html`${nodeTable(page.nodes, health.trouble ? null : health.report)}${cursor || page.next_cursor ? paging : ""}`, zones(page.nodes))}
       ${moves(cluster.moves)}`;
   },
 };
