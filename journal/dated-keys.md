@@ -35,3 +35,7 @@ It now takes the time since its last drop, which holds for any window. Storing t
 
 Text that only looks like a UUIDv7 is the other edge. A hash that is written as a UUID, without its version's bits, matches one time in 64, and 0.64% of those hold a time in the past.
 So about one such key in 10,000 is refused although it is new. A lower bound on the time would only thin that out, and would let a key from a clock that was never set be charged twice. The manual names the case.
+
+## In 0.6.0
+
+The test by the clock and the list of hours were replaced by [a search of the archive](searching-for-a-dropped-key.md).

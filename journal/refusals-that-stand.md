@@ -48,3 +48,12 @@ Both corners are for tries without a token, and `require-fencing-token` closes t
 - A key's first refusal writes a row with a 25-byte key, and waits for its commit.
 - While the list has keys, each new order without a token looks up two more rows. Other orders pay a few comparisons. Neither was timed.
 - After a restore, a client pays one more request for each shard. One that sends `Fencing-Token: 0` every time pays it for each order from then on.
+
+## In 0.6.0: lending is gone, and the corners are stated limits
+
+With cluster version 4 gone, every shard lists its refused keys, so nodes lend no tokens. That deleted the stopwatches in the engine, the HTTP/2 ping, the byte that HTTP/1.1 sent ahead of an answer, and an `ioctl`.
+An order without a token no longer has its request built twice. A leader still ignores a token that a node of 0.5.0 has lent, and still tells that node that the key was refused, or the node would lend it a newer one.
+A refusal from before cluster version 5 is in no list, so it stands only against tries with a token.
+
+The two corners above stay, since closing them needs every refused key for good, or a header that storefronts of 0.5.0 don't send. They are limits in the manual, each with a passing test in `RefusalsTest` and `LateRequestTest`.
+The commands and the pages sent a token only after a `stale_token`, which left their first try open to both corners. They now send one with every try, as the Java client does.

@@ -20,3 +20,5 @@
 
 **What is left.** A shard that took orders before cluster version 5 doesn't know their keys' hours, and keeps the old rule. Elsewhere a hash is refused if an earlier key fell in the same of 500,000 hours.
 By that arithmetic it befalls one in 50 million after a million orders in a shard, and one in 500,000 after a hundred million.
+
+**In 0.6.0** what was left here is [fixed by another design](../searching-for-a-dropped-key.md).

@@ -74,3 +74,5 @@ To stop that, a shard must know of the others' debts, and forget them in time if
 **Test.** `noOrderIsAcceptedWhileAnUnevenBacklogDrainsTowardsALowerLimit` was an expected failure. On real processes, `limit_in_an_outage.py --draining` had 3 of 600 orders accepted before, and none now, in one run each.
 
 **Cost.** The shop opens up to 350 ms after the last debt is paid. Nothing is stored, so a new leader needs four rounds to learn of a debt. A lone debtor asks 80 shards a second, so by the code it keeps only about 30 closed all the time. One simulation with 72 shards, and 70% of the backlog in one, still accepted no order. With each node restarted in turn, 2 of 1,080 orders were accepted in two seeds of four, so `noOrderIsAcceptedIfLeadersChangeWhileABacklogDrainsTowardsALowerLimit` is expected to fail.
+
+**In 0.6.0** what was left here is [fixed by another design](../auditing-the-backlog-limit.md).

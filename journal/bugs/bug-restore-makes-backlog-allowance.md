@@ -16,3 +16,5 @@ Clearing all loans in `restore` was turned down. A full borrower would keep its 
 **What is left.** A lender that is open can use a forgotten loan again until its borrower has been recovered too. `lendersThatAreRecoveredBeforeTheirBorrowerUseNoLoanThatTheyHaveForgotten` is expected to fail, with 300 orders under a limit of 240.
 
 **Cost.** Two requests for each pair of shards with a loan, once after a recovery. Release 0.4.0 ignores the new fields, and a lender of that release is asked again until it is upgraded.
+
+**In 0.6.0** what was left here is [fixed by another design](../auditing-the-backlog-limit.md).

@@ -9,3 +9,5 @@
 **Not fixed.** Keeping the time of day of the last drop would expose the slow clock. But a clock that was fast at that drop, and has been put right, leaves the same rows. Every new UUIDv7 would then be refused until the next drop, and with no new keys there might be none. That was reasoned, and not built.
 
 **Test.** `ClientKeysTest.aForgottenDatedKeyIsRefusedThoughTheClockFallsBehind` is expected to fail.
+
+**In 0.6.0** what was left here is [fixed by another design](../searching-for-a-dropped-key.md).

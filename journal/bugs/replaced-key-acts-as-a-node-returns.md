@@ -27,3 +27,5 @@ An operator can still read such a node's status, though no orders. A change of s
 | Check no key while the directory is silent | Orders must go on without the directory |
 | Take any peer's word | Two nodes that are cut off together would vouch for each other |
 | Send the keys' revision with each request, and have a leader with a later one refuse it | It would close the first 10 s, but changes a message on every order's path |
+
+**In 0.6.0** what was left here is [fixed by another design](../confirming-a-replaced-key.md).

@@ -7,3 +7,11 @@
 **Fix.** `up` reads with the former secrets too, fails unless a node has compared edited keys, and keeps the last list in `last-secrets.properties` until then.
 
 **Test.** `UpSettingsIT.aKeyThatWasTakenOutOfTheListIsRemovedThoughTheFirstUpFails` fails without the fix. The two races have no test that forces them.
+
+## That fix kept the last list too late
+
+A model tester found three more ways to lose the edit: an `up` with a new option that is refused, one that finds a port taken, and `restore`. Each wrote `secrets.properties` before the place in `up` that kept the last list.
+By reading, the tester also saw that an `up` which fails after it has sent an edit keeps too old a list, so that the next removal is not sent.
+
+Now the one method that writes that file keeps a copy whenever it replaces a key, so no caller can forget to. The copies pile up until an `up` has compared them with the cluster, and an edit is sent if the cluster has any of their lists.
+`SecretsTest` and `UpSettingsIT` have the tests.
