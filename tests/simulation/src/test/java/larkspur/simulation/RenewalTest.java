@@ -378,6 +378,10 @@ class RenewalTest {
                     assertThat(shop.intervene("dismiss", order).getHttpStatus()).isEqualTo(503);
                     shop.idle(10);
                     shop.world.fleet.poison().failEvents("payment", false);
+                    // A replay gets 503 until payment has tried the dismissal's note again.
+                    shop.await(
+                            "/v1/customers/" + order.getCustomer() + "/orders/" + order.getId(),
+                            seen -> !seen.has("pending_changes"));
                     replay(shop, order);
                     return List.of(
                             shop.executed(),

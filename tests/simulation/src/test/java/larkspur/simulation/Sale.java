@@ -59,7 +59,9 @@ final class Sale {
                 CUSTOMERS);
         SeedsTest.assertPassed(Run.of(1, plan, Plant.NONE, world -> {
             world.simulation.runUntil(
-                    () -> world.fleet.leaders().leftIn(Leaders.UNDER_WAY).isEmpty(), Duration.ofMinutes(1));
+                    () -> world.fleet.leaders().leftIn(Leaders.UNDER_WAY).isEmpty()
+                            && plan.founders().stream().allMatch(world.fleet::isReady),
+                    Duration.ofMinutes(1));
             script.accept(new Sale(world, rate));
         }));
     }
