@@ -162,7 +162,8 @@ record AddressCheck(ProviderConnector connector, ClusterMap clusterMap, Reports 
                 : Optional.empty();
     }
 
-    private static Finding judge(URI url, RegionProof proof, Optional<CallerFence> before, Witness.Fences found) {
+    /** @param before what the present address holds for the same caller */
+    static Finding judge(URI url, RegionProof proof, Optional<CallerFence> before, Witness.Fences found) {
         Optional<CallerFence> held = fenceIn(found, proof);
         if (!proof.getAdapter().isEmpty() && !proof.getAdapter().equals(found.adapter())) {
             return new OtherAdapters("%s is another adapter than %s, whose id is %s"

@@ -166,9 +166,10 @@ class RegionChangeTest {
     }
 
     /** The holds stand at the old provider, and the new one would answer that it has none. */
-    @Test
-    void aRecoveryStopsAtAnAdapterThatTheListNoLongerLeadsTo() {
-        run(Layout.ONE_SHARD, 1, shop -> {
+    @ParameterizedTest
+    @EnumSource
+    void aRecoveryStopsAtAnAdapterThatTheListNoLongerLeadsTo(Layout layout) {
+        run(layout, 1, shop -> {
             shop.fail("refuse capture");
             List<Exchange> placed = shop.place(10);
             shop.idle(2);
