@@ -208,6 +208,8 @@ class BacklogLimitTest {
             world.simulation.runFor(Duration.ofMinutes(3));
             assertThat(moving(world)).isZero();
             world.providers.put(PAYMENT, "faults", "[{'fault':'refuse'}]");
+            // All nodes restart, and would then wait for a provider that they had not seen go down.
+            world.simulation.runFor(Duration.ofSeconds(5));
             world.fleet.setBacklogLimit(LIMIT);
             world.simulation.runFor(untilTheSale);
 
