@@ -23,3 +23,9 @@ It prints the files' times and not the newest order's, which would take a replay
 The confirmation is a file inside each of the two folders. One at the top would also have covered what lies under the mount points, if the first start came after a reboot without the mounts.
 
 **Tests.** `EarlierReleasesIT` opens the kept data of every release. `ReleasesTest`, `ClusterVersionTest` and `DataFolderTest` have the rules.
+
+## Keys that a release before 0.4.0 accepted after a copy
+
+Those releases told the providers no key. Take two histories with the same copy of the folders: in one, key K was accepted and charged after the copy, and in the other it was never sent. After the restore, every node and provider holds the same about K in both.
+So a rule must either take K in both, and charge it twice in the first, or refuse it in both, and so refuse every key that a shop may have used. That refusal is what `recover` does: the shard stays closed, and the message says that a repeat would be charged again, until the operator gives `--forget-lost-orders`.
+A backup that is made after the upgrade ends the need for such a copy, and the health report says so while a cluster has none.

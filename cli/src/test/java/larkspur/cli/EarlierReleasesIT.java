@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import larkspur.cli.Storefront.Basket;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -104,6 +105,23 @@ class EarlierReleasesIT {
         }
     }
 
+    /** That release told the providers no key, so nothing can say which keys it accepted after the copy. */
+    @Test
+    void aRestoredCopyOfRelease030StaysClosedUntilTheOperatorGivesItsLaterOrdersUp(@TempDir Path dir) throws Exception {
+        tar("-xzf", "src/test/releases/0.3.0.tar.gz", "-C", dir.toString());
+        Run.larkspur("restore", "--dir=" + dir).succeeded();
+        try (var cluster = up(dir)) {
+            assertThat(cluster.run("recover", "--replay", "--all-regions-listed")
+                            .err())
+                    .contains("a repeat of their keys would be charged again", "--forget-lost-orders");
+
+            cluster.run("recover", "--replay", "--all-regions-listed", "--forget-lost-orders")
+                    .succeeded();
+
+            requireWhole(cluster, _ -> true);
+        }
+    }
+
     private static TestCluster up(Path dir) throws Exception {
         return TestCluster.up(dir, "--archive=" + dir.resolve("archive"), "--backup=" + dir.resolve("backup"));
     }
@@ -144,6 +162,9 @@ class EarlierReleasesIT {
                             .asLong());
         }
 
+        int version = cluster.api().get("/v1/cluster").path("cluster_version").asInt();
+        assertThat(version).isEqualTo(Files.exists(dir.resolve("release")) ? 5 : 6);
+
         cluster.awaitPaymentUp();
         assertThat(cluster.run("dead-letters", "replay", "--yes", "--json")
                         .succeeded()
@@ -161,7 +182,12 @@ class EarlierReleasesIT {
                                 kept.path("refunds").isEmpty()
                                         ? List.of("authorize", "capture")
                                         : List.of("authorize", "capture", "refund"));
-                assertThat(cluster.warehouse().executed(kept)).containsExactly("reserve", "book");
+                shop.awaitField(kept, "awaits_dispatch", "");
+                boolean bookedAtVersion6 =
+                        version == 6 && !kept.path("status").asString().equals("confirmed");
+                assertThat(cluster.warehouse().executed(kept))
+                        .isEqualTo(
+                                bookedAtVersion6 ? List.of("reserve", "book", "dispatch") : List.of("reserve", "book"));
             }
         }
     }
@@ -184,6 +210,12 @@ class EarlierReleasesIT {
                     .isGreaterThan(
                             Instant.parse(kept.path("accepted_at").asString()).toEpochMilli());
             expected.set("version", seen.path("version"));
+            if (seen.path("replays").isNull()) {
+                expected.putNull("replays").putNull("attempt");
+            } else if (open) {
+                // Recovery has parked it, and the operator has replayed it.
+                expected.put("replays", kept.path("replays").asInt() + 1);
+            }
         }
         for (String field : open ? FIXED : kept.propertyNames()) {
             assertThat(seen.path(field)).as("%s of %s", field, kept).isEqualTo(expected.path(field));

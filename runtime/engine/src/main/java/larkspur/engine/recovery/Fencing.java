@@ -278,7 +278,7 @@ final class Fencing {
                 && first.stream().noneMatch(this::hasLostAFence)
                 && regions.stream().noneMatch(this::isToBeSearched)) {
             leaveOpen();
-        } else if (isFromBeforeTheUpgrade(first) && !run.row().getAsked().getForgetLostOrders()) {
+        } else if (isFromBeforeTheUpgrade() && !run.row().getAsked().getForgetLostOrders()) {
             run.finish(
                     Phase.NEEDS_FORGET_LOST_ORDERS,
                     "its data is from before the cluster's upgrade. No provider can list the calls that the earlier release made"
@@ -310,11 +310,10 @@ final class Fencing {
         }
     }
 
-    /** A run that starts over may find its own earlier fence, and has passed this test before. */
-    private boolean isFromBeforeTheUpgrade(List<Survey> surveys) {
+    /** A run that starts over has passed this test before. */
+    private boolean isFromBeforeTheUpgrade() {
         return groups.stream().anyMatch(RecoveryReply::getUpgrading)
-                && !run.row().getDoubtsAll()
-                && surveys.stream().flatMap(survey -> survey.fences().stream()).anyMatch(held -> !isOwn(held.fence()));
+                && !run.row().getDoubtsAll();
     }
 
     private boolean hasLostAFence(Survey survey) {
