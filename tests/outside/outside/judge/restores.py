@@ -12,7 +12,6 @@ from dataclasses import replace
 
 from ..record import FINAL, NO_INTENT, Call, Intent, Probe, Record, Restore, View, digest, goods, mark, total
 
-
 STEP_ORDER = ("payment", "stock", "shipping", "done")
 VERSION_BITS = 42  # each recovery raises the bits above these
 

@@ -180,7 +180,8 @@ function detail(order) {
   const allowed = {
     replay: (order.status === "stuck" && !decided) || refused || (found.letters.length > 0 && !decided),
     cancel: !isFinal(order) && !decided,
-    dismiss: refused || ((order.status !== "confirmed" || order.awaits_dispatch) && found.letters.some(isRefusal) && !decided),
+    dismiss:
+      refused || ((order.status !== "confirmed" || order.awaits_dispatch) && found.letters.some(isRefusal) && !decided),
     refund: refundable(order) > 0,
   };
   const verbs = Object.keys(allowed).filter((verb) => allowed[verb]);
