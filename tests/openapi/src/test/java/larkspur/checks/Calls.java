@@ -142,6 +142,8 @@ final class Calls {
 
     private void addCluster() {
         add("readCluster", api -> api.readCluster(null));
+        add("readHealth", DefaultApi::readHealth);
+        add("listUnpaidRefunds", api -> api.listUnpaidRefunds("pending", 100, null));
         add("listNodes", DefaultApi::listNodes);
         calls.add(new Call("drainNode", "unsafe", api -> api.drainNode("2")));
         calls.add(new Call("declareNodeGone", "unsafe", api -> api.declareNodeGone("2")));

@@ -116,6 +116,8 @@ public interface Witness {
     record Forgotten() implements CallsAnswer {}
 
     /**
+     * The fences that an adapter holds.
+     *
      * @param unfenced the callers that have calls but no fence, since the provider has lost that
      * @param adapter the adapter's lasting id, or "" if it declares none
      */
