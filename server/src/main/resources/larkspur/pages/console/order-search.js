@@ -114,6 +114,9 @@ function refundable(order) {
   return order.charge === "charged" ? order.total - order.amount_refunded - refundSum(order, "pending") : 0;
 }
 
+/** After a recovery `replays` is null, since a lost history may have had more. */
+const replaysOf = (order) => order.replays ?? order.recorded_replays;
+
 function propose(verb, order) {
   if (verb === "refund") {
     return proposeRefund(order);
@@ -131,7 +134,7 @@ function propose(verb, order) {
     if (
       verb === "replay" &&
       (order.status === "stuck"
-        ? after.version === order.version
+        ? replaysOf(after) === replaysOf(order)
         : after.version === order.version && letters.length === 0)
     ) {
       throw new Failure(409, `Nothing was replayed: the order is ${after.status}, and has nothing parked.`);
