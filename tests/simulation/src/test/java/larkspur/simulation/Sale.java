@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import larkspur.directory.FounderAgreement;
 import larkspur.load.Load;
 import larkspur.load.history.Micros;
 import larkspur.load.v1.Exchange;
@@ -60,7 +61,9 @@ final class Sale {
         SeedsTest.assertPassed(Run.of(1, plan, Plant.NONE, world -> {
             world.simulation.runUntil(
                     () -> world.fleet.leaders().leftIn(Leaders.UNDER_WAY).isEmpty()
-                            && plan.founders().stream().allMatch(world.fleet::isReady),
+                            && plan.founders().stream()
+                                    .allMatch(node -> world.fleet.isReady(node)
+                                            && FounderAgreement.isReached(world.fleet.map(node))),
                     Duration.ofMinutes(1));
             script.accept(new Sale(world, rate));
         }));
