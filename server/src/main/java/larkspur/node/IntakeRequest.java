@@ -1,6 +1,7 @@
 package larkspur.node;
 
 import java.time.Duration;
+import java.time.temporal.ChronoUnit;
 import larkspur.api.Cluster;
 import larkspur.api.Cluster.Answered;
 import larkspur.api.Cluster.Undecided;
@@ -111,10 +112,12 @@ final class IntakeRequest implements Asker<Reply> {
                         });
     }
 
+    /** In whole milliseconds, as the shard counts a wait. A smaller rest would pass for a wait that the shard had cut short. */
     private Duration waitLeft() {
         return wait.isZero()
                 ? wait
-                : Duration.ofNanos(Math.max(0, waitUntilNanos - cluster.loop().nanoTime()));
+                : Duration.ofNanos(Math.max(0, waitUntilNanos - cluster.loop().nanoTime()))
+                        .truncatedTo(ChronoUnit.MILLIS);
     }
 
     @Override
