@@ -147,7 +147,7 @@ final class FenceRoutes {
                                 row.caller(),
                                 Calls.given(row.fence()),
                                 Calls.given(row.highestStored()),
-                                row.renewal()))
+                                conditions.settings.has("lease") ? row.renewal() : 0))
                         .toList()));
     }
 

@@ -56,6 +56,21 @@ final class FenceRow {
         return redrawn(row, next, new Position(Fence.parse(row.getFence()), lastWrite.getTerm(), lastWrite.getIndex()));
     }
 
+    /** A first claim that also replaces the fence which was found, if that is of the group's own recovery and nobody has used it. */
+    static Optional<StoredFence.Claim> overRecovery(
+            StoredFence.Claim claim, Fence own, Fence found, Optional<Position> highest) {
+        boolean isUnused = highest.filter(last -> last.fence().timeline() >= found.timeline())
+                .isEmpty();
+        return Optional.of(claim)
+                .filter(_ -> lastTaken(own, claim).isEmpty()
+                        && !claim.getReplacesList().contains(found.text()))
+                .filter(_ -> own.timeline() > 0 && found.timeline() == own.timeline() && isUnused)
+                .map(first -> first.toBuilder()
+                        .addReplaces(found.text())
+                        .setUpTo(highest.map(Position::text).orElse(""))
+                        .build());
+    }
+
     /** A cold start ends a split. The rows may be a copy whose original has forked, and only the child's own fence can show that. */
     static StoredFence afterColdStart(StoredFence row) {
         StoredFence.Builder started = row.toBuilder();

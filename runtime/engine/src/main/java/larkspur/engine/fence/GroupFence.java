@@ -463,7 +463,8 @@ public final class GroupFence {
                 leases.areEverywhere() ? Absences.among(regions, backup, row.getAbsentWitnessesList()) : List.of();
         // The store keeps no lease. While it is the only witness left, regular writes make every copy of the group an
         // old one.
-        boolean touches = backup.isOn()
+        boolean touches = leases.areEverywhere()
+                && backup.isOn()
                 && regions.stream().allMatch(RegionFence::isSilent)
                 && loop.nanoTime() - touchedNanos >= RegionLeases.PERIOD.toNanos();
         if (touches || !absent.equals(row.getAbsentWitnessesList())) {
@@ -604,6 +605,20 @@ public final class GroupFence {
                 ? Optional.of(ChildFence.revocation(
                         names().of(split.getChildName(), id, region), Fence.parse(split.getChildFence())))
                 : Optional.empty();
+    }
+
+    /**
+     * Lets the group's first fence at a witness replace one that its own recovery has left there. A recovery of data from before
+     * {@link Leases#areEverywhere} fences the names that a later history had, which the group does not use until the version is raised again.
+     *
+     * @return whether the claim has changed
+     */
+    boolean claimIfLeftByRecovery(Region region, Optional<Fence> current, Optional<Position> highest) {
+        Optional<StoredFence.Claim> next = current.filter(
+                        _ -> list.namesOfWitnessing().contains(region.name()))
+                .flatMap(found -> FenceRow.overRecovery(claimOf(region), fence, found, highest));
+        next.ifPresent(claim -> save(row.toBuilder().setClaims(indexOf(region), claim)));
+        return next.isPresent();
     }
 
     void noteInstalled(Region region) {

@@ -130,6 +130,7 @@ public final class RegionFence {
 
     private boolean wouldTakeFence(Optional<Witness.CallerFence> found) {
         Optional<Fence> current = found.map(Witness.CallerFence::fence);
+        group.claimIfLeftByRecovery(region, current, found.flatMap(Witness.CallerFence::highest));
         boolean takes = FenceRow.installation(caller, group.fence(), group.claimOf(region))
                 .isTaken(current, found.flatMap(Witness.CallerFence::highest));
         if (takes) {
@@ -217,8 +218,10 @@ public final class RegionFence {
             }
             switch (answer) {
                 case Witness.Installed _ -> then.run();
-                case Witness.Refused(Optional<Fence> current, Optional<Position> _) -> {
-                    if (isLoss(current)) {
+                case Witness.Refused(Optional<Fence> current, Optional<Position> highest) -> {
+                    if (group.claimIfLeftByRecovery(region, current, highest)) {
+                        ask();
+                    } else if (isLoss(current)) {
                         retry(new Failure(sentNanos, region.name() + " has lost this shard's fence"), pause);
                     } else {
                         group.close(conflict(current));
