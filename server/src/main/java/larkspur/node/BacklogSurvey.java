@@ -36,6 +36,7 @@ record BacklogSurvey(Loop loop, IntSupplier shardCount, Requests<Request, Reply>
 
     void ask(Map<Integer, AuditStep> steps, Consumer<Answers> then) {
         List<Integer> shards = List.copyOf(steps.keySet());
+        List<AuditStep> stepOfEach = List.copyOf(steps.values());
         Map<Integer, Reply> replies = new TreeMap<>();
         Runnable finish = () -> then.accept(new Answers(
                 replies,
@@ -44,7 +45,7 @@ record BacklogSurvey(Loop loop, IntSupplier shardCount, Requests<Request, Reply>
                 shards.get(index),
                 Request.newBuilder()
                         .setReadBacklog(true)
-                        .setAudit(steps.get(shards.get(index)))
+                        .setAudit(stepOfEach.get(index))
                         .build(),
                 Duration.ZERO,
                 reply -> {

@@ -16,11 +16,12 @@ record LoweredLimit(Loop loop, BacklogSurvey survey) {
     void probe(Consumer<Optional<String>> then) {
         survey.askAll(
                 AuditStep.getDefaultInstance(),
-                answers -> then.accept(answers.silent().stream()
-                        .findFirst()
-                        .map(
-                                ("shard %d does not answer, and under a lower limit no shard would take orders until it does")
-                                        ::formatted)));
+                answers -> then.accept(
+                        answers.silent().stream()
+                                .findFirst()
+                                .map(
+                                        shard -> "shard " + shard
+                                                + " does not answer, and under a lower limit no shard would take orders until it does")));
     }
 
     /** Calls back with whether every shard was seen in time to keep to the limit. */
