@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -18,6 +19,7 @@ import larkspur.events.PackedBasket;
 import larkspur.feed.Destination;
 import larkspur.feed.FeedSettings;
 import larkspur.feed.Sink;
+import larkspur.intake.orders.PersonalData;
 import larkspur.intake.v1.FeedEvent;
 import larkspur.load.v1.SeenOrder;
 import larkspur.load.v1.SeenShipment;
@@ -62,6 +64,9 @@ final class Topic implements Plant {
 
     private final Map<ByteString, List<FeedEvent>> numbered = new HashMap<>();
     private final Map<String, List<FeedEvent>> firstCopies = new HashMap<>();
+    /** Only an erased order may be among them. */
+    private final Set<String> repeatedWithoutMetadata = new HashSet<>();
+
     private final List<String> flaws = new ArrayList<>();
     private Loop outside;
     private Providers providers;
@@ -146,6 +151,7 @@ final class Topic implements Plant {
                     || (captureMayHaveParked
                             && story.matches(".*order_stuck (payment_authorized|stock_reserved|order_confirmed).*"))
                     || !tellsReplays(replays, captureMayHaveParked, order)
+                    || (repeatedWithoutMetadata.contains(order.getId()) && !order.getErased())
                     || !tellsRefunds(events, order)
                     || !tellsShipmentsAndErasure(events, order)
                     || events.getFirst().getTotal() != order.getTotal()
@@ -245,9 +251,18 @@ final class Topic implements Plant {
             consume(event);
         } else if (before.contains(event)) {
             repeats++;
+        } else if (before.stream().anyMatch(first -> withoutMetadata(first).equals(event))) {
+            repeats++;
+            repeatedWithoutMetadata.add(new OrderRef(event.getOrder()).id());
         } else {
             flaws.add("After " + before + " came " + event);
         }
+    }
+
+    private static FeedEvent withoutMetadata(FeedEvent event) {
+        return event.toBuilder()
+                .setBasket(PersonalData.removedFrom(event.getBasket()))
+                .build();
     }
 
     /** As a consumer does that skips the ids which it has had. */

@@ -90,11 +90,11 @@ final class Honesty {
         return null;
     }
 
-    /** Operators replay outside the history, so only a later answer with the same count shows that nobody did. */
+    /** Operators replay outside the history, so only a later answer with the same count shows that nobody did. A restore can lose a replay, so it must be of the same timeline. */
     private static boolean isUnreplayedAt(OrderEvidence order, Sighting since, Call call, Terms terms) {
         return order.states().stream()
                 .anyMatch(state -> state.order().getReplays() == since.order().getReplays()
-                        && !terms.recoveries().separate(since, state.first())
+                        && !Recoveries.isLaterTimeline(state.order(), since.order())
                         && terms.before(call.getExecutedMicros(), state.last().sentMicros()));
     }
 
