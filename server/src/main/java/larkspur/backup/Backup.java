@@ -179,7 +179,7 @@ public final class Backup {
     public void lead(LedGroup group) {
         forgetEndedTerms();
         led.put(group.id(), group);
-        behind.remove(group.id());
+
         group.fence().addWitness(new StoreWitness(() -> settings, () -> Optional.ofNullable(shippers.get(group.id()))));
         ship(group);
     }

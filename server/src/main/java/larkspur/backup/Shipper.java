@@ -4,7 +4,6 @@ import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.function.Consumer;
 import larkspur.archive.StoreWorker;
 import larkspur.backup.v1.ChainState;
@@ -42,6 +41,7 @@ final class Shipper {
     private final ChainUpkeep upkeep;
     private final BackupAge age;
     private final EndNotes ends;
+    private final Handover handover;
 
     /** The shard that the group's latest split made, or 0. A fork ends the term. */
     private final int lastSplit;
@@ -89,17 +89,6 @@ final class Shipper {
     private boolean stopped;
     private long liveNanos;
 
-    /** What had committed when the term was found to be over, which later leaders must ship. */
-    private OptionalLong leftToHeir = OptionalLong.empty();
-
-    private boolean seekingHeir;
-
-    /** What had committed at the first flush after the term, or 0. */
-    private long heirBegunIndex;
-
-    /** How far the store has been seen to reach since the term. */
-    private long storeIndex;
-
     Shipper(Destination to, LedGroup group, LogTail tail) {
         this.to = to;
         this.group = group;
@@ -111,6 +100,7 @@ final class Shipper {
         this.flushes = new Waiters(to.loop());
         this.replies = new Waiters(to.loop());
         this.bases = new BaseWriter(to, group.id(), tail, this::isLive);
+        this.handover = new Handover(to.segments(), folder, tail);
         this.age = new BackupAge(to);
         this.ends = new EndNotes(to, group, this::isLive);
         this.upkeep = new ChainUpkeep(to, folder, group.fence().range(), age);
@@ -192,7 +182,7 @@ final class Shipper {
     /** Whether a node that stops has nothing of this group to wait for. A closed group ships nothing. */
     boolean isFlushed() {
         if (!isLive()) {
-            return !leaveToHeir() || storeIndex >= leftToHeir.orElseThrow();
+            return !leaveToHeir() || handover.storeHasWhatWasLeft();
         }
         return !group.fence().isServing() || hasStored(tail.end().index());
     }
@@ -202,15 +192,13 @@ final class Shipper {
      * first entries. Otherwise the last node to stop could never tell that the store lacks nothing.
      */
     boolean isHandedOver() {
-        return isLive()
-                ? isFlushed()
-                : !group.fence().isServing() || (heirBegunIndex > 0 && storeIndex >= heirBegunIndex);
+        return isLive() ? isFlushed() : !group.fence().isServing() || handover.heirHasShipped();
     }
 
     /** Call it once the term is over. Returns whether the store may lack what had committed at the first call. */
     boolean leaveToHeir() {
-        leftToHeir = OptionalLong.of(leftToHeir.orElseGet(() -> tail.end().index()));
-        return group.fence().isServing() && !hasStored(leftToHeir.orElseThrow());
+        long left = handover.leftIndex();
+        return group.fence().isServing() && !hasStored(left);
     }
 
     private boolean hasStored(long index) {
@@ -221,15 +209,8 @@ final class Shipper {
     void flush() {
         if (isLive()) {
             advance();
-        } else if (!seekingHeir && !isHandedOver()) {
-            seekingHeir = true;
-            heirBegunIndex = heirBegunIndex > 0 ? heirBegunIndex : tail.end().index();
-            to.segments().run(folder::syncedLatest, outcome -> {
-                seekingHeir = false;
-                outcome.flatMap(latest -> latest)
-                        .ifPresent(
-                                latest -> storeIndex = latest.state().getLast().getIndex());
-            });
+        } else if (!isHandedOver()) {
+            handover.look();
         }
     }
 
