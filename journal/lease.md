@@ -94,7 +94,16 @@ A renewal's answer does their work every second. It also has the lease's positio
 
 An order makes no more calls, commits or bytes. A booking and a capture no longer compare two times or wait for a look.
 
-Each node sends each region one request a second, and up to five while its shards write.
+Each node sends each region one request a second, and up to five while its shards write. These figures are from three nodes with 24 shards and both simulators on three shared cores, with `--warm-up=0s`:
+
+| | 0.5.0 | With the lease |
+|---|---|---|
+| Requests about fences and leases at payment, a second: idle, over 8 s | 0 | 3.3 |
+| The same at about 40 orders a second, over 6 s | 3.8 | 14.3 |
+| From the start of all nodes after SIGKILL to the first 202, in each run | 8.3 and 8.7 s | 8.8, 9.6 and 10.7 s |
+
+A third run of 0.5.0 took 12.0 s beside a build, and is left out. So most of the four seconds pass during the start. The runs are too few to say more than that the rest is between none and 2.5 s. In the simulation, where work takes no time, the first order is accepted 4 to 5 s after the start.
+Faster starts will meet that floor. The cost of a renewal to PostgreSQL was not measured.
 
 ## The model
 

@@ -6,6 +6,7 @@ import static org.awaitility.Awaitility.await;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -23,8 +24,13 @@ class ProviderKeyIT {
         try (var cluster = TestCluster.up(dir, "--nodes=1", "--shards=1")) {
             Storefront shop = cluster.storefront(0);
             shop.awaitField(shop.place("ada", Storefront.Basket.PLAIN), "charge", "charged");
-            cluster.kill(0);
             makePaymentDemandTheKey(cluster);
+            // A node that starts does not wait for an adapter that was already refusing it.
+            shop.awaitField(shop.place("bob", Storefront.Basket.PLAIN), "reason", "payment_unavailable");
+            await().atMost(Run.PATIENCE)
+                    .pollDelay(Duration.ofSeconds(3))
+                    .until(() -> cluster.run("status").out().contains("CRITICAL"));
+            cluster.kill(0);
 
             Process wrong = cluster.startByHand(0, Map.of(), word -> word, "--payment-key=not-" + KEY);
             cluster.awaitReady(0);

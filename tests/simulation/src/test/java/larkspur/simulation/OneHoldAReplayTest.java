@@ -61,8 +61,11 @@ class OneHoldAReplayTest {
                     .schedule(
                             Duration.ofSeconds(60),
                             () -> shop.world.fleet.poison().failEvents("stock", false));
+            long before = shop.world.providers.callsTo(PAYMENT);
             shop.intervene("replay", order);
-            shop.world.simulation.runFor(Duration.ofMillis(200));
+            // The simulator executes the call at a random moment of its latency, so the copy is taken as the call
+            // leaves.
+            shop.world.simulation.runUntil(() -> shop.world.providers.callsTo(PAYMENT) > before, Duration.ofSeconds(1));
         });
     }
 
