@@ -5,6 +5,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import larkspur.api.v1.NodeReport.RegionProof;
 import larkspur.directory.ClusterMap;
@@ -102,7 +104,7 @@ record AddressCheck(ProviderConnector connector, ClusterMap clusterMap, Reports 
 
     /** Calls back with the first proof that has a fence. If there is none, it waits for every node, and takes one that has no fence. */
     private void collectProof(String region, Consumer<Optional<RegionProof>> then) {
-        List<Integer> awaited = new ArrayList<>(clusterMap.seats().stream()
+        Set<Integer> awaited = new TreeSet<>(clusterMap.seats().stream()
                 .map(NodeRecord::getNode)
                 .filter(node -> !clusterMap.hasLeft(node))
                 .toList());
