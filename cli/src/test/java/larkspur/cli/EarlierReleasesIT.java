@@ -212,6 +212,10 @@ class EarlierReleasesIT {
             expected.set("version", seen.path("version"));
             if (seen.path("replays").isNull()) {
                 expected.putNull("replays").putNull("attempt");
+                seen.path("history")
+                        .valueStream()
+                        .filter(entry -> entry.path("outcome").asString().equals("restored"))
+                        .forEach(expected.withArray("history")::add);
             } else if (open) {
                 // Recovery has parked it, and the operator has replayed it.
                 expected.put("replays", kept.path("replays").asInt() + 1);

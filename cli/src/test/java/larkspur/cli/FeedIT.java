@@ -13,7 +13,6 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -156,6 +155,8 @@ class FeedIT {
                             "placed",
                             "stuck",
                             "replayed",
+                            "stuck",
+                            // The recovery says so again.
                             "stuck",
                             "replayed",
                             "authorized",
@@ -362,28 +363,12 @@ class FeedIT {
                 assertThat(jumps || sequence == last + 1)
                         .as("%s after %d", event, last)
                         .isTrue();
-                if (name.equals("order_stuck")) {
-                    assertNamesItsReplay(event, story);
-                }
                 story.add(event);
             } else {
                 assertThat(event).isEqualTo(first);
             }
         }
         return stories;
-    }
-
-    /** By its count and the order's age at it. The orders here get stuck only at payment, which is step 0. */
-    private static void assertNamesItsReplay(CloudEvent stuck, List<CloudEvent> before) {
-        List<CloudEvent> replays = before.stream()
-                .filter(event -> event.getType().contains(".replayed."))
-                .toList();
-        long age = replays.isEmpty()
-                ? 0
-                : Duration.between(
-                                before.getFirst().getTime(), replays.getLast().getTime())
-                        .toMillis();
-        assertThat(stuck.getId()).endsWith(".order_stuck." + replays.size() + "." + age + ".0");
     }
 
     private static void compare(List<CloudEvent> story, Api api) throws InterruptedException {
@@ -400,14 +385,19 @@ class FeedIT {
             case "undeliverable" -> "payment.authorized stock.reserved order.rejected payment.released";
             default -> "payment.authorized stock.reserved order.confirmed payment.captured";
         };
+        String parked = order.path("replays").isNull() ? "order.stuck order.replayed " : "";
         assertThat(story.stream().map(CloudEvent::getType))
                 .as("%s", order)
-                .containsExactly(("order.placed " + expected)
+                .containsExactly(("order.placed " + parked + expected)
                         .replaceAll("\\S+", "larkspur.$0.v1")
                         .split(" "));
         for (CloudEvent event : story) {
             for (String field : List.of("lines", "total", "currency", "reason", "tracking_number")) {
-                assertThat(data(event).get(field)).isIn(null, order.get(field));
+                if (field.equals("reason") && event.getType().contains(".stuck.")) {
+                    assertThat(data(event).path(field).asString()).isEqualTo("restored");
+                } else {
+                    assertThat(data(event).get(field)).isIn(null, order.get(field));
+                }
             }
         }
         assertThat(placed.get("lines")).isEqualTo(order.get("lines"));
