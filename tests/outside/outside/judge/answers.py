@@ -255,14 +255,17 @@ def restored_shards_stay_closed(evidence: Evidence, verdicts: Verdicts) -> None:
 
 
 def letters_are_needed(evidence: Evidence, verdicts: Verdicts) -> None:
-    """A final order may keep a letter only for a handler that throws."""
+    """A final order may keep a letter only for a handler that throws, or for a capture that a recovery has parked."""
     for letter in evidence.record.letters:
         order = evidence.orders.get(letter.order)
         final = [seen for seen in order.sightings if seen.view.status in FINAL] if order else []
         since = letter.start - STATUS_LAG_S
         if final and final[0].end < since and evidence.calm(since, letter.end):
-            poisoned = letter.reason == "processing_error" and letter.customer == evidence.record.setup.poison_customer
-            verdicts.expect("P13", poisoned, "a letter was left on a final order", letter, final[0], *order.entries)
+            explained = letter.reason == "processing_error" and letter.customer == evidence.record.setup.poison_customer
+            recovered = any(restore.recovering_at < letter.end for restore in evidence.record.restores)
+            parked = recovered and (letter.service, letter.reason) == ("payment", "restored")
+            explained |= parked and order.first("booked") < letter.end and letter.start < order.first("captured")
+            verdicts.expect("P13", explained, "a letter was left on a final order", letter, final[0], *order.entries)
 
 
 def waits_end_in_time(evidence: Evidence, verdicts: Verdicts) -> None:
