@@ -3,6 +3,7 @@ package larkspur.cli;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.BufferedReader;
+import java.io.Console;
 import java.io.IOException;
 import java.io.InputStreamReader;
 import java.io.PrintWriter;
@@ -25,8 +26,10 @@ final class Prompt {
     }
 
     /** Asks only if somebody is at a terminal, so that a script never waits for an answer. */
+    @SuppressWarnings("SystemConsoleNull") // Java 25 again has no console without a terminal.
     static boolean agreesAtTerminal(PrintWriter out, String question) throws IOException {
-        String answer = System.console() == null ? null : ask(out, question + " [y/N]");
+        Console console = System.console();
+        String answer = console == null || !console.isTerminal() ? null : ask(out, question + " [y/N]");
         return answer != null && answer.strip().matches("(?i)y|yes");
     }
 

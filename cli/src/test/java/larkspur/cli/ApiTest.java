@@ -54,7 +54,7 @@ class ApiTest {
         assertThat(answering(504, 409, 202).post(Job.CANCELLATIONS, "{}").has("id"))
                 .isTrue();
         assertThat(keys).hasSize(3).containsOnly(keys.getFirst());
-        assertThat(tokens).containsExactly(null, null, "7");
+        assertThat(tokens).containsExactly("0", "0", "7");
     }
 
     @Test

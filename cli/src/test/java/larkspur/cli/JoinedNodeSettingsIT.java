@@ -160,11 +160,11 @@ class JoinedNodeSettingsIT {
         }
     }
 
-    /** In the cluster, and in the file that the nodes read. Returns the old one. */
+    /** While node 3 is down: in the cluster, and in the file that the nodes read. Returns the old one. */
     private String replaceOperatorKey(TestCluster cluster) throws IOException, InterruptedException {
         String old = cluster.file().path("operator_key").asString();
         cluster.run("settings", "--use-cluster-secret", "operator-key=" + NEW_KEY)
-                .succeeded();
+                .failedWith("The change is made, but nodes [3] have not confirmed it");
         Files.writeString(Secrets.file(dir), Files.readString(Secrets.file(dir)).replace(old, NEW_KEY));
         return old;
     }

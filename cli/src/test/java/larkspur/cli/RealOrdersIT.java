@@ -83,7 +83,7 @@ class RealOrdersIT {
         Order order = await().atMost(Run.PATIENCE)
                 .until(
                         () -> client.read(CUSTOMER, id).orElseThrow(),
-                        seen -> seen.isFinal() && seen.charge() != Order.Charge.CHARGING);
+                        seen -> seen.isFinal() && seen.charge() != Order.Charge.CHARGING && !seen.awaitsDispatch());
         assertThat(new NewOrder(
                         order.lines(),
                         order.currency(),

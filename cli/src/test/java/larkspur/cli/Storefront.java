@@ -99,8 +99,7 @@ final class Storefront {
         return get("%s?after_version=%s&wait=%sms".formatted(path(order), order.path("version"), wait.toMillis()));
     }
 
-    /** Reads an order until a field has this value. */
-    /** A charged order changes once more when it is dispatched, so a wait for the charge waits for that too. */
+    /** Reads an order until a field has this value. A charged order changes once more when it is dispatched, so a wait for the charge waits for that too. */
     JsonNode awaitField(JsonNode order, String field, String value) {
         Predicate<JsonNode> reached = seen -> seen.path(field).asString("").equals(value)
                 && !(value.equals("charged") && seen.has("awaits_dispatch"));

@@ -269,7 +269,7 @@ final class Books {
     private void write() {
         writing = open;
         open = new Changes();
-        writing.totals = Json.bytes(new Totals(FORMAT, owner, lastSeq, keysForgottenUpTo, stats));
+        writing.totals = Json.bytes(new Totals(FORMAT, owner, lastSeq, keysForgottenUpTo, stats.stored()));
         store.write(writing, () -> {
             List<Runnable> waiting = writing.waiting;
             writing = new Changes();

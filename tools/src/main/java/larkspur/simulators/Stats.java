@@ -34,4 +34,18 @@ final class Stats {
         operations.merge(line.operation(), 1L, Long::sum);
         results.merge(line.result(), 1L, Long::sum);
     }
+
+    /** What is stored names only the operations that have been used, so that a release which lacks a newer one can still read it. */
+    Stats stored() {
+        Stats stored = new Stats();
+        stored.calls = calls;
+        stored.fenceRequests = fenceRequests;
+        stored.collapses = collapses;
+        stored.lateAnswers = lateAnswers;
+        stored.executed.putAll(executed);
+        stored.executed.keySet().retainAll(operations.keySet());
+        stored.operations.putAll(operations);
+        stored.results.putAll(results);
+        return stored;
+    }
 }

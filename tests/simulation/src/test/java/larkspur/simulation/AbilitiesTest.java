@@ -96,9 +96,7 @@ class AbilitiesTest {
                 then -> fleet.cluster()
                         .process(0)
                         .loop()
-                        .execute(() -> fleet.node(0)
-                                .cluster()
-                                .settingsAccess()
-                                .change(Map.of("cluster_version", "6"), then::accept)));
+                        .execute(() ->
+                                fleet.node(0).cluster().settingsAccess().change(Map.of("cluster_version", "6"), then)));
     }
 }
