@@ -600,3 +600,115 @@ The expected failures of the console's refund, K29 and K112 lost only their mark
 The simulation no longer holds the cluster to [a split that only its twin granted](bugs/judge-counts-a-twins-split.md). A second reader found that the cluster's own grants are judged as before.
 
 `LoadTest` failed once in CI, probably because its fake shop was silent for a second beside other tests, so that the client went round it. That was not reproduced. The class now runs alone in its JVM, with the same assertions.
+
+## The changes that began 0.6.0
+
+**No second reader has checked these yet.** Each list is by the model that made the change. Those that moved a fault's timing, or gave a judge a new allowance, need one most: the power cuts in an outage, `Sale`'s later start, and the allowances around a recovery.
+
+### The dispatch and the abilities
+
+- Lists of executed calls end with `dispatch` in BeyondARestore, Duplicates, ForgottenHold, FreeOrders, HoldExpiry, OldStep (12 calls become 15), ProxyRefusal, Recovery, Renewal, SameEnding and UnusableLookUp tests, `OrdersIT`, and the outside check's own story.
+- `Storefront.awaitField(..., "charged")` in the process tests also waits for the dispatch.
+- `ProxyRefusalTest`'s limiter of payment's requests leaves out `dispatch`, as it does `reserve` and `book`. `FullDiskTest`'s provider without health checks still answers `GET /v1/adapter`.
+- The expected failures `CutLinkTest.noAcceptTakesTwoSecondsThoughTheLeadersLinkTurnsSlow` and `FullDiskTest.aJoinerTakesNoRecentBurstThatLeavesItShort` try several seeds, since one seed stopped showing their bugs.
+- `Backups.nodesOf` rolls a service's joined nodes back with its founders. A joiner that was left out rightly stopped, and failed `OldStepTest`.
+- `RenewalTest.aReplayDoesNotChargeAnOrderWhoseDismissalPaymentCouldNotHandle` waits for the dismissal's note before it replays.
+- `CheckProviderTest` demands exit code 1 without the guard. Its sound fake now has the guard, and ten more flaws.
+- The expected failures for L2b and L16b became passing tests of the limits. Seeds of 32 billion are gone, since every seed dispatches.
+- Deleted with version 4: `CancellationTest.stockIsNotSentTheCancellationWhileItMayRunRelease040`, `SagaTest.aSubscriberIsSentNothingThatItsEarlierReleaseDidNotReactTo`, `UnwitnessedTest.aRecoveredOrderKeepsItsTimeAtClusterVersion4`.
+
+### Providers' addresses
+
+- `RegionMovesTest` and `ListConfirmationTest` went with their classes. `ProviderAddressTest` and `ProviderAddressIT` have the cases of a new, swapped, silent or foreign address.
+- `ProviderAddressIT` no longer deletes or reads the file `regions`. A founder with a foreign address now exits just after it has started and not before, so the test waits for `/readyz` in place of `/livez`. It still requires exit code 2.
+- `JoinedNodeSettingsIT` looks for the new text of the log line about a new address.
+- `RegionChangeTest.aRestoreToBeforeARegionWasRemovedStaysClosedUntilItIsListedAgain` removes its region by making it a former one, as the manual now says.
+- The three expected failures of `RegionChangeTest` are passing tests. They now go through the operator's steps, and are judged on every promise. `earlierOrdersAreRefundedAfterAChangeAtClusterVersion4` became `…AChangeThatKeptNoFormerRegionsOnceAllAreSearched`, in which a plant drops the former regions.
+- `LiveSettingsTest.theEditsThatFoundersOfTheLastReleaseReportChangeNothing` is only renamed, to `anOptionThatFoundersReportAsEditedChangesNoSetting`.
+- `Sale`, which `OutagesTest` and its kin use, begins selling once the founders have agreed, and not as soon as the shards have leaders. A new cluster now serves only after the founders have agreed, some 0.4 s later. Its limits are unchanged.
+- `EarlierReleasesIT`, `tests/upgrade/test` and the simulation's operator give `--all-regions-listed` for older data.
+
+### The Stripe adapter
+
+- `RefundsTest.aRefundThatAppearsWithTheNewClusterVersion…` is deleted with cluster version 4.
+- `LastGuardTest`: eight tests of lost rows became `RestoredDatabaseTest`, which restores real dumps. They are stricter: a look-up must now show the lost hold where it said closed, and a wholly lost order's refund must be found where it was parked. The expected failure `aLostHoldIsVoidedInAnAccountWithoutSearch` is `aLostHoldCanBeEndedBehindManyLaterIntents`, with a fake that has no search.
+- `StripeAdapterTest`:
+  - A bare 400 at creation, and an unknown customer on an empty database, expect 400 where they expected 503. Neither declines.
+  - A processing intent and a pending refund expect 202. The void of a processing intent closes its key, and so answers `nothing`.
+  - A card that is removed just before its confirmation is declined at once.
+  - A call that a look-up overtakes must give exactly that look-up's answer.
+  - The case "void, 403" became "void, 401". A void's 403 is in `StripeErrorsTest.aVoidThatStripeTurnsDownIsParkedAtOnceAndCanBeReplayed`.
+  - The expected failure `aRefundIsPaidOnceIfStripeExecutesItsFirstRequestADayLate` demanded the opposite of `aRefundThatStripeHoldsUpIsSentAgainOnlyIf…`, which keeps its check of the money. It is replaced by a test of the operator's way out. The behaviour has not changed.
+
+### Restores
+
+All follow from changed promises.
+
+- The simulation's operator replays what recovery has parked, in scripts and in half of the seeds. It accepts an unexpected loss, and sets outdated settings again. Process tests and `tests/upgrade/before-fences` give `recover --replay`.
+- `verify` is stricter: no status, step or count may go back across a restore, `stuck` may not come early, and no hold or capture may follow a recovery without a replay. It newly takes the reason `restored` (and `delayed` on a recovered stuck order), a null attempt, an ending without a replay across a recovery, and `charge: failed` after a dismissal's note. `RestoresTest` has the cases.
+- `AcrossRestores` applies those rules to forgotten answers. It leaves out a twin's answers, and the counts in seeds that begin at cluster version 5.
+- The outside check has the same rules, and has lost its allowance for a replay that recovery infers. It takes one more replay, and the reason `restored`, on a confirmed order whose count reads null. For such an order it counts the replays that were asked for.
+- `RestoreTest` and `SameEndingTest` expect a null count where they expected an inferred replay. `RestartInOutageTest.anOutageThatHoldsUpTheRecoveryCostsNoFurtherReplay` expects the operator's one replay, and `RecoveryTest.anOrderThatWasFailingInTheCopySaysThatRecoveryHasParkedIt` the new reason.
+- `UnclosedKeyTest` and `RecoveredChangesTest` replay where the order went on by itself. `OneHoldAReplayTest` leaves the orders parked, since it counts the holds of one replay. `BacklogLimitTest` waits for the bulk replay, and counts stuck orders in one case.
+- `Topic` does not compare replay events with a count that reads null. `FeedTest` expects one more `order.stuck`. `FeedIT` and the outside check expect the event's number in its id. `UnwitnessedTest.aConsumerHearsOnceThatAnOrderIsStuck` is replaced by the two tests of W9.
+- `Topic` takes a repeat of `order.placed` without its metadata if the order was erased, as docs/feed.md has always said. A storm's seed had drifted into that case.
+- `verify` already did not take an equal count of replays in a later timeline as proof that nobody replayed. It now reads the timeline from the versions, so the simulation gets that rule too (seed 25422).
+- `FeedIT` expects the recovery's `order.stuck` and the operator's replay. `EarlierReleasesIT` expects the entry `restored` in a recovered order's history.
+- The outside check takes a dead letter with the reason `restored` on a booked order that is not yet captured.
+- `FeedPartitionsTest` expects partition 0 for an order from before the shard knew the topic.
+- `SilentWitnessTest` expects `order_unknown` for made-up and lost ids. `ReturnedRefundTest` expects only 404 and 405 to mean that there is no list.
+- `KeyedCluster`'s provider keeps the marks of settings, and is otherwise as silent as before.
+
+### The lease
+
+- A power cut with a provider down now has the outage begin 2 s before the cut (`Shop.cutPowerInAnOutageOf`), in `RestartInOutageTest`, `BeyondARestoreTest`, `CostOfAnOutageTest`, `ForgottenEndingTest`, `FullOldCopyTest` and `WaitingNotesTest`. Their assertions are the same. An outage that begins during the cut keeps the shard closed, which has a test of its own.
+- `RestartTest.aPowerCutInAnOutage…`, `SameEndingTest.aHoldInDoubtIsVoided…` and `RecoveryIT.afterAPowerCutInAnOutage…` had both providers down at the start. Now only payment is.
+- `RestartInOutageTest.aReadDoesNotWaitForAProviderThatIsKnownToBeDown` reads 5 s after the start in place of 3, since the lease lasts four.
+- Three tests of `RecoveryTest`, one of `RecoveredVersionsTest` and one of `SplitTest` need an old copy that serves. They get it from the plant `AbsentWitnesses`, and keep their assertions.
+- Tests of an order that no witness knows (`SilentWitnessTest`, `BeyondARestoreTest`, `DuplicatesTest`) take both providers down, since a refused call no longer hides the order. `BackupTest.aRollbackThatNoProviderCanSee…` heals the providers for the start. `UncheckedClockTest` also hangs the leases, whose answers tell the time.
+- `ProviderKeyIT` has payment demand its key before the node is killed. `OneHoldAReplayTest.aReplayThatMadeNoCall…` takes its copy as the call leaves, in place of 200 ms later, which relied on one random draw.
+- `SplitTest.aChildRecoversFromAnUnsplitTwin…` leaves the parent closed, since an idle parent now notices the twin by itself.
+- Deleted, since they asserted the old behaviour: `FirstAnswersTest` (requests held for 3 s); five tests of a twin that serves in `BeyondARestoreTest` (now `SecondCopyTest` and `aTwinCancelsNothing…`); `OldStepTest.anOrderThatAnOldIntakeAccepts…` (now `anOldIntakeAcceptsNothing…`); two of `SoleWitnessTest` in which a restart needed no word; and `ClusterVersionTest`'s test of version 4.
+- `IdentityTest.restoredNodesServeNothing…` moved to `SecondCopyTest`, because `Town` has no providers. `Town` and `Office` give the word for an only peer by themselves unless a test turns that off.
+- The judge: `OldCopies` fails a run in which a copy that the leases expose answers anybody or closes the cluster. The allowances for old answers, fallen versions, changed endings, a booking without a hold and a free and a priced order of one key no longer apply to such a copy.
+- `Providers.callsTo` and the faults' cues leave out renewals of leases, and the simulators don't count them toward `capacity`. `SecondCopyTest` bounds them at one a second for each node in an outage. The planted bug `FENCE_THAT_IGNORES_LATER_CALLS` also hides the positions in answers.
+
+### Backup and archive
+
+- Deleted, since they ran at cluster version 4 and were expected to fail: `ArchiveGapTest.aCopyThatLacksAnIndexOfClusterVersion4ServesItsOlderOrders`, `BackupTest.aChildThatWasNeverStoredDoesNotLookLostAtClusterVersion4`. `ChainUpkeepTest` lost its case at version 4, and still reads bases without an age. `EarlierReleasesIT` opens the stored data.
+- `BackupTest`'s tests of damage, and `BackupIT`'s, now damage both copies of a file. `BackupFileLossTest` holds one copy to the stricter rule.
+- `aCleanStopLeavesNothingOutOfASlowStore` (expected to fail) became `aStopThatLeavesOrdersOutOfTheBackupSaysSoOnTheNodeThatTookThem`, since the promise is an error.
+- `aRestoreToATimeIsNotMisledByAClockThatStaysBehind` passed unchanged with the fix, and was then widened to `…ByClocksThatStayWrong`.
+- `damageToAnyPartOfALargeBaseIsFoundByTheNextCheck` (expected to fail) became `…CostsNoRestoreAndIsMendedInItsTurn`.
+- `ArchiveLossTest`'s two expected failures now turn the backup on, and assert 200.
+- The simulated archive allows a file to be written again, but only if the backup's store has its second copy. Simulated clusters, and process tests and benchmarks without a backup, set `archive-keeps-copies`.
+- The seeds' operator (`BackupRestore`) accepts the new refusal of a time that no provider had confirmed, only in a restore to an earlier time.
+- `FileEraserTest`'s proxy answers `copies()` with itself, so that its faults still apply.
+
+### Keys and limits
+
+- The three tests of L4a and W4 were expected to fail. They now assert the stated limit, and the first and last also that a token or a UUIDv7 closes it.
+- `CallerPresenceTest`, three tests of `FencingTokensTest`, one of `RefusalsTest` and two of `LateRequestTest` tested lending, and are deleted with it. `RefusalsTest.aTokenThatANodeOf050HasLentOverridesNoRefusal` and one in `FencingTokensTest` are new.
+- `ClientKeysTest` sends old keys as a node does, with the search of an archive that the test keeps. `anOldDatedKeyIsTakenUnlessOneAsYoungHasBeenDropped` became `…UnlessItHasHadAnOrder`: an old key that never had an order is now accepted. An archived copy is expected to have the whole digest.
+- Four tests of `LiveSettingsTest`, and its helper `justBeforeNode2HearsOfANewOperatorKey`, expected 200 for a replacement while a node was cut off or stopped. They expect `keys_unconfirmed`, and check the rest as before.
+- `RefusalsTest` passes the audit when it puts a shard into a later timeline. `BacklogDivisionTest` takes each half's share from its range, since none is stored. `StoredFormatsTest` expects a row in table `w`.
+- `BacklogLimitTest` uses the real log's sizes above 24 shards, which only the new test has. W13's test also demands that the recovered lenders accept some orders.
+- `BacklogLimitTest.assertBothBoundsAfterLowering` takes payment down 5 s before it restarts all nodes, and not in the same instant, because a cold start now waits for a provider that was up until then. Its bounds and its sale are unchanged.
+- The simulation's `ExpiringKeys` no longer leaves out clock steps, which is stricter.
+
+### The health report
+
+- `tests/pages/logic.test.js` lost its ten tests of the console's own alarm rules, which are deleted. Their cases are now tests of the nodes' rules, in `ChecksTest` and `ClusterJudgeTest`. Three rules have no direct successor ("no order has settled", "orders are piling up", "failed its last calls"): the age of the oldest call and the health checks replace them.
+- `StatusTest`: its tests of the command's own sentences on doubts, refusals and fences moved to `ChecksTest`. It now checks that any finding is shown, and that no report reads as unknown.
+- `deploy/alerts-test.yml` feeds findings in place of raw metrics, and expects every alert as before. `ConventionsIT` checks that each kind which an alert selects exists.
+- `console.test.js`: "every reason for a dead letter has a metric and an alert" checks only the metric. That any reason pages is in `alerts-test.yml` and `ChecksTest`. The test of a node that waits for an operator no longer expects its reason from a mocked `/v1/cluster`.
+- `pages.test.js` no longer expects an alarm from a mocked second page of nodes; `ClusterJudgeTest` judges 1,000 nodes. It, `truth.test.js`, `RecoveryIT`, `BackupIT` and `MembershipIT` expect the findings' words, and the ITs wait for them.
+- One random seed in four now runs the health checks, and must end with no alarm but for failed refunds (`LastReport`). Those seeds therefore run differently than before.
+
+### Older data and dead letters
+
+- `UpgradedLogTest`'s two expected failures demanded that a start tell an old log from the true one. `DataFolderTest` now demands that no such folder opens unconfirmed.
+- `BeyondARestoreTest`'s expected failure for keys from before 0.4.0 asserts the stated limit. `EarlierReleasesIT` demands that `recover` refuses such a copy first. It also expects the dispatch, and the replay that follows a recovery.
+- `ResolutionTest.aDismissalByIdTellsTheClusterWhichLetterItMeans` expects the letter's number, where it looked for its service.
+- `ApiTest` expects the token 0 on a first try. `RealOrdersIT` waits for the dispatch, and expects `order_unknown` for an unknown id of the right form. `JoinedNodeSettingsIT` expects a change of key to be unconfirmed while a node is down.
+- `tests/upgrade/test` also takes the simulators forward, back and forward again, between two loads.

@@ -2,6 +2,7 @@ package larkspur.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import java.io.IOException;
@@ -64,7 +65,8 @@ class RealOrdersIT {
             assertThat(client.place(CUSTOMER, "longest", LONGEST)).isEqualTo(new Placement.Accepted(longest, true));
             assertThat(client.place(CUSTOMER, "free", FREE)).isEqualTo(new Placement.Accepted(free, true));
             assertThat(client.find(longest.id())).hasValue(longest);
-            assertThat(client.find("ord_" + "0".repeat(20))).isEmpty();
+            assertThatThrownBy(() -> client.find("ord_" + "0".repeat(20))).hasMessageContaining("order_unknown");
+            assertThat(client.find("ord_0")).isEmpty();
             assertThat(cluster.run("export", "--accepted-from=" + free.acceptedAt())
                             .succeeded()
                             .out()

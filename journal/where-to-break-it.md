@@ -1,0 +1,73 @@
+# Where to try to break the fixes of 0.6.0
+
+Nobody but its author has tried any of these fixes on real processes yet. These are the places where each author, a model, thinks it weakest.
+
+## The dispatch and the abilities
+
+- Put the warehouse simulator of 0.5.0 behind a running cluster at version 6. No `book` may execute. Orders wait or get stuck, and `status` names the adapter within 30 s.
+- Raise the version with one region old, silent or answering nonsense at `/v1/adapter`. Raise it under load, and look for a booking with `dispatch_to` that never gets its dispatch, or one with `ship_to` that gets one.
+- Found a cluster while orders already arrive, or wipe a node, and look for `ship_to` in the ledger.
+- Refuse `dispatch`, and then refund, add shipments, erase, archive, split, kill all nodes and restore. Each paid order needs exactly one dispatch.
+- Unbook a charged order by hand, under a caller `check-provider/…`. Then replay in bulk, dismiss and restore.
+- Kill a library adapter with kept jobs between any two statements, restore its database, and race `unbook` against `dispatch`.
+
+## Providers' addresses
+
+- Under load, change an address by the command and by an edited founder, to a proxy of the same adapter, to another adapter, and to a copy of its database. Kill the old address before, during and after.
+- Do the same while some founders and joined nodes run 0.5.0, and then go back to 0.5.0.
+- Swap two regions while a joined node is paused, and wake it after `recover`. No order may have calls at two adapters.
+- Replace a provider with open orders, with and without `former:`. Restore to before that with every partial list.
+- Restore with founders whose options differ, and found a cluster while one founder never starts.
+
+## The Stripe adapter
+
+- Give the fake's objects `created`, and honour `created[gte]`. Without those the mark never moves, and each reading takes the whole account.
+- Restore the adapter's database under load, behind a pooler, with two processes, and during a long first reading. Then cancel, replay with another customer's card, and repeat keys. Compare with the fake's holds.
+- List intents late or out of order. Throttle only the list.
+- Keep refunds pending through a restart, a split, and a restore of the nodes. Keep a thousand pending, and count the requests.
+- Give one order each status or 4xx at each step, beside healthy orders, and watch its `reason` and the gate.
+- Capture and refund by hand at each stage.
+
+## Restores
+
+- Restore with `--before` under each provider fault, leave the orders parked, and look for any hold or capture. Try it with a sold-out item, with services apart, twice in a row, and at cluster version 5 with a node of 0.5.0 put back afterwards.
+- Dismiss a parked capture, or give it a new card, with a restore between the request and its note.
+- Replace each key, with one provider down and with both, put copied folders back, and use the old key on every route before and after `recover`. Do the same across two restores from the backup, and with `up`.
+- Copy the backup's store, sell for a minute, and restore from the copy. Then try an idle cluster with one last order, which stops needlessly.
+- With a real Kafka: add partitions after the backup, sell, restore, and compare each order's partitions.
+
+## The lease
+
+- Copy all folders of a running cluster (SIGSTOP, `cp -a`, SIGCONT), and start the copy with other `--nodes`, as `LeaseIT` does. Do it idle and under load, with each provider down or flapping, during a rolling restart, and during a split. The copy must answer only 503, and the cluster must not close.
+- Put old folders back with each mix of down providers, before the copy, after it and at the start. An old answer is a bug unless every witness that the copy waits for heard nothing after it.
+- Take payment down, wait 3 s, and kill the nodes in any order and at any intervals. Orders must be accepted after the start. Try `hang` and `slow` as well as `refuse`, and the backup's store.
+- Step the adapter's and the nodes' clocks, restart or restore the adapter's database while a copy waits, and pause the copy for longer than a lease.
+- With `--service-nodes`, roll back intake alone while the steps are down. Start old folders of the directory's nodes first, and the others later.
+- Roll 0.5.0 forward and back at version 5 with a power cut in between, also with an adapter that has no `/v1/leases` (simulator setting `"lacks": ["lease"]`).
+
+## Backup and archive
+
+- Delete, cut short or flip any one file under the archive, `archive-copy/` or the backup, under load, just before killing all nodes, and during an erasure with `erase-within=1m`. Read every order, and restore.
+- Unmount, fill or hang (FUSE, SIGSTOP of SeaweedFS) the backup's store while orders are archived and erased. Archived orders must read, and none may leave the nodes with one copy. The simulation can't hang the archive's threads on the backup's store, so that case has no test.
+- Erase a customer with the backup off, or under a leader of 0.5.0, and turn it on again. No store may keep or regain the address past `erase-within`.
+- Change the cluster's secret, drop the old one after the scrubber's round, and then lose the archive.
+- With `backup-wait`, checkpoint and resume all nodes, with and without an election, and with the store down at first. No 202 may leave.
+- Stop nodes in every order and at every spacing with a sound store, and look for a false exit code 75. With the store down, look for a stop in which no node gives it.
+- Step all nodes' clocks with libfaketime, restart them with one or both providers down, and use `restore --before`.
+
+## Keys and limits
+
+- Take payment down, fill one customer's shard, lower the limit, and kill or freeze leaders while the backlog drains. Count 202s after `settings` has answered. Change the limit several times while a shard is down. Split during an audit. Kill a shard just after a lowering, and check that the former limit reopens the shop.
+- Restore with loans outstanding, recover some shards only, and fill the shop. Check also that recovered shards do take orders within a second or two.
+- With `--archive-after 2s --key-window 5s`, repeat UUIDv7s for minutes under clock steps, restores, refunds of archived orders, erasures and an archive that is down. Give one customer tens of thousands of archived orders, and send an old key that is new.
+- Replace each key while a node is cut off, frozen, starting or joining. After any 200, try the old key everywhere, status included.
+- Edit keys in `cluster.json`, and kill `up` at any moment.
+
+## The health report
+
+Poll `GET /v1/health` each second beside a sale, and look for `"status": "ok"` while any order, refund or note is not moving, or for a finding in a healthy cluster. Try faults with `match` or a small `share`, one region only, one node's network to a provider, an adapter that answers 200 with well-formed nonsense, a proxy that answers 404, a leader change in the middle of a fault, a split, a restore, a hung disk, and a backup or archive store that hangs without failing. Compare `/metrics` of all nodes with the report. Renew a provider's certificate without closing connections. Run `larkspur status --check` beside nodes of 0.5.0.
+
+## Older data and dead letters
+
+- Start this release on version-4 folders while nodes of 0.4.0 or 0.5.0 start later. Run `migrate` with and without the mounts.
+- Race replays, dismissals and cancellations against refused undos, with the services on separate nodes.
