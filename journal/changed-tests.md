@@ -712,3 +712,4 @@ All follow from changed promises.
 - `ResolutionTest.aDismissalByIdTellsTheClusterWhichLetterItMeans` expects the letter's number, where it looked for its service.
 - `ApiTest` expects the token 0 on a first try. `RealOrdersIT` waits for the dispatch, and expects `order_unknown` for an unknown id of the right form. `JoinedNodeSettingsIT` expects a change of key to be unconfirmed while a node is down.
 - `tests/upgrade/test` also takes the simulators forward, back and forward again, between two loads.
+- `truth.test.js` waits for the console's figures as well as its findings, since two requests now bring them.

@@ -250,6 +250,8 @@ describe("with a short retry budget", () => {
       process.kill(cluster.file.nodes[node].pid, "SIGKILL");
     }
     await sees(page, "2 nodes did not answer.");
+    // The figures come from another request than the findings.
+    await sees(page, "Unknown until every shard answers");
     assert.match(await page.locator(".figures .card").last().textContent(), /^Backlog–Unknown/);
     await inspect(page, "console-no-shards");
     assert.equal((await backlog()).stuck, null);

@@ -113,8 +113,8 @@ final class Calls {
                         null));
         add("eraseCustomer", api -> api.eraseCustomer("nobody"));
         add("cancelOrder", api -> api.cancelOrder(CUSTOMER, toCancel, "cancel", null));
-        calls.add(
-                new Call("dismissOrder", "not_dismissible", api -> api.dismissOrder(CUSTOMER, confirmed, null, null, null)));
+        calls.add(new Call(
+                "dismissOrder", "not_dismissible", api -> api.dismissOrder(CUSTOMER, confirmed, null, null, null)));
     }
 
     private void addJobs(DefaultApi operator) throws ApiException {
