@@ -20,6 +20,27 @@ A worse mistake passed all the new tests and 60 seeds: recovery erased every ord
 
 After a recovery, an archived order with a note is withheld until it has come back, which took some seconds for 40 orders. A repeated erasure does not wait for those.
 
+## When the adapters have deleted their calls
+
+An adapter may delete old rows, and then answers 410 for its list. `recover --forget-lost-orders` went on without that list, and so without the notes.
+
+| Option | Result |
+|---|---|
+| Also record each erasure in the backup's store | A cluster without a backup has no store, a moved backup leaves the record behind, and the 202 would wait for a third system. It adds a witness only where both adapters have lost their databases, and then no promise about a restore holds. Not built |
+| Mark each erasure with a fence, as settings are | It needs no new contract, but the list of fences has no pages, and every start reads it. Not built |
+| A list of all erasures, like that of returned refunds | Every shard would read every erasure that the adapter has ever had, and bring each archived order back to see whether it is erased. Not built |
+| Erase everything that such a recovery can't vouch for | It destroys the addresses of 40 million customers to protect a few. Not built |
+| **Adapters keep those notes for good, and list them by themselves** | The same list, callers and positions as in any recovery, with `reason=erased`. Cluster version 6 requires the ability `erasures` |
+
+Recovery asks the adapter for its abilities first. Had it taken a 404 or 410 to mean "no such list", a proxy's answer could have undone an erasure. A declared list that fails makes recovery wait.
+
+Two further corners showed once an order could come with its note and no other call:
+
+- An order that was open in the backup, and later rejected and erased, stayed open and kept its address. Only a finished order can be erased, so the ruling now cancels it. A booking stands for good, so a confirmed order is still confirmed.
+- An order from after the backup with no standing call was dropped from the recovery, and the archive's search then brought back its copy from before the erasure. The shard now remembers the erasure in that case too, and erases what the search finds.
+
+The manual's steps for switching a former region off also left a gap. That region takes the notes of its own orders until its last day, so its database must now be kept for as long as any backup from before that day.
+
 ## Through files that are put back
 
 | Option | Result |

@@ -10,7 +10,11 @@
 
 **Test.** `UnwitnessedTest.anErasureOutlastsARestore` was expected to fail, and passes. `ErasureTest` has cases for archived orders and two restores, for providers that are down, and for returned files. `erasure_outlasts_a_restore.py` in [the finds](../../experiments/finds/README.md) shows it on real processes.
 
-**What is left.** A recovery without the providers' lists finds no notes. Erasures from before cluster version 5 have none. The backup keeps erased data until its files expire, so `erasedDataLeavesTheBackup` is expected to fail.
+**A recovery without the providers' lists** found no notes, which was L27a. Adapters now [keep and list them for good](../erasures-that-last.md#when-the-adapters-have-deleted-their-calls).
+`ErasureTest.anErasureOutlastsARecoveryWithoutTheProvidersLists` was expected to fail, and passes. `soDoesThatOfArchivedOrders` is new.
+
+**Stated limits.** Erasures from before cluster version 5 have no notes. The backup keeps erased data until its files expire (`erasedDataStaysInTheBackupUntilItsFilesExpire`).
+A deleted file's blocks are not overwritten (L27c), which `ErasureIT` shows through a second link to the file.
 
 We had thought that an unanswered undo keeps erased data on the nodes. `anUndoThatTheWarehouseDoesNotAnswerKeepsNoErasedDataOnTheNodes` finds none in the rows or the logs. While a booking is in doubt, the erasure is refused.
 

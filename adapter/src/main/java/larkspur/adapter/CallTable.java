@@ -90,8 +90,12 @@ record CallTable(Database database) {
         return answer;
     }
 
-    /** One page of a caller's rows above a position. Many rows can share a position, so a cursor is the id of the last row given. */
-    ObjectNode ofCaller(String caller, String after, String cursor) {
+    /**
+     * One page of a caller's rows above a position. Many rows can share a position, so a cursor is the id of the last row read.
+     *
+     * @param reason unless it is empty, the page keeps only the rows that have it. So a rare reason makes no statement slow
+     */
+    ObjectNode ofCaller(String caller, String after, String cursor, String reason) {
         Input.require(cursor.matches("\\d{0,18}"), "cursor must be the next_cursor of an earlier page");
         long lastId = cursor.isEmpty() ? Long.MAX_VALUE : Long.parseLong(cursor);
         List<Listed> rows = database.query(
@@ -112,9 +116,12 @@ record CallTable(Database database) {
         ArrayNode calls = page.putArray("calls");
         int bytes = 0;
         for (Listed row : rows) {
-            calls.add(JsonMapper.shared().readTree(row.json));
-            bytes += row.json.getBytes(UTF_8).length;
-            if (bytes >= FULL_PAGE_BYTES || calls.size() == MOST_PAGE_ROWS) {
+            JsonNode call = JsonMapper.shared().readTree(row.json);
+            if (reason.isEmpty() || reason.equals(call.path("reason").asString(""))) {
+                calls.add(call);
+                bytes += row.json.getBytes(UTF_8).length;
+            }
+            if (bytes >= FULL_PAGE_BYTES || (rows.size() == MOST_PAGE_ROWS && row.equals(rows.getLast()))) {
                 return page.put("next_cursor", row.cursor);
             }
         }

@@ -182,7 +182,13 @@ final class Routes {
 
     private HttpResponse listCalls(HttpRequest request) {
         String caller = Input.name("caller", parameter(request, "caller"));
-        return Answers.json(200, calls.ofCaller(caller, parameter(request, "after"), parameter(request, "cursor")));
+        return Answers.json(
+                200,
+                calls.ofCaller(
+                        caller,
+                        parameter(request, "after"),
+                        parameter(request, "cursor"),
+                        parameter(request, "reason")));
     }
 
     /** Empty if it is missing. */

@@ -50,7 +50,9 @@ class ErasureIT {
             List<JsonNode> adas = new ArrayList<>(List.of(place(storefront, "ada", "old", ADAS)));
             JsonNode bobs = place(storefront, "bob", "old", BOBS);
             eventually(() -> assertThat(filesWith(BOBS)).anyMatch(name -> name.endsWith(".zst")));
+            eventually(() -> assertThat(filesWith(ADAS)).anyMatch(name -> name.endsWith(".zst")));
             cluster.run("down").succeeded();
+            Path blocks = keepBlocksOfAnArchivedFileWith(ADAS);
             cluster.run("up", "--archive-after=1h").succeeded();
             adas.add(place(storefront, "ada", "new", ADAS));
             eventually(() -> assertThat(filesWith(ADAS))
@@ -74,6 +76,9 @@ class ErasureIT {
                         .isEqualTo(before.path("version").asLong() + 1);
             }
             eventually(() -> assertThat(filesWith(ADAS)).isEmpty());
+            assertThat(textOf(blocks))
+                    .as("the stated limit: a file is deleted, and its blocks are not overwritten")
+                    .contains(ADAS.getFirst());
             eventually(() -> assertThat(filesWith(BOBS)).anyMatch(name -> name.endsWith(".zst")));
             assertThat(storefront.read(bobs)).isEqualTo(bobs);
             String parcel = "{\"carrier\":\"DHL\",\"tracking_number\":\"JD01\"}";
@@ -151,6 +156,15 @@ class ErasureIT {
                 .pollInterval(Duration.ofSeconds(2))
                 .ignoreExceptionsMatching(e -> e instanceof NoSuchFileException || e instanceof UncheckedIOException)
                 .untilAsserted(assertion);
+    }
+
+    /** A second link shows what a file's blocks hold once the cluster has deleted it. */
+    private Path keepBlocksOfAnArchivedFileWith(List<String> texts) throws IOException {
+        String file = filesWith(texts).stream()
+                .filter(name -> name.endsWith(".zst"))
+                .findFirst()
+                .orElseThrow();
+        return Files.createLink(dir.resolve("free-blocks.zst"), dir.resolve(file));
     }
 
     /** The providers keep their own records, so only the nodes' folders and output and the archive count. */

@@ -2,6 +2,7 @@ package larkspur.providers;
 
 import java.util.List;
 import java.util.Set;
+import larkspur.engine.fence.Witness;
 import larkspur.platform.Feature;
 
 /** What a cluster requires of its adapters. An adapter declares its abilities by these names, and may declare others. */
@@ -13,6 +14,7 @@ public final class Abilities {
 
     private static final List<Required> REQUIRED = List.of(
             new Required("dispatch", Feature.DISPATCH, Set.of("warehouse")),
+            new Required(Witness.ERASURES, Feature.LASTING_ERASURES, BOTH),
             new Required("last_guard", Feature.LAST_GUARD, BOTH),
             new Required("lease", Feature.LEASE, BOTH),
             new Required("memo", Feature.MEMO, BOTH));

@@ -17,6 +17,7 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import larkspur.engine.fence.Witness;
+import larkspur.events.Decision;
 import larkspur.events.JsonBuffer;
 import larkspur.events.JsonScanner;
 import larkspur.providers.AnswerReader.BadField;
@@ -96,9 +97,22 @@ public final class HttpWitness implements Witness {
 
     @Override
     public void calls(String caller, Optional<Position> after, String cursor, Consumer<CallsAnswer> callback) {
+        ask(callsRequest(caller, after, cursor, ""), this::answerToCalls, Failed::new, callback);
+    }
+
+    @Override
+    public void erasures(String caller, Optional<Position> after, String cursor, Consumer<CallsAnswer> callback) {
+        ask(
+                callsRequest(caller, after, cursor, "&reason=" + Decision.ERASED.word()),
+                response -> response.status() == 200 ? answerToCalls(response) : unexpected(CALLS, response),
+                Failed::new,
+                callback);
+    }
+
+    private static HttpRequest callsRequest(String caller, Optional<Position> after, String cursor, String filter) {
         String query = "caller=" + encode(caller) + "&after="
                 + after.map(Position::text).orElse("") + "&cursor=" + encode(cursor);
-        ask(HttpRequest.get(CALLS + "?" + query, UNCACHED), this::answerToCalls, Failed::new, callback);
+        return HttpRequest.get(CALLS + "?" + query + filter, UNCACHED);
     }
 
     @Override

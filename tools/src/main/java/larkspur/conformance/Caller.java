@@ -147,18 +147,24 @@ final class Caller {
         return listed.getFirst();
     }
 
-    Reply page(String after, String cursor) {
+    Reply page(String after, String cursor, String filter) {
         return adapter.get(
-                "/v1/calls?caller=%s&after=%s&cursor=%s".formatted(Urls.segment(name), after, Urls.segment(cursor)));
+                "/v1/calls?caller=%s&after=%s&cursor=%s".formatted(Urls.segment(name), after, Urls.segment(cursor))
+                        + filter);
     }
 
     /** All pages. */
     List<JsonNode> listedCalls(String after) {
+        return listedCalls(after, "");
+    }
+
+    /** @param filter the end of the query */
+    List<JsonNode> listedCalls(String after, String filter) {
         List<JsonNode> rows = new ArrayList<>();
         Set<String> cursors = new HashSet<>();
         String cursor = "";
         do {
-            Reply page = page(after, cursor);
+            Reply page = page(after, cursor, filter);
             rows.addAll(page.list("calls", "GET /v1/calls"));
             cursor = page.field("next_cursor");
             // No list needs more pages than there were requests.

@@ -94,6 +94,18 @@ final class ListChecks {
                 where);
     }
 
+    static void erasures(Caller caller) {
+        Call erasure = caller.calls.note("erased");
+        Stream.of(caller.calls.note("cancelled"), erasure, caller.calls.note("dismissed"))
+                .forEach(caller::send);
+        List<JsonNode> rows = caller.listedCalls("", "&reason=erased");
+        require(
+                !rows.isEmpty() && rows.stream().allMatch(erasure::matches),
+                "GET /v1/calls with reason=erased must list only %s, but has %s",
+                erasure,
+                rows);
+    }
+
     /** All calls share a position, so a cursor that is only a position skips some or never ends. */
     static void pages(Caller caller) {
         String position = caller.nextPosition();

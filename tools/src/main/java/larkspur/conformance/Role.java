@@ -23,8 +23,8 @@ enum Role {
     /** Those that a cluster at the newest version requires. */
     List<String> abilities() {
         return this == PAYMENT
-                ? List.of("last_guard", "lease", "memo")
-                : List.of("dispatch", "last_guard", "lease", "memo");
+                ? List.of("erasures", "last_guard", "lease", "memo")
+                : List.of("dispatch", "erasures", "last_guard", "lease", "memo");
     }
 
     /** The operations that have an undo. */

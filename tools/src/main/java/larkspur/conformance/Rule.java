@@ -41,6 +41,7 @@ enum Rule {
     LOST_ROWS("An adapter that has lost an answered call drops the fence", FenceChecks::lostRows),
     ROWS("The list of calls has every request that passed the fence", ListChecks::rows),
     MEMOS("A memo comes back in look-ups and in the list of calls", ListChecks::memos),
+    ERASURES("The notes of erasures can be listed by themselves", ListChecks::erasures),
     PAGES("A long list comes in pages that leave nothing out", ListChecks::pages);
 
     final String text;

@@ -74,7 +74,7 @@ final class ServiceChecks {
             replies.put("fence", stranger.install(stranger.drawFence(), List.of(""), ""));
             replies.put("adapter", stranger.adapter.get("/v1/adapter"));
             replies.put("fences", stranger.adapter.get("/v1/fences?prefix=none"));
-            replies.put("calls", stranger.page("", ""));
+            replies.put("calls", stranger.page("", "", ""));
             replies.put("lookup", stranger.lookUp(note.order()).reply());
             for (Call call : caller.calls.oneOfEach()) {
                 replies.put(

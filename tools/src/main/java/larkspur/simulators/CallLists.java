@@ -28,7 +28,16 @@ final class CallLists {
             @Nullable String reason,
             @Nullable String memo) {}
 
-    record Page(List<Entry> calls, @JsonInclude @Nullable String nextCursor) {}
+    record Page(List<Entry> calls, @JsonInclude @Nullable String nextCursor) {
+        /** The whole page if the reason is empty. */
+        Page onlyWith(String reason) {
+            return new Page(
+                    calls.stream()
+                            .filter(call -> reason.isEmpty() || reason.equals(call.reason))
+                            .toList(),
+                    nextCursor);
+        }
+    }
 
     /** @param key for a look-up, the key that it closed */
     record Entry(

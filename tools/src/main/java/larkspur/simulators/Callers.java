@@ -148,7 +148,7 @@ final class Callers {
         changeAll(Row::withoutFence);
     }
 
-    /** As when an adapter has deleted its old rows, and kept each caller's highest position. */
+    /** As when an adapter has deleted its old rows, and kept each caller's highest position and the notes of erasures. */
     void deletePositions() {
         changeAll(row -> new Row(row.caller, row.fence, row.highest, row.highest, row.lease));
     }

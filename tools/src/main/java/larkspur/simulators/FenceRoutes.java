@@ -153,16 +153,21 @@ final class FenceRoutes {
 
     private HttpResponse listCalls(HttpRequest request) {
         Map<String, String> given = Query.parse(
-                request.query(), Set.of("caller", "after", "cursor"), "/v1/calls takes caller, after and cursor");
+                request.query(),
+                Set.of("caller", "after", "cursor", "reason"),
+                "/v1/calls takes caller, after, cursor and reason");
         String caller = given.getOrDefault("caller", "");
         String after = given.getOrDefault("after", "");
         require(Stamp.isWellFormed(caller), "caller must be " + Stamp.FORM);
         require(isWellFormedOrEmpty(after), "after must be a position, or empty for all calls");
         String deletedUpTo = callers.get(caller).deletedUpTo();
-        return after.compareTo(deletedUpTo) < 0
+        String reason = given.getOrDefault("reason", "");
+        boolean areKept = reason.equals("erased") && conditions.settings.has("erasures");
+        return after.compareTo(deletedUpTo) < 0 && !areKept
                 ? Answers.problem(410, "deleted", "this caller's calls up to " + deletedUpTo + " have been deleted")
-                : Answers.json(lists.ofCaller(
-                        caller, after, given.getOrDefault("cursor", ""), conditions.settings.pageSize()));
+                : Answers.json(
+                        lists.ofCaller(caller, after, given.getOrDefault("cursor", ""), conditions.settings.pageSize())
+                                .onlyWith(reason));
     }
 
     private void serve(Operation operation, Exchange exchange, Supplier<HttpResponse> work) {

@@ -47,6 +47,7 @@ enum Flaw {
     DROPS_THE_DIGEST(Rule.ROWS, "client_key_digest"),
     STORES_NO_LOOK_UPS(Rule.ROWS, "leaves out a look-up"),
     LISTS_THE_POSITION_AFTER_TOO(Rule.ROWS, "only the position"),
+    IGNORES_THE_REASON_ASKED_FOR(Rule.ERASURES, "must list only"),
     CURSOR_IS_A_POSITION(Rule.PAGES, "leave out 500 of 600"),
     ONE_PAGE_HAS_EVERYTHING(Rule.PAGES, "262144");
 

@@ -106,8 +106,10 @@ final class FlawedAdapter implements AutoCloseable {
                 default -> post(route, request.headers(), body);
             };
         }
-        Function<String, String> query = name ->
-                new QueryStringDecoder(request.target()).parameters().get(name).getFirst();
+        Function<String, String> query = name -> new QueryStringDecoder(request.target())
+                .parameters()
+                .getOrDefault(name, List.of(""))
+                .getFirst();
         return switch (route) {
             case "adapter" ->
                 json(
@@ -130,7 +132,8 @@ final class FlawedAdapter implements AutoCloseable {
                                         .filter(caller -> caller.startsWith(query.apply("prefix")))
                                         .map(this::fenceOf)
                                         .toList()));
-            case "calls" -> page(query.apply("caller"), query.apply("after"), query.apply("cursor"));
+            case "calls" ->
+                page(query.apply("caller"), query.apply("after"), query.apply("cursor"), query.apply("reason"));
             default -> json(flaw == Flaw.NO_HEALTH_CHECK_OF_LOOK_UPS && route.equals("lookup") ? 405 : 200, object());
         };
     }
@@ -369,13 +372,16 @@ final class FlawedAdapter implements AutoCloseable {
                         unanswered));
     }
 
-    private HttpResponse page(String caller, String after, String cursor) {
+    private HttpResponse page(String caller, String after, String cursor, String reason) {
         boolean byPosition = flaw == Flaw.CURSOR_IS_A_POSITION;
         String above = byPosition && !cursor.isEmpty() ? cursor : after;
         int skipped = byPosition || cursor.isEmpty() ? 0 : Integer.parseInt(cursor);
         List<ObjectNode> page = rowsOf(caller)
                 .filter(row ->
                         text(row, "position").compareTo(above) >= (flaw == Flaw.LISTS_THE_POSITION_AFTER_TOO ? 0 : 1))
+                .filter(row -> reason.isEmpty()
+                        || flaw == Flaw.IGNORES_THE_REASON_ASKED_FOR
+                        || reason.equals(row.path("reason").asString("")))
                 .skip(skipped)
                 .limit(flaw == Flaw.ONE_PAGE_HAS_EVERYTHING ? Long.MAX_VALUE : PAGE_ROWS)
                 .map(row -> row.deepCopy().set("verdict", verdicts.get(text(row, "key"))))

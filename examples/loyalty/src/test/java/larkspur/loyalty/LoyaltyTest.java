@@ -346,6 +346,11 @@ class LoyaltyTest {
         }
 
         @Override
+        public void erasures(String caller, Optional<Position> after, String cursor, Consumer<CallsAnswer> callback) {
+            loop.execute(() -> callback.accept(new Page(List.of(), "")));
+        }
+
+        @Override
         public void fences(String prefix, Consumer<FencesAnswer> callback) {
             loop.execute(() -> callback.accept(new Fences(List.of())));
         }

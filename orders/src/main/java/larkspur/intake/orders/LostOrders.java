@@ -9,6 +9,7 @@ import java.util.stream.Stream;
 import larkspur.events.OrderRef;
 import larkspur.events.PackedBasket;
 import larkspur.events.v1.Refund;
+import larkspur.intake.archive.ErasureQueue;
 import larkspur.intake.backlog.Backlogs;
 import larkspur.intake.recovery.UndecidedOrders;
 import larkspur.intake.tables.Tables;
@@ -146,7 +147,10 @@ public final class LostOrders {
     }
 
     /** No provider has listed this order, as when they have deleted its calls. */
-    public static void bringBack(Transaction tx, OrderRef order, OrderRow archived) {
+    public static void bringBack(Transaction tx, OrderRef order, OrderRow copy) {
+        OrderRow archived = ErasureQueue.covers(tx, order)
+                ? Bytes.decode(OrderRow.parser(), PersonalData.removedFromRow(copy.toByteString()))
+                : copy;
         Subject subject = new Subject(order.key());
         Tables.ORDERS.insert(
                 tx,

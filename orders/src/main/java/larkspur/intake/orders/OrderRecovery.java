@@ -26,6 +26,7 @@ import larkspur.events.Spread;
 import larkspur.events.Steps;
 import larkspur.events.v1.Reason;
 import larkspur.events.v1.Step;
+import larkspur.intake.archive.ErasureQueue;
 import larkspur.intake.backlog.Backlogs;
 import larkspur.intake.feed.Partitioning;
 import larkspur.intake.feed.Sequences;
@@ -400,6 +401,10 @@ public final class OrderRecovery implements RecoveryRules {
         OrderRef ref = new OrderRef(subject.key());
         List<Shipment> shipments = ShipmentNotes.shipmentsIn(ledger.calls());
         boolean erased = ledger.hasNote(Decision.ERASED);
+        if (erased) {
+            // The search of the archive may yet find a copy from before the erasure.
+            ErasureQueue.add(tx, ref);
+        }
         if ((erased || !ledger.refunds().isEmpty() || !shipments.isEmpty()) && mayBeArchived(tx, ref)) {
             ArchivedChanges.keep(tx, ref, ledger.refunds(), shipments, erased);
         }

@@ -57,6 +57,10 @@ public sealed interface Ruling {
         if (order.status == Status.REJECTED) {
             return new Rejected(order.reason);
         }
+        // Only a finished order can be erased, and the providers have deleted the calls that say how this one ended.
+        if (ledger.hasNote(Decision.ERASED)) {
+            return new Cancelled();
+        }
         boolean keyTaken = order.keyContested && !ledger.hasAnyEffect();
         return order.canGoOn && !keyTaken ? new StaysOpen() : new ToCancel();
     }

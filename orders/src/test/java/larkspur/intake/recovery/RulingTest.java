@@ -37,6 +37,13 @@ class RulingTest {
     }
 
     @Test
+    void anErasedOrderWhoseOtherCallsAreDeletedIsNeverOpenAgain() {
+        assertThat(rule(Status.PENDING, "void:nothing:erased")).isEqualTo(new Ruling.Cancelled());
+        assertThat(rule(Status.PENDING, BOOKED + " void:nothing:erased")).isEqualTo(new Ruling.Confirmed());
+        assertThat(rule(Status.CONFIRMED, "void:nothing:erased")).isEqualTo(new Ruling.Confirmed());
+    }
+
+    @Test
     void anOrderThatAnEarlierReleaseCancelledBeforeAnyCallStaysCancelled() {
         assertThat(rule(Status.CANCELLED, BOOKED)).isEqualTo(new Ruling.Cancelled());
     }

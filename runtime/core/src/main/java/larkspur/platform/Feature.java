@@ -29,6 +29,8 @@ public enum Feature {
     FEED_SPREADS(6),
     /** A group records which witnesses are down, and every group of a shard has a lease at every provider. */
     LEASE(6),
+    /** Adapters must keep the notes of erasures for good, and list them although they have deleted other calls. */
+    LASTING_ERASURES(6),
     ;
 
     private final int firstVersion;

@@ -26,7 +26,14 @@ class AbilitiesTest {
     private static final Plan PLAN = Shop.small(Duration.ofSeconds(20), Duration.ofSeconds(1), 3);
 
     @ParameterizedTest
-    @CsvSource({"WAREHOUSE, dispatch", "WAREHOUSE, last_guard", "PAYMENT, last_guard", "PAYMENT, memo", "PAYMENT, lease"
+    @CsvSource({
+        "WAREHOUSE, dispatch",
+        "WAREHOUSE, last_guard",
+        "PAYMENT, last_guard",
+        "PAYMENT, memo",
+        "PAYMENT, erasures",
+        "WAREHOUSE, erasures",
+        "PAYMENT, lease"
     })
     void theRaiseIsRefusedUntilBothAdaptersDeclareWhatItRequires(Provider provider, String ability) {
         Shop.run(PLAN, AT_VERSION_5, shop -> {

@@ -35,13 +35,11 @@ import larkspur.platform.ClusterSecret;
 import larkspur.platform.Disk;
 import larkspur.platform.Seal;
 import larkspur.simulators.Provider;
-import larkspur.testkit.KnownFailure;
 import larkspur.testkit.SimulatedDisk;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
 /** Erasure in the API, the logs and the archive. The simulated rows have no files, so {@code ErasureIT} reads those. */
@@ -577,7 +575,6 @@ class ErasureTest {
     }
 
     @Test
-    @ExpectedToFail(value = "Nothing else has a record of it", withExceptions = KnownFailure.class)
     void anErasureOutlastsARecoveryWithoutTheProvidersLists() {
         SeenOrder seen = BeyondARestoreTest.outcome(PLAN, Plant.NONE, shop -> {
             SeenOrder order = shop.placeHeldUpBy();
@@ -590,7 +587,42 @@ class ErasureTest {
             return shop.read(order);
         });
 
-        KnownFailure.of(() -> assertThat(seen.getErased()).isTrue());
+        assertThat(seen.getErased()).isTrue();
+    }
+
+    /** The orders that are placed after the copy are in no list but that of the erasures, and are found in files that were put back. */
+    @ParameterizedTest
+    @CsvSource({"true, true", "true, false", "false, false"})
+    void soDoesThatOfArchivedOrders(boolean placedBeforeCopy, boolean archivedBeforeCopy) {
+        List<SeenOrder> seen = BeyondARestoreTest.outcome(PLAN, Plant.NONE, shop -> {
+            shop.world.objectStores.neverStall();
+            eraseWithinAMinute(shop);
+            archiveOrdersOfBoth(shop, 1);
+            archiveAfter(shop, Duration.ofSeconds(archivedBeforeCopy ? 2 : 40));
+            List<Exchange> placed = new ArrayList<>(place(shop, ERASED, placedBeforeCopy ? 2 : 0));
+            shop.idle(20);
+            Backups.Copy copy = shop.world.backups.take();
+            placed.addAll(place(shop, ERASED, placedBeforeCopy ? 0 : 2));
+            Exchange.Builder declined = orderWithSecrets(shop, ERASED);
+            declined.getPlaceBuilder().setPaymentToken("tok_decline");
+            placed.add(shop.ask(declined));
+            shop.idle(40);
+            awaitArchived(shop);
+            Map<String, byte[]> files = Map.copyOf(shop.world.objectStores.files());
+            erase(shop, ERASED);
+            putBackUnannounced(shop, files);
+            List.of(Provider.values()).forEach(shop.world.providers::deleteOldCalls);
+
+            shop.world.recoveries.forgetLostOrders();
+            shop.restore(copy);
+            List<SeenOrder> read = shop.read(placed);
+            shop.idle(2 * WITHIN_SECONDS);
+            assertThat(archiveText(shop).contains(secretOf(ERASED))).isFalse();
+            assertThat(shop.world.fleet.leaders().rowsWith(secretOf(ERASED))).isEmpty();
+            return read;
+        });
+
+        assertThat(seen).hasSize(3).allMatch(SeenOrder::getErased);
     }
 
     /** An order that may have been booked can't be erased yet. */

@@ -16,6 +16,9 @@ import larkspur.spi.v1.Verdict;
  * later, on the loop.
  */
 public interface Witness {
+    /** The ability of an adapter that serves {@link #erasures}. */
+    String ERASURES = "erasures";
+
     /** Asks the region's adapter who it is, and what it can do. */
     void describe(Consumer<DescribeAnswer> callback);
 
@@ -32,6 +35,9 @@ public interface Witness {
      * @param cursor that of the page before, or "" for the first page
      */
     void calls(String caller, Optional<Position> after, String cursor, Consumer<CallsAnswer> callback);
+
+    /** Lists only those of the {@link #calls} that note an erasure. An adapter keeps them when it deletes the others. */
+    void erasures(String caller, Optional<Position> after, String cursor, Consumer<CallsAnswer> callback);
 
     /** Gives the fence of each caller whose name begins with the prefix. */
     void fences(String prefix, Consumer<FencesAnswer> callback);

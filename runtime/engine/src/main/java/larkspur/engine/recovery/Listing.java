@@ -110,21 +110,12 @@ final class Listing {
         String region = caller.region().name();
         caller.region().witness().calls(caller.name(), knownUpTo(caller), cursor, run.whileLive(answer -> {
             switch (answer) {
-                case Witness.Page(List<HeardCall> calls, String next) -> {
-                    run.waitFor("");
-                    run.write(tx -> take(tx, calls), _ -> {
-                        if (next.isEmpty()) {
-                            then.run();
-                        } else {
-                            list(caller, next, then);
-                        }
-                    });
-                }
+                case Witness.Page page -> take(page, next -> list(caller, next, then), then);
                 case Witness.Forgotten _
                 when run.row().getAsked().getForgetLostOrders() -> {
                     run.changeRow(
                             row -> row.getReportBuilder().getFindingsBuilder().setForgotLostOrders(true));
-                    then.run();
+                    takeErasures(caller, then);
                 }
                 case Witness.Forgotten _ ->
                     run.finish(
@@ -138,6 +129,44 @@ final class Listing {
                 }
             }
         }));
+    }
+
+    /** An operator may give up lost orders, but no option lets erased data return. An adapter of release 0.5.0 has no such list. */
+    private void takeErasures(Fencing.Caller caller, Runnable then) {
+        caller.region().witness().describe(run.whileLive(answer -> {
+            switch (answer) {
+                case Witness.Declaration declared
+                when declared.abilities().contains(Witness.ERASURES) -> listErasures(caller, "", then);
+                case Witness.Declaration _, Witness.Undeclared _ -> then.run();
+                case Witness.Failed(String error) -> {
+                    run.waitFor(caller.region().name() + " does not say whether it lists erasures: " + error);
+                    run.after(Run.RETRY, () -> takeErasures(caller, then));
+                }
+            }
+        }));
+    }
+
+    private void listErasures(Fencing.Caller caller, String cursor, Runnable then) {
+        caller.region().witness().erasures(caller.name(), knownUpTo(caller), cursor, run.whileLive(answer -> {
+            if (answer instanceof Witness.Page page) {
+                take(page, next -> listErasures(caller, next, then), then);
+            } else {
+                run.waitFor(caller.region().name() + " gives no list of erasures"
+                        + (answer instanceof Witness.Failed(String error) ? ": " + error : ""));
+                run.after(Run.RETRY, () -> listErasures(caller, cursor, then));
+            }
+        }));
+    }
+
+    private void take(Witness.Page page, Consumer<String> nextPage, Runnable afterLastPage) {
+        run.waitFor("");
+        run.write(tx -> take(tx, page.calls()), _ -> {
+            if (page.nextCursor().isEmpty()) {
+                afterLastPage.run();
+            } else {
+                nextPage.accept(page.nextCursor());
+            }
+        });
     }
 
     /** A group that was resumed from a snapshot has passed the same positions twice, and nothing tells from which of its fence's on. */
